@@ -1,0 +1,16 @@
+package dev.skald.api;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionStage;
+
+/** One try at an {@link Action}. */
+public interface Attempt {
+  /** The same for every attempt at this call, on any node. Pass it on to the service. */
+  String idempotencyKey();
+
+  /** Sends a request on the node's pooled HTTP client. It fails if no answer comes in time. */
+  CompletionStage<Http.Response> http(Http.Request request);
+
+  /** Runs code that blocks on a virtual thread, which is interrupted at the time-out. */
+  <T> CompletionStage<T> blocking(Callable<T> work);
+}

@@ -1,0 +1,7 @@
+package dev.skald.api;
+
+/** A message that changes an object and returns nothing. Clients, objects and schedules send it. */
+public non-sealed interface Event<S> extends Message<S> {
+  /** Returns the new state. Throwing discards everything that the turn did. */
+  S apply(S state, Turn<S> turn) throws Refusal;
+}

@@ -1,0 +1,176 @@
+package dev.skald.api;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+
+/**
+ * Declares a saga's steps, in order, for input of type {@code I}. The functions given here run on
+ * an event loop when their step's time comes, and what they return is stored.
+ */
+public final class Plan<I> {
+  /** How a step's pieces of work make up its result. */
+  public enum Kind {
+    /** One piece. */
+    ONE,
+    /** One piece or none. */
+    OPTIONAL,
+    /** Any number, in parallel. */
+    EACH,
+    /** None: it waits for a signal. */
+    SIGNAL
+  }
+
+  /**
+   * One declared step, as the runtime reads it.
+   *
+   * @param stage steps with the same number run in parallel
+   * @param work makes its {@link Work}, or its {@link Action}s
+   * @param signalType what a {@code SIGNAL} step waits for, and for how long in {@code timeout}
+   */
+  public record Entry<I>(
+      String name,
+      Kind kind,
+      int stage,
+      BiFunction<I, Progress, List<?>> work,
+      Class<?> signalType,
+      Duration timeout) {}
+
+  private final List<Entry<I>> entries = new ArrayList<>();
+  private Duration deadline = Duration.ofSeconds(30);
+  private boolean independentUndos;
+  private boolean exposed = true;
+  private boolean joinLastStage;
+  private int stages;
+  private int firstFinalStage = Saga.NEVER;
+
+  Plan() {}
+
+  /** Undoes the saga unless it is decided this soon after its start. The default is 30 s. */
+  public Plan<I> deadline(Duration deadline) {
+    Names.checkPositive("The deadline", deadline);
+    this.deadline = deadline;
+    return this;
+  }
+
+  /**
+   * Runs all undos at once, so that none waits for another. By default they run in reverse order.
+   */
+  public Plan<I> undoIndependently() {
+    independentUndos = true;
+    return this;
+  }
+
+  /** Lets only handlers start this saga, and not clients. */
+  public Plan<I> internal() {
+    exposed = false;
+    return this;
+  }
+
+  /** Makes the next step run in parallel with the one before it. */
+  public Plan<I> alongside() {
+    if (stages == 0 || stages == firstFinalStage) {
+      throw new IllegalStateException("alongside() must follow a step");
+    }
+    joinLastStage = true;
+    return this;
+  }
+
+  /** Adds a step. */
+  public <R> Result<R> step(String name, BiFunction<I, Progress, Work<R>> work) {
+    return add(name, Kind.ONE, (input, done) -> List.of(work.apply(input, done)));
+  }
+
+  /** Adds a step that runs only if {@code condition} holds. */
+  public <R> Result<Optional<R>> stepIf(
+      String name, BiPredicate<I, Progress> condition, BiFunction<I, Progress, Work<R>> work) {
+    return add(
+        name,
+        Kind.OPTIONAL,
+        (input, done) ->
+            condition.test(input, done) ? List.of(work.apply(input, done)) : List.of());
+  }
+
+  /** Adds a step that runs once for each of {@code items}, in parallel. */
+  public <T, R> Result<List<R>> each(
+      String name, Function<I, List<T>> items, Function<T, Work<R>> work) {
+    return all(name, (input, done) -> items.apply(input).stream().map(work).toList());
+  }
+
+  /** Adds a step that runs all the given work in parallel. */
+  public <R> Result<List<R>> all(String name, BiFunction<I, Progress, List<Work<R>>> work) {
+    return add(name, Kind.EACH, work::apply);
+  }
+
+  /**
+   * Waits for a client to send the signal {@code name}, and undoes the saga after {@code timeout}.
+   * A signal that comes early is kept. The saga's deadline grows by {@code timeout}.
+   */
+  public <R> Result<R> awaitSignal(String name, Class<R> type, Duration timeout) {
+    Names.checkPositive("The time-out", timeout);
+    if (firstFinalStage != Saga.NEVER) {
+      throw new IllegalStateException(
+          "Step " + name + " may time out, so it must come before pointOfNoReturn()");
+    }
+    return add(name, Kind.SIGNAL, (input, done) -> List.of(), type, timeout);
+  }
+
+  /**
+   * Decides to finish once the steps so far have applied. Later steps are retried, never undone.
+   */
+  public Plan<I> pointOfNoReturn() {
+    if (firstFinalStage != Saga.NEVER || joinLastStage) {
+      throw new IllegalStateException("pointOfNoReturn() comes once, between two steps");
+    }
+    firstFinalStage = stages;
+    return this;
+  }
+
+  /** Adds an action that has no undo, which is allowed only after {@link #pointOfNoReturn}. */
+  public <R> Result<R> action(String name, BiFunction<I, Progress, Action<?, R>> action) {
+    if (firstFinalStage == Saga.NEVER) {
+      throw new IllegalStateException(
+          "Step " + name + " has no undo, so it must come after pointOfNoReturn()");
+    }
+    return add(name, Kind.ONE, (input, done) -> List.of(action.apply(input, done)));
+  }
+
+  private <R> Result<R> add(String name, Kind kind, BiFunction<I, Progress, List<?>> work) {
+    return add(name, kind, work, Void.class, Duration.ZERO);
+  }
+
+  private <R> Result<R> add(
+      String name,
+      Kind kind,
+      BiFunction<I, Progress, List<?>> work,
+      Class<?> signalType,
+      Duration timeout) {
+    Names.check("step", name);
+    if (entries.stream().anyMatch(entry -> entry.name().equals(name))) {
+      throw new IllegalArgumentException("Two steps are named " + name);
+    }
+    if (!joinLastStage) {
+      stages++;
+    }
+    joinLastStage = false;
+    entries.add(new Entry<>(name, kind, stages - 1, work, signalType, timeout));
+    return new Result.OfStep<>(entries.size() - 1);
+  }
+
+  <O> Saga<I, O> build(String name, int version, Class<I> inputType, Result<O> result) {
+    return new Saga<>(
+        name,
+        version,
+        inputType,
+        entries,
+        result,
+        deadline,
+        independentUndos,
+        firstFinalStage,
+        exposed);
+  }
+}

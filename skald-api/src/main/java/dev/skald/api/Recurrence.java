@@ -1,0 +1,30 @@
+package dev.skald.api;
+
+import java.time.Duration;
+import java.time.ZoneId;
+
+/** When a repeating schedule falls due. Occurrences missed in an outage fire as one. */
+public sealed interface Recurrence {
+  /** At a fixed rate, counted from when the schedule is set. */
+  static Recurrence every(Duration period) {
+    return new Every(period);
+  }
+
+  /**
+   * By a five-field Unix cron expression. A local time that daylight saving skips fires later by
+   * the length of the gap; one that it repeats fires the first time only.
+   */
+  static Recurrence cron(String expression, ZoneId zone) {
+    return new Cron(expression, zone);
+  }
+
+  /** See {@link #every}. */
+  record Every(Duration period) implements Recurrence {
+    public Every {
+      Names.checkPositive("A period", period);
+    }
+  }
+
+  /** See {@link #cron}. */
+  record Cron(String expression, ZoneId zone) implements Recurrence {}
+}

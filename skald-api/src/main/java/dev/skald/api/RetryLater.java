@@ -1,0 +1,19 @@
+package dev.skald.api;
+
+import java.time.Duration;
+
+/** Fails an attempt at an {@link Action} without settling it, and says how long to wait. */
+public final class RetryLater extends RuntimeException {
+  private static final long serialVersionUID = 1;
+  private final Duration delay;
+
+  /** The next attempt comes after {@code delay}, or after the usual back-off if that is longer. */
+  public RetryLater(String reason, Duration delay) {
+    super(reason, null, false, false);
+    this.delay = delay;
+  }
+
+  public Duration delay() {
+    return delay;
+  }
+}

@@ -1,0 +1,48 @@
+package dev.skald.api;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A plan of steps that ends with all of them applied or all of them undone. Make one with {@link
+ * #of}. A running saga keeps to the version that it started with, so give a changed plan a higher
+ * version, and keep the old one in the {@link App} until its sagas have ended.
+ *
+ * @param firstFinalStage the stage after the point of no return, or {@link #NEVER}
+ * @param exposed whether clients may start it
+ */
+public record Saga<I, O>(
+    String name,
+    int version,
+    Class<I> inputType,
+    List<Plan.Entry<I>> steps,
+    Result<O> result,
+    Duration deadline,
+    boolean independentUndos,
+    int firstFinalStage,
+    boolean exposed) {
+  /** The {@code firstFinalStage} of a plan that can be undone up to its last step. */
+  public static final int NEVER = Integer.MAX_VALUE;
+
+  public Saga {
+    Names.check("saga", name);
+    if (version < 1 || steps.isEmpty()) {
+      throw new IllegalArgumentException("Saga " + name + " needs a step, and a version from 1");
+    }
+    steps = List.copyOf(steps);
+  }
+
+  /** Version 1 of a saga. {@code plan} declares its steps, and returns its result. */
+  public static <I, O> Saga<I, O> of(
+      String name, Class<I> inputType, Function<Plan<I>, Result<O>> plan) {
+    return of(name, 1, inputType, plan);
+  }
+
+  /** One version of a saga. {@code plan} declares its steps, and returns its result. */
+  public static <I, O> Saga<I, O> of(
+      String name, int version, Class<I> inputType, Function<Plan<I>, Result<O>> plan) {
+    Plan<I> declared = new Plan<>();
+    return declared.build(name, version, inputType, plan.apply(declared));
+  }
+}

@@ -1,0 +1,50 @@
+package dev.skald.api;
+
+import java.time.Instant;
+
+/**
+ * One message being handled by one object. All that is asked of it is saved with the new state, or
+ * not at all. Valid only until the handler returns.
+ */
+public interface Turn<S> extends View {
+  /** Pairs the new state with the handler's result. */
+  default <R> Reply<S, R> reply(S state, R result) {
+    return new Reply<>(state, result);
+  }
+
+  /** Sends an event to the object with that key, which handles it once, in this sender's order. */
+  void send(Event<?> event, String key);
+
+  /** Handles {@code event} once, no earlier than {@code at}. Replaces any schedule of that name. */
+  void schedule(String name, Instant at, Event<S> event);
+
+  /** Handles {@code event} at each occurrence after now. Replaces any schedule of that name. */
+  void schedule(String name, Recurrence recurrence, Event<S> event);
+
+  /** Removes the schedule of that name, if there is one. */
+  void cancel(String name);
+
+  /** Runs an action until it is applied or refused. */
+  void call(Action<?, ?> action);
+
+  /** Runs an action until it is applied or refused, then hands the outcome to {@code callback}. */
+  <R> void call(Action<?, R> action, Callback<S, R> callback);
+
+  /** Starts a saga, unless one with that id exists. */
+  <I> void start(Saga<I, ?> saga, String id, I input);
+
+  /** Starts a saga and hands its outcome to {@code callback}. An id in use is a refusal. */
+  <I, O> void start(Saga<I, O> saga, String id, I input, Callback<S, O> callback);
+
+  /** Sets one entry of one of this object's collections. */
+  <V> void put(Keyed<V> collection, String key, V value);
+
+  /** Removes one entry of one of this object's collections, if it is there. */
+  void remove(Keyed<?> collection, String key);
+
+  /**
+   * Deletes this object as the turn ends: its state, collections, schedules and journal. Its
+   * messages, actions and sagas go ahead.
+   */
+  void delete();
+}

@@ -1,0 +1,76 @@
+package dev.skald.core.port;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's share of the node's write-ahead log. Writes return at once and become durable in
+ * order. After a crash or damage it holds some prefix of what was written.
+ *
+ * <p>A newly formatted log has term 1 and one empty entry, at index 1 of term 1. A lost one has
+ * nothing.
+ */
+public interface Log {
+  /** The vote of a replica that has not voted in its term. */
+  int NO_VOTE = -1;
+
+  /** The most bytes in an entry's payload. */
+  int MAX_PAYLOAD = 16 << 20;
+
+  /** An entry, with the term of the one before it. */
+  record Entry(long index, int term, int previousTerm, byte[] payload) {}
+
+  int term();
+
+  /** The node voted for in {@link #term}, or {@link #NO_VOTE}. */
+  int vote();
+
+  void saveTerm(int term, int vote);
+
+  /** The entries held are those from here to {@link #lastIndex}; none if this is the greater. */
+  long firstIndex();
+
+  long lastIndex();
+
+  /** The highest {@code committed} given to {@link #append}, at most {@link #lastIndex}. */
+  long committedIndex();
+
+  /**
+   * Writes an entry in place of any at or after its index. One beyond {@code lastIndex() + 1}
+   * replaces them all.
+   *
+   * @param committed an index known to be committed, so that a restart can apply that far
+   */
+  void append(Entry entry, long committed);
+
+  /** Drops every entry, and keeps the term and the vote. */
+  void clear();
+
+  /** A mark that covers every write to this log so far. Marks only grow. */
+  long written();
+
+  /** Every write up to this mark is durable. It stands still while the disk is full or failing. */
+  long synced();
+
+  /** Sets what to run when {@link #synced} has moved. */
+  void onSynced(Runnable listener);
+
+  /**
+   * Reads synced entries off the loop, starting at {@code from}: at least one, and no more once
+   * {@code maxBytes} is passed. Gives none if that entry is trimmed, damaged or not yet synced.
+   */
+  void read(long from, int maxBytes, Consumer<List<Entry>> done);
+
+  /**
+   * Says that the store durably holds everything up to {@code checkpointed}. Such entries are kept
+   * for peers that lag, as space allows; those after {@code wanted} get a larger allowance.
+   */
+  void release(long checkpointed, long wanted);
+
+  /** Whether this replica's entries hold back the trimming of the shared log. */
+  boolean wantsCheckpoint();
+
+  /** Why writes are not becoming durable (such as a full disk), or null if all is well. */
+  @Nullable String trouble();
+}

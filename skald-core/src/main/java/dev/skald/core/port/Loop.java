@@ -1,0 +1,48 @@
+package dev.skald.core.port;
+
+import dev.skald.api.Http;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionStage;
+import java.util.random.RandomGenerator;
+
+/** One event loop. Only {@link #execute} may be called from another thread. */
+public interface Loop {
+  /** Monotonic time, from any origin. */
+  long nanos();
+
+  /** Monotonic time, from any origin. */
+  default long millis() {
+    return Math.floorDiv(nanos(), 1_000_000);
+  }
+
+  /** This machine's idea of epoch milliseconds, which may be wrong and may step. */
+  long wallMillis();
+
+  /** Differs between loops and between runs of a process. */
+  RandomGenerator random();
+
+  /** Runs {@code task} on this loop, soon but never inside this call, in the order given. */
+  void execute(Runnable task);
+
+  /** Runs {@code task} on this loop after a delay. */
+  void schedule(long delayMillis, Runnable task);
+
+  /**
+   * Sends a frame to a node, this one included, where it goes to the worker that {@code
+   * Host.workerFor} names. It is never delivered inside this call, and may be lost, late or out of
+   * order. The array must not change afterwards.
+   */
+  void send(int node, byte[] frame);
+
+  /** Tells the watchdog that the application's code is about to run. Calls do not nest. */
+  void enterUserCode();
+
+  /** Ends {@link #enterUserCode}. It never returns to a thread that the watchdog has abandoned. */
+  void exitUserCode();
+
+  /** Sends an HTTP request. The stage completes on this loop, at the time-out at the latest. */
+  CompletionStage<Http.Response> http(Http.Request request, long timeoutMillis);
+
+  /** Runs blocking code off the loop, and interrupts it at the time-out. */
+  <T> CompletionStage<T> blocking(Callable<T> work, long timeoutMillis);
+}

@@ -1,0 +1,16 @@
+package dev.skald.core.port;
+
+/** Hears what a node has committed. It is called on every loop, and must be quick. */
+public interface Observer {
+  Observer NONE = new Observer() {};
+
+  /** A piece of a traced saga's work, in epoch milliseconds. {@code trace} is a W3C traceparent. */
+  default void span(
+      String trace, String name, String address, String outcome, long from, long to) {}
+
+  /** A batch has committed, this long after it was proposed. */
+  default void committed(int shard, int bytes, long nanos) {}
+
+  /** A saga's decision to undo led to an undo that the saga now knows of, this much later. */
+  default void undone(String type, long millis) {}
+}

@@ -1,0 +1,15 @@
+package dev.skald.core.port;
+
+import java.time.Duration;
+
+/**
+ * What an operator can set for the core.
+ *
+ * @param retention how long clients' keys, finished sagas and journals are kept
+ * @param checkpointBytes how much of a shard's log is held in memory before a checkpoint. A replica
+ *     holds up to three times this.
+ * @param queueWindow how many of a shard's next timers, or calls to one service, are in memory
+ */
+public record Settings(Duration retention, int checkpointBytes, int queueWindow) {
+  public static final Settings DEFAULT = new Settings(Duration.ofHours(24), 16 << 20, 8192);
+}

@@ -1,0 +1,96 @@
+package dev.skald.core.port;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's checkpointed rows, sorted by unsigned bytes. Reads run on the loop and may throw
+ * {@link DamagedException}. Everything that takes a callback runs off the loop, in the order asked.
+ *
+ * <p>A key's first byte names its table. In tables up to {@link #LAST_EXPIRING_TABLE}, a value
+ * starts with eight bytes that give its time of expiry, and the store drops it by itself some time
+ * after a checkpoint's time has passed that.
+ */
+public interface Store {
+  /**
+   * Keys: this byte, four bytes of retention, and eight that only grow. Written once, seldom read.
+   */
+  int JOURNAL_TABLE = 1;
+
+  /**
+   * The tables between the journal and this have keys that go on with a 30-bit hash in four bytes.
+   */
+  int LAST_EXPIRING_TABLE = 3;
+
+  /** Takes rows in key order until it returns false. */
+  interface RowVisitor {
+    boolean visit(byte[] key, byte[] value);
+  }
+
+  /** Takes one change, whose key and value are parts of {@code bytes}. A length of -1 deletes. */
+  interface ChangeVisitor {
+    void visit(byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength);
+  }
+
+  /** Changes to distinct keys. Safe to go through on any thread, and more than once. */
+  interface Changes {
+    void forEachInKeyOrder(ChangeVisitor visitor);
+  }
+
+  /** One file of a snapshot. */
+  record Part(String name, long size) {}
+
+  /** A checkpoint's files, which stay as they are until closed. */
+  interface Export {
+    Position position();
+
+    List<Part> parts();
+
+    /** Gives the bytes, or null if they can't be read. */
+    void read(int part, long offset, int length, Consumer<byte @Nullable []> done);
+
+    void close();
+  }
+
+  /** Another replica's {@link Export}, arriving. Each callback says whether all is well so far. */
+  interface Import {
+    void append(int part, byte[] bytes, Consumer<Boolean> done);
+
+    /** Verifies the files, then replaces the store's contents with them atomically and durably. */
+    void install(Consumer<Boolean> done);
+
+    void abandon();
+  }
+
+  /** How far into the log the durable contents go. */
+  Position position();
+
+  byte @Nullable [] get(byte[] key);
+
+  /** Visits the rows from {@code from} up to but not including {@code to}. */
+  void scan(byte[] from, byte[] to, RowVisitor visitor);
+
+  /**
+   * Saves the changes and the position atomically and durably, trying until it can. Until {@code
+   * done}, reads may see all of them or none. If the store is already past {@code position}, it
+   * changes nothing.
+   *
+   * @param time epoch milliseconds that have certainly passed
+   */
+  void checkpoint(Changes changes, Position position, long time, Runnable done);
+
+  /** Gives the latest checkpoint, or null if it can't be had now. */
+  void export(Consumer<@Nullable Export> done);
+
+  Import beginImport(List<Part> parts);
+
+  /** Sets the contents aside, and leaves the store empty at {@link Position#NONE}. */
+  void discard(Runnable done);
+
+  /** Whether any read or background work has found damage. */
+  boolean damaged();
+
+  /** Why checkpoints are not being saved (such as a full disk), or null if all is well. */
+  @Nullable String trouble();
+}

@@ -1,0 +1,81 @@
+package dev.skald.core.replication;
+
+import dev.skald.core.port.Position;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/** One node's member of one shard's Raft group. Use it only on its loop. */
+public interface Replica {
+  /** The value of {@link #leader} when none is known. */
+  int NOBODY = -1;
+
+  /** What a replica needs from its shard. The shard may call the replica back from any of these. */
+  interface Owner {
+    /**
+     * Starts a frame that will reach the peer's {@link Replica#receive} at the first byte added.
+     */
+    Output newFrame(int capacity);
+
+    /** Gives every committed entry after the store's position, in order. Raft's own are empty. */
+    void apply(Position position, byte[] payload);
+
+    /** Whether to take no more entries for now, because applied ones are not yet checkpointed. */
+    boolean backlogged();
+
+    /** A peer's snapshot has replaced the store. Applying goes on from the store's position. */
+    void restored();
+
+    /** This replica leads, and has applied everything that came before its term. */
+    void leading(int term);
+
+    /**
+     * The term or its known leader has changed. Ends {@link #leading}, if that was an earlier term
+     * or this node no longer leads.
+     */
+    void leaderChanged(int term, int leader);
+  }
+
+  /** Applies what the log knows to be committed, then joins the group. */
+  void start();
+
+  /** Takes a frame from a peer. Throws {@code MalformedException} if it can't be read. */
+  void receive(int node, Input frame);
+
+  /**
+   * Appends an entry, if this replica leads in {@code term}. It is then either applied, in the
+   * order proposed and once two replicas have synced it, or the term ends.
+   */
+  boolean propose(int term, byte[] payload);
+
+  /** Sends what has built up. Called at the end of each round of the loop. */
+  void flush();
+
+  int leader();
+
+  /** Whether this replica has synced all that it may have acknowledged before it started. */
+  boolean caughtUp();
+
+  /** Whether this replica leads, and {@code node} is in touch, caught up and close behind. */
+  boolean canHandOverTo(int node);
+
+  /** Asks {@code node} to take over. Call it with nothing in flight, and propose nothing after. */
+  void handOver(int node);
+
+  /** Ends this replica's leadership, if any. */
+  void stepDown();
+
+  /** The store durably holds everything up to {@code index}. */
+  void checkpointed(long index);
+
+  /** The connection to {@code node} broke, so it has probably died. */
+  void suspect(int node);
+
+  /** An operator's word that {@code node} won't return: stop waiting to hear what it has. */
+  void assumeLost(int node);
+
+  /** What this replica is doing or waiting for, in a few words for an operator. */
+  String describe();
+
+  /** Stops for good. The log and the store stay open. */
+  void close();
+}

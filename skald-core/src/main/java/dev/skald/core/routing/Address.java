@@ -1,0 +1,75 @@
+package dev.skald.core.routing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The name of an object or a saga. */
+public final class Address {
+  /** The most bytes of UTF-8 in a key, an id or a schedule's name. */
+  public static final int MAX_KEY_BYTES = 512;
+
+  private final String type;
+  private final String key;
+  private final byte[] encoded;
+  private final int hash;
+
+  public Address(String type, String key) {
+    this.type = type;
+    this.key = key;
+    encoded = new Output(type.length() + key.length() + 12).string(type).string(key).toBytes();
+    hash = (int) (Bytes.hash(encoded, 0, encoded.length) >>> 34);
+  }
+
+  public static Address read(Input in) {
+    return new Address(in.string(), in.string());
+  }
+
+  /** Throws IllegalArgumentException unless {@code key} can be stored as it is. */
+  public static void checkKey(String what, String key) {
+    byte[] bytes = key.getBytes(UTF_8);
+    if (bytes.length == 0 || bytes.length > MAX_KEY_BYTES) {
+      throw new IllegalArgumentException(what + " must have 1 to " + MAX_KEY_BYTES + " bytes");
+    }
+    // Half a surrogate pair is encoded as "?", which would make two keys one.
+    if (!new String(bytes, UTF_8).equals(key)) {
+      throw new IllegalArgumentException(what + " must be valid Unicode");
+    }
+  }
+
+  public Output writeTo(Output out) {
+    return out.raw(encoded);
+  }
+
+  public String type() {
+    return type;
+  }
+
+  public String key() {
+    return key;
+  }
+
+  /** From 0 up to {@link Topology#HASHES}. */
+  public int hash() {
+    return hash;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Address address && Arrays.equals(encoded, address.encoded);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return type + "/" + key;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.skald.core.routing;
+
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/**
+ * The header of everything that nodes send each other: a byte for the kind, and four for the shard
+ * or the loop that it is for.
+ */
+public final class Frames {
+  /** The version of all frames, which nodes compare when they connect. */
+  public static final int VERSION = 1;
+
+  /** The most bytes in a frame. */
+  public static final int MAX_BYTES = 32 << 20;
+
+  /** Stored by position: add only at the end. */
+  public enum Kind {
+    /** Between the replicas of a shard. */
+    REPLICATION,
+    /** Messages on a channel. */
+    PARCEL,
+    /** A channel's high-water mark. */
+    RECEIPT,
+    /** Who leads a shard, for a node that guessed wrong. */
+    REDIRECT,
+    /** Clients' requests, for the leader. */
+    REQUEST,
+    /** The answers, for the loop that asked. */
+    RESPONSE
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  private Frames() {}
+
+  public static Output start(Kind kind, int target, int capacity) {
+    return new Output(capacity + 16).u8(kind.ordinal()).i32(target);
+  }
+
+  /** Reads the kind, and leaves {@code frame} at the target. */
+  public static Kind kind(Input frame) {
+    return frame.oneOf(KINDS);
+  }
+
+  /**
+   * Whether the network may deliver this frame twice. A request, as on TCP, arrives at most once.
+   */
+  public static boolean mayRepeat(byte[] frame) {
+    return kind(new Input(frame)) != Kind.REQUEST;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.skald.core.routing;
+
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/**
+ * What a client asks of one object, saga or shard. Unused strings and bodies are empty.
+ *
+ * @param name the handler, signal or cursor, as {@link Op} says
+ * @param after the idempotency key of a call to the same object that must have been handled first
+ * @param number a wait or a page size, as {@link Op} says
+ * @param trace a W3C traceparent, if the request is being traced
+ */
+public record Request(
+    Op op,
+    String type,
+    String key,
+    String name,
+    byte[] body,
+    String idempotencyKey,
+    String after,
+    int number,
+    String trace) {
+  /** The most bytes in a body, a message, a result or an object's state. */
+  public static final int MAX_BODY = 1 << 20;
+
+  /** Sent by position: add only at the end. */
+  public enum Op {
+    /** Runs the handler {@code name}. Answers 412 if {@code after} has not been handled. */
+    CALL,
+    /** Gives {@code {"state"}}. */
+    READ,
+    /**
+     * Gives {@code {"entries": [{"number", "time", "sender", "message", "key", "body", "outcome",
+     * "result"}], "next"}} for an object or a saga, newest first: {@code number} of them from the
+     * cursor {@code name}.
+     */
+    JOURNAL,
+    /** Starts a saga, and waits {@code number} milliseconds for its end. Answers as SAGA does. */
+    START,
+    /** Gives {@code {"status", "result"?, "step"?, "reason"?, "stalled"?}}. */
+    SAGA,
+    /** Gives a saga the signal {@code name}. Answers as SAGA does. */
+    SIGNAL,
+    /** Undoes a saga, unless it is decided. Answers as SAGA does, or 409 if it will complete. */
+    CANCEL,
+    /** Tries an object's or a saga's stalled work again now, even a handler that never returned. */
+    RETRY,
+    /**
+     * Settles the unknown call whose idempotency key is {@code name}, for its object or saga. The
+     * body is {@code {"applied": true, "result"?}} or {@code {"applied": false}}.
+     */
+    RESOLVE,
+    /**
+     * Gives {@code {"sagas": [{"type", "id", "status", "startedAt", "step"?, "stalled"?}],
+     * "next"}}: {@code number} running sagas of the shard {@code key}, from the cursor {@code
+     * name}.
+     */
+    RUNNING,
+    /**
+     * Gives {@code {"stalled": [{"type", "key", "what", "reason", "since", "failures"}], "next"}}
+     * for the shard {@code key}, paged as RUNNING is.
+     */
+    STALLED
+  }
+
+  private static final Op[] OPS = Op.values();
+
+  public static Request of(Op op, String type, String key) {
+    return new Request(op, type, key, "", Bytes.EMPTY, "", "", 0, "");
+  }
+
+  public static Request call(
+      String type, String key, String handler, byte[] body, String idempotencyKey) {
+    return new Request(Op.CALL, type, key, handler, body, idempotencyKey, "", 0, "");
+  }
+
+  public static Request start(String type, String id, byte[] body, int waitMillis) {
+    return new Request(Op.START, type, id, "", body, "", "", waitMillis, "");
+  }
+
+  public Request with(String name, byte[] body, int number) {
+    return new Request(op, type, key, name, body, idempotencyKey, after, number, trace);
+  }
+
+  public static Request read(Input in) {
+    return new Request(
+        in.oneOf(OPS),
+        in.string(),
+        in.string(),
+        in.string(),
+        in.bytes(),
+        in.string(),
+        in.string(),
+        in.varint(),
+        in.string());
+  }
+
+  public void writeTo(Output out) {
+    out.u8(op.ordinal()).string(type).string(key).string(name).bytes(body);
+    out.string(idempotencyKey).string(after).varint(number).string(trace);
+  }
+
+  public Address address() {
+    return new Address(type, key);
+  }
+
+  /** Whether {@code key} is a shard's id. */
+  public boolean forWholeShard() {
+    return op == Op.RUNNING || op == Op.STALLED;
+  }
+
+  /** Whether sending it twice does no more than sending it once. */
+  public boolean repeatable() {
+    return op != Op.CALL || !idempotencyKey.isEmpty();
+  }
+}

@@ -1,0 +1,57 @@
+package dev.skald.core.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Big-endian access to byte arrays, and the hash that places keys. */
+public final class Bytes {
+  @SuppressWarnings("MutablePublicArray") // Nothing in it can change.
+  public static final byte[] EMPTY = {};
+
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private Bytes() {}
+
+  public static int getInt(byte[] bytes, int at) {
+    return (int) INT.get(bytes, at);
+  }
+
+  public static long getLong(byte[] bytes, int at) {
+    return (long) LONG.get(bytes, at);
+  }
+
+  public static void setInt(byte[] bytes, int at, int value) {
+    INT.set(bytes, at, value);
+  }
+
+  public static void setLong(byte[] bytes, int at, long value) {
+    LONG.set(bytes, at, value);
+  }
+
+  /** Part of the stored format: changing it would move every object. */
+  public static long hash(byte[] bytes, int from, int length) {
+    long hash = length;
+    int end = from + length;
+    int at = from;
+    for (; at + 8 <= end; at += 8) {
+      hash = mix(hash ^ getLong(bytes, at));
+    }
+    long tail = 0;
+    for (; at < end; at++) {
+      tail = tail << 8 | (bytes[at] & 0xFF);
+    }
+    return mix(hash ^ tail);
+  }
+
+  /** Spreads every bit of {@code value} over the result. */
+  public static long mix(long value) {
+    long x = value + 0x9E3779B97F4A7C15L;
+    x = (x ^ x >>> 30) * 0xBF58476D1CE4E5B9L;
+    x = (x ^ x >>> 27) * 0x94D049BB133111EBL;
+    return x ^ x >>> 31;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.skald.core.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** Reads what {@link Output} wrote. Anything else throws {@link MalformedException}. */
+public final class Input {
+  private final byte[] bytes;
+  private final int end;
+  private int at;
+
+  public Input(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public Input(byte[] bytes, int from, int end) {
+    this.bytes = bytes;
+    this.at = from;
+    this.end = end;
+  }
+
+  public int position() {
+    return at;
+  }
+
+  public int remaining() {
+    return end - at;
+  }
+
+  public int u8() {
+    return bytes[skip(1)] & 0xFF;
+  }
+
+  public boolean bool() {
+    return u8() != 0;
+  }
+
+  public int i32() {
+    return Bytes.getInt(bytes, skip(4));
+  }
+
+  public long i64() {
+    return Bytes.getLong(bytes, skip(8));
+  }
+
+  public long varlong() {
+    long value = 0;
+    for (int shift = 0; shift < 64; shift += 7) {
+      int next = u8();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedException("a number has over 64 bits");
+  }
+
+  /** A number from 0 to {@link Integer#MAX_VALUE}. */
+  public int varint() {
+    long value = varlong();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new MalformedException("a number is out of range: " + value);
+    }
+    return (int) value;
+  }
+
+  /** The number of items that follow, each of at least one byte. */
+  public int count() {
+    int count = varint();
+    require(count);
+    return count;
+  }
+
+  /** One of {@code values}, written as its position in one byte. */
+  public <T> T oneOf(T[] values) {
+    int position = u8();
+    if (position >= values.length) {
+      throw new MalformedException("unknown kind " + position);
+    }
+    return values[position];
+  }
+
+  public byte[] bytes() {
+    return raw(varint());
+  }
+
+  public String string() {
+    int length = varint();
+    return length == 0 ? "" : new String(bytes, skip(length), length, UTF_8);
+  }
+
+  public byte[] raw(int length) {
+    int from = skip(length);
+    return length == 0 ? Bytes.EMPTY : Arrays.copyOfRange(bytes, from, at);
+  }
+
+  /** Passes over {@code length} bytes, and returns where they start. */
+  public int skip(int length) {
+    require(length);
+    at += length;
+    return at - length;
+  }
+
+  private void require(int length) {
+    if (length < 0 || length > end - at) {
+      throw new MalformedException("needed " + length + " bytes, but " + (end - at) + " are left");
+    }
+  }
+}

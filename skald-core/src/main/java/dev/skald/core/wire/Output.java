@@ -1,0 +1,96 @@
+package dev.skald.core.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** A growing buffer that {@link Input} reads back. Fixed-width numbers sort as their bytes do. */
+public final class Output {
+  private byte[] bytes;
+  private int size;
+
+  public Output(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The backing array, valid up to {@link #size} and until the next write. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public Output clear() {
+    size = 0;
+    return this;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  public Output u8(int value) {
+    reserve(1);
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  public Output bool(boolean value) {
+    return u8(value ? 1 : 0);
+  }
+
+  public Output i32(int value) {
+    reserve(4);
+    Bytes.setInt(bytes, size, value);
+    size += 4;
+    return this;
+  }
+
+  public Output i64(long value) {
+    reserve(8);
+    Bytes.setLong(bytes, size, value);
+    size += 8;
+    return this;
+  }
+
+  /** Seven bits a byte, so small numbers are short and negative ones take ten bytes. */
+  public Output varint(long value) {
+    reserve(10);
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    bytes[size++] = (byte) rest;
+    return this;
+  }
+
+  /** The bytes, after their length. */
+  public Output bytes(byte[] value) {
+    return varint(value.length).raw(value);
+  }
+
+  public Output string(String value) {
+    return value.isEmpty() ? u8(0) : bytes(value.getBytes(UTF_8));
+  }
+
+  /** The bytes alone. */
+  public Output raw(byte[] value) {
+    return raw(value, 0, value.length);
+  }
+
+  public Output raw(byte[] value, int from, int length) {
+    reserve(length);
+    System.arraycopy(value, from, bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  private void reserve(int more) {
+    if (more > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
+    }
+  }
+}
