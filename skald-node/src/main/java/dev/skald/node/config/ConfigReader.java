@@ -1,0 +1,186 @@
+package dev.skald.node.config;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.skald.core.port.Settings;
+import dev.skald.node.config.NodeConfig.Identity;
+import dev.skald.node.config.NodeConfig.Member;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tools.jackson.core.JacksonException;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Turns a TOML file into a {@link NodeConfig}. */
+final class ConfigReader {
+  private static final int VERSION = 1;
+
+  private final Path file;
+
+  private ConfigReader(Path file) {
+    this.file = file;
+  }
+
+  static NodeConfig read(Path file) {
+    String text = TextFiles.read(file);
+    try {
+      Table root = new Table(new TomlMapper().readTree(text), "");
+      return new ConfigReader(file.toAbsolutePath()).config(root);
+    } catch (JacksonException e) {
+      String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+      throw new ConfigException(file + line + ": not valid TOML: " + e.getOriginalMessage(), e);
+    } catch (ConfigException e) {
+      throw new ConfigException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private NodeConfig config(Table root) {
+    if (root.has("version") && root.number("version", 0, Integer.MAX_VALUE) != VERSION) {
+      throw root.wrong("version", "must be " + VERSION + " for this release");
+    }
+    root.allowing(
+        "version",
+        "cluster",
+        "node",
+        "shards",
+        "data",
+        "loops",
+        "memory",
+        "retention",
+        "handlerTimeout",
+        "retainedLog",
+        "traces",
+        "peer",
+        "http",
+        "nodes",
+        "app");
+    List<Member> nodes = members(root);
+    int node = nodes.stream().map(Member::name).toList().indexOf(root.text("node"));
+    if (node < 0) {
+      throw root.wrong("node", "must be the name of one of the [[nodes]]");
+    }
+    Runtime runtime = Runtime.getRuntime();
+    return new NodeConfig(
+        root.parsed("cluster", ConfigReader::name),
+        node,
+        nodes,
+        root.number("shards", 1, 65_536),
+        path(root, "data", "data"),
+        root.has("loops") ? root.number("loops", 1, 256) : runtime.availableProcessors(),
+        root.size("memory", Math.min(runtime.maxMemory(), 4L << 30), "128MiB"),
+        root.duration("retention", Settings.DEFAULT.retention(), "1s"),
+        root.duration("handlerTimeout", Duration.ofSeconds(2), "100ms"),
+        root.size("retainedLog", 1L << 30, "1MiB"),
+        peer(root.table("peer"), nodes.get(node)),
+        http(root.table("http"), nodes.get(node)),
+        root.has("traces") ? root.parsed("traces", ConfigReader::url) : null,
+        root.table("app").all());
+  }
+
+  private static List<Member> members(Table root) {
+    List<Member> members = new ArrayList<>();
+    Set<Object> seen = new HashSet<>();
+    for (Table table : root.tables("nodes")) {
+      table.allowing("name", "peer", "http");
+      Member member =
+          new Member(
+              table.parsed("name", ConfigReader::name),
+              table.parsed("peer", Endpoint::parse),
+              table.parsed("http", ConfigReader::url));
+      if (!seen.add(member.name())) {
+        throw table.wrong("name", "is the same as an earlier node's");
+      }
+      if (!seen.add(member.peer())) {
+        throw table.wrong("peer", "is the same as an earlier node's");
+      }
+      members.add(member);
+    }
+    if (members.isEmpty() || members.size() == 2) {
+      throw root.wrong("nodes", "must list one node, or at least three");
+    }
+    return List.copyOf(members);
+  }
+
+  private NodeConfig.Peer peer(Table table, Member self) {
+    table.allowing("listen", "authority", "certificate", "key");
+    return new NodeConfig.Peer(
+        table.has("listen") ? table.parsed("listen", Endpoint::parse) : self.peer(),
+        path(table, "authority", "authority.crt"),
+        identity(table));
+  }
+
+  private NodeConfig.Http http(Table table, Member self) {
+    table.allowing(
+        "listen",
+        "tls",
+        "tlsByProxy",
+        "certificate",
+        "key",
+        "clientTokens",
+        "adminTokens",
+        "maxConnections");
+    URI own = self.http();
+    int port = own.getPort() >= 0 ? own.getPort() : own.getScheme().equals("https") ? 443 : 80;
+    Endpoint listen =
+        table.has("listen")
+            ? table.parsed("listen", Endpoint::parse)
+            : new Endpoint(own.getHost(), port);
+    boolean tls = table.flag("tls");
+    if (!table.flag("tlsByProxy") && !tls && !listen.loopback()) {
+      throw table.wrong(
+          "tls",
+          "must be true to listen on "
+              + listen
+              + ", or tokens would travel in the clear; if a proxy in front provides TLS, set"
+              + " http.tlsByProxy = true");
+    }
+    if (!tls && (table.has("certificate") || table.has("key"))) {
+      throw table.wrong("tls", "must be true when http.certificate or http.key is given");
+    }
+    return new NodeConfig.Http(
+        listen,
+        tls ? identity(table) : null,
+        path(table, "clientTokens", "client.tokens"),
+        path(table, "adminTokens", "admin.tokens"),
+        table.has("maxConnections")
+            ? table.number("maxConnections", 1, 10_000_000)
+            : defaultConnections());
+  }
+
+  /** Leaves the rest of the process's files to stores, peers and outgoing calls. */
+  private static int defaultConnections() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? (int) Math.min(unix.getMaxFileDescriptorCount() / 2, 50_000)
+        : 10_000;
+  }
+
+  private Identity identity(Table table) {
+    return new Identity(path(table, "certificate", "node.crt"), path(table, "key", "node.key"));
+  }
+
+  private Path path(Table table, String key, String fallback) {
+    return (table.has(key)
+            ? table.parsed(key, file::resolveSibling)
+            : file.resolveSibling(fallback))
+        .normalize();
+  }
+
+  private static String name(String text) {
+    if (!text.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,39}")) {
+      throw new ConfigException("a name has 1 to 40 letters, digits, dots, - or _");
+    }
+    return text;
+  }
+
+  private static URI url(String text) {
+    URI uri = URI.create(text);
+    if (uri.getHost() == null || !text.matches("https?://.*")) {
+      throw new ConfigException("\"" + text + "\" is not http://HOST:PORT or https://HOST:PORT");
+    }
+    return uri;
+  }
+}

@@ -1,0 +1,127 @@
+package dev.skald.node.config;
+
+import dev.skald.core.port.Settings;
+import dev.skald.core.routing.Topology;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's configuration file, checked, with its defaults filled in and its paths absolute.
+ * docs/configuration.md describes each key.
+ *
+ * @param node this node's place in {@code nodes}
+ * @param memory the bytes that the node's buffers and caches are sized from
+ * @param retainedLog the bytes of log kept for replicas that lag
+ * @param traces an OTLP/HTTP address for spans
+ * @param app the application's own settings
+ */
+public record NodeConfig(
+    String cluster,
+    int node,
+    List<Member> nodes,
+    int shards,
+    Path data,
+    int loops,
+    long memory,
+    Duration retention,
+    Duration handlerTimeout,
+    long retainedLog,
+    Peer peer,
+    Http http,
+    @Nullable URI traces,
+    Map<String, String> app) {
+  /** A node of the cluster, as this one reaches it. */
+  public record Member(String name, Endpoint peer, URI http) {}
+
+  /** A certificate chain and its private key, in PEM files. */
+  public record Identity(Path certificate, Path key) {}
+
+  /** How this node meets its peers. */
+  public record Peer(Endpoint listen, Path authority, Identity identity) {}
+
+  /** How this node meets its clients. */
+  public record Http(
+      Endpoint listen,
+      @Nullable Identity tls,
+      Path clientTokens,
+      Path adminTokens,
+      int maxConnections) {}
+
+  /** Throws {@link ConfigException} if the file is missing or wrong. */
+  public static NodeConfig load(Path file) {
+    return ConfigReader.read(file);
+  }
+
+  public String name() {
+    return nodes.get(node).name();
+  }
+
+  /** A setting of the application that must be there. */
+  public String app(String key) {
+    String value = app.get(key);
+    if (value == null) {
+      throw new ConfigException("The configuration needs \"" + key + "\" under [app]");
+    }
+    return value;
+  }
+
+  public Topology topology() {
+    return Topology.even(nodes.size(), shards);
+  }
+
+  /** What every node and every data folder of the cluster must agree on. */
+  public String clusterIdentity() {
+    return clusterIdentity(cluster, nodes.size(), shards);
+  }
+
+  /** The counts are part of it because they decide where each object is. */
+  public static String clusterIdentity(String cluster, int nodes, int shards) {
+    return cluster + "-" + nodes + "n-" + shards + "s";
+  }
+
+  /** Replicas' logs in memory may take a quarter of {@link #memory}. */
+  public Settings settings() {
+    int replicas = Math.max(1, topology().shardsOn(node).size());
+    long checkpoint = Math.clamp(memory / 4 / 3 / replicas, 1 << 20, 64 << 20);
+    return new Settings(retention, (int) checkpoint, Settings.DEFAULT.queueWindow());
+  }
+
+  /** The bytes for the stores' caches and buffers. */
+  public long storeMemory() {
+    return memory / 4;
+  }
+
+  /** The bytes for clients' requests and answers under way. */
+  public long httpMemory() {
+    return memory / 16;
+  }
+
+  /** The bytes for frames that wait to be sent. */
+  public long peerMemory() {
+    return memory / 16;
+  }
+
+  /** This configuration, serving clients on another port. */
+  public NodeConfig withHttpPort(int port) {
+    Endpoint listen = new Endpoint(http.listen.host(), port);
+    return new NodeConfig(
+        cluster,
+        node,
+        nodes,
+        shards,
+        data,
+        loops,
+        memory,
+        retention,
+        handlerTimeout,
+        retainedLog,
+        peer,
+        new Http(listen, http.tls, http.clientTokens, http.adminTokens, http.maxConnections),
+        traces,
+        app);
+  }
+}

@@ -1,0 +1,150 @@
+package dev.skald.node.config;
+
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/** One table of a configuration file, whose values are read by type with errors that name them. */
+final class Table {
+  private static final Pattern QUANTITY = Pattern.compile("(\\d{1,9}) ?([a-z]+)");
+  private static final Map<String, Long> SIZES =
+      Map.of("mib", 1L << 20, "gib", 1L << 30, "mb", 1_000_000L, "gb", 1_000_000_000L);
+  private static final Map<String, Long> TIMES =
+      Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
+
+  private final JsonNode values;
+  private final String prefix;
+
+  Table(JsonNode values, String prefix) {
+    this.values = values;
+    this.prefix = prefix;
+  }
+
+  /** Rejects every other key. */
+  Table allowing(String... keys) {
+    for (String key : values.propertyNames()) {
+      if (!List.of(keys).contains(key)) {
+        throw wrong(key, "is not a known key; the keys here are " + String.join(", ", keys));
+      }
+    }
+    return this;
+  }
+
+  boolean has(String key) {
+    return values.has(key);
+  }
+
+  Table table(String key) {
+    JsonNode value = has(key) ? values.get(key) : JsonNodeFactory.instance.objectNode();
+    if (!value.isObject()) {
+      throw wrong(key, "must be a table, headed [" + key + "]");
+    }
+    return new Table(value, prefix + key + ".");
+  }
+
+  List<Table> tables(String key) {
+    JsonNode list = required(key);
+    if (!list.isArray() || !list.valueStream().allMatch(JsonNode::isObject)) {
+      throw wrong(key, "must be tables, each headed [[" + key + "]]");
+    }
+    List<Table> tables = new ArrayList<>();
+    for (JsonNode value : list) {
+      tables.add(new Table(value, prefix + key + "[" + (tables.size() + 1) + "]."));
+    }
+    return tables;
+  }
+
+  String text(String key) {
+    JsonNode value = required(key);
+    if (!value.isString() || value.asString().isBlank()) {
+      throw wrong(key, "must be text in quotes, and not empty");
+    }
+    return value.asString();
+  }
+
+  <T> T parsed(String key, Function<String, T> parser) {
+    String text = text(key);
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw wrong(key, "is wrong: " + e.getMessage());
+    }
+  }
+
+  boolean flag(String key) {
+    if (has(key) && !values.get(key).isBoolean()) {
+      throw wrong(key, "must be true or false, without quotes");
+    }
+    return has(key) && values.get(key).booleanValue();
+  }
+
+  int number(String key, int min, int max) {
+    JsonNode value = required(key);
+    if (!value.isInt() || value.intValue() < min || value.intValue() > max) {
+      throw wrong(key, "must be a whole number from " + min + " to " + max + ", not " + value);
+    }
+    return value.intValue();
+  }
+
+  long size(String key, long fallback, String least) {
+    return has(key) ? quantity(key, SIZES, "MiB, GiB, MB or GB", least, "65536GiB") : fallback;
+  }
+
+  Duration duration(String key, Duration fallback, String least) {
+    return has(key)
+        ? Duration.of(quantity(key, TIMES, "ms, s, m, h or d", least, "3650d"), ChronoUnit.MILLIS)
+        : fallback;
+  }
+
+  /** Every value, as text. */
+  Map<String, String> all() {
+    Map<String, String> all = new LinkedHashMap<>();
+    for (Map.Entry<String, JsonNode> entry : values.properties()) {
+      if (!entry.getValue().isValueNode()) {
+        throw wrong(entry.getKey(), "must be text, a number, true or false");
+      }
+      all.put(entry.getKey(), entry.getValue().asString());
+    }
+    return Map.copyOf(all);
+  }
+
+  ConfigException wrong(String key, String problem) {
+    return new ConfigException(prefix + key + " " + problem);
+  }
+
+  private long quantity(
+      String key, Map<String, Long> units, String names, String least, String most) {
+    JsonNode value = required(key);
+    long amount = value.isString() ? amount(value.asString(), units) : -1;
+    if (amount < amount(least, units) || amount > amount(most, units)) {
+      throw wrong(
+          key,
+          "must be from \"%s\" to \"%s\": a whole number of %s, in quotes; not %s"
+              .formatted(least, most, names, value));
+    }
+    return amount;
+  }
+
+  private static long amount(String text, Map<String, Long> units) {
+    Matcher parts = QUANTITY.matcher(text.strip().toLowerCase(Locale.ROOT));
+    return parts.matches()
+        ? Long.parseLong(parts.group(1)) * units.getOrDefault(parts.group(2), -1L)
+        : -1;
+  }
+
+  private JsonNode required(String key) {
+    if (!has(key)) {
+      throw wrong(key, "is missing");
+    }
+    return values.get(key);
+  }
+}
