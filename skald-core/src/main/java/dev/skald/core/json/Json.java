@@ -1,14 +1,91 @@
 package dev.skald.core.json;
 
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.type.TypeFactory;
 
-/** Turns applications' values into JSON and back. */
+/**
+ * JSON whose type is not known in advance; {@link Codec} is for the rest. An empty body reads as
+ * {@code {}}, and every failure is a {@link BadJsonException}.
+ */
 public final class Json {
-  private static final JsonMapper MAPPER = JsonMapper.builder().build();
+  private static final byte[] EMPTY_OBJECT = {'{', '}'};
+  private static final ObjectWriter WRITER = Mappers.STORE.writer();
+  private static final ObjectReader TREES = Mappers.TREE.readerFor(JsonNode.class);
 
   private Json() {}
 
-  public static byte[] write(Object value) {
-    return MAPPER.writeValueAsBytes(value);
+  /** The mapper behind {@link #read}, for trees and generic types. It throws as Jackson does. */
+  public static JsonMapper mapper() {
+    return Mappers.LENIENT;
+  }
+
+  public static byte[] write(@Nullable Object value) {
+    return write(WRITER, value);
+  }
+
+  static byte[] write(ObjectWriter writer, @Nullable Object value) {
+    try {
+      return writer.writeValueAsBytes(value);
+    } catch (JacksonException e) {
+      throw Problems.writing(e);
+    }
+  }
+
+  /** Any well-formed JSON without duplicate fields. */
+  public static JsonNode tree(byte[] json) {
+    return read(TREES, json);
+  }
+
+  /** Reads another system's JSON, ignoring fields that {@code type} lacks. */
+  public static <T> T read(byte[] json, Class<T> type) {
+    return read(Mappers.LENIENT.readerFor(type), json);
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals") // The reader was made for T.
+  static <T> T read(ObjectReader reader, byte[] json) {
+    try {
+      return reader.readValue(orEmptyObject(json));
+    } catch (JacksonException e) {
+      throw Problems.reading(e);
+    }
+  }
+
+  /** What {@code of} passes to {@code genericInterface} at {@code index}; Object if it is raw. */
+  public static JavaType typeArgument(Class<?> of, Class<?> genericInterface, int index) {
+    TypeFactory types = Mappers.STORE.getTypeFactory();
+    JavaType[] arguments = types.findTypeParameters(types.constructType(of), genericInterface);
+    return index < arguments.length ? arguments[index] : types.constructType(Object.class);
+  }
+
+  /**
+   * A hash that tells a repeat of a request from another request. White space, a byte order mark,
+   * escapes and the order of fields don't change it. It is stored, so it must never change.
+   */
+  public static long fingerprint(byte[] json) {
+    try {
+      return Fingerprint.of(orEmptyObject(json));
+    } catch (JacksonException e) {
+      throw Problems.reading(e);
+    }
+  }
+
+  private static byte[] orEmptyObject(byte[] json) {
+    boolean hasMark =
+        json.length >= 3
+            && json[0] == (byte) 0xEF
+            && json[1] == (byte) 0xBB
+            && json[2] == (byte) 0xBF;
+    for (int i = hasMark ? 3 : 0; i < json.length; i++) {
+      if (json[i] != ' ' && json[i] != '\n' && json[i] != '\r' && json[i] != '\t') {
+        return json;
+      }
+    }
+    return EMPTY_OBJECT;
   }
 }

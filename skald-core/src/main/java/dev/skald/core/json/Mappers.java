@@ -1,0 +1,136 @@
+package dev.skald.core.json;
+
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JacksonModule;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.introspect.AccessorNamingStrategy;
+import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.AnnotatedField;
+import tools.jackson.databind.introspect.AnnotatedMethod;
+import tools.jackson.databind.introspect.DefaultAccessorNamingStrategy;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.type.LogicalType;
+
+/** Jackson's settings, once for each source of JSON. */
+final class Mappers {
+  static final int MAX_CLIENT_DEPTH = 64;
+  private static final int MAX_DEPTH = 500;
+
+  /** For clients' bodies: nothing is guessed. */
+  static final JsonMapper CLIENT =
+      builder(MAX_CLIENT_DEPTH)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          .withCoercionConfig(
+              LogicalType.Textual,
+              text ->
+                  text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+          .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
+          .addModule(records(true))
+          .build();
+
+  /** For what Skald writes and reads back. */
+  static final JsonMapper STORE =
+      builder(MAX_DEPTH)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .addModule(records(false))
+          .build();
+
+  /** For JSON that is passed on: a fraction keeps its digits. */
+  static final JsonMapper TREE =
+      builder(MAX_DEPTH)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
+
+  /** For other systems' answers. */
+  static final JsonMapper LENIENT =
+      builder(MAX_DEPTH).disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+
+  private Mappers() {}
+
+  private static JsonMapper.Builder builder(int maxDepth) {
+    JsonFactory factory =
+        JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .streamReadConstraints(
+                StreamReadConstraints.builder().maxNestingDepth(maxDepth).build())
+            .build();
+    return JsonMapper.builder(factory)
+        .accessorNaming(new ComponentsOnly())
+        .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY);
+  }
+
+  private static JacksonModule records(boolean strict) {
+    return new SimpleModule("records")
+        .setDeserializerModifier(
+            new ValueDeserializerModifier() {
+              @Override
+              public ValueDeserializer<?> modifyDeserializer(
+                  DeserializationConfig config,
+                  BeanDescription.Supplier bean,
+                  ValueDeserializer<?> standard) {
+                return RecordReader.canRead(bean.getBeanClass())
+                    ? new RecordReader(bean.getType(), strict)
+                    : standard;
+              }
+            });
+  }
+
+  /** Keeps a record's helpers, such as {@code isEmpty()}, from becoming fields. */
+  private static final class ComponentsOnly extends DefaultAccessorNamingStrategy.Provider {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public AccessorNamingStrategy forRecord(MapperConfig<?> config, AnnotatedClass record) {
+      return new AccessorNamingStrategy() {
+        @Override
+        public @Nullable String findNameForRegularGetter(AnnotatedMethod method, String name) {
+          return Arrays.stream(record.getRawType().getRecordComponents())
+                  .anyMatch(component -> component.getName().equals(name))
+              ? name
+              : null;
+        }
+
+        @Override
+        public @Nullable String findNameForIsGetter(AnnotatedMethod method, String name) {
+          return null;
+        }
+
+        @Override
+        public @Nullable String findNameForMutator(AnnotatedMethod method, String name) {
+          return null;
+        }
+
+        @Override
+        public String modifyFieldName(AnnotatedField field, String name) {
+          return name;
+        }
+      };
+    }
+  }
+}

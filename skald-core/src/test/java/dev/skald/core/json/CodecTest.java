@@ -1,0 +1,199 @@
+package dev.skald.core.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CodecTest {
+  record Line(String sku, long quantity) {
+    Line {
+      if (quantity < 0) {
+        throw new IllegalArgumentException("quantity must not be negative");
+      }
+    }
+  }
+
+  record Cart(List<Line> lines, @Nullable String note, Optional<Integer> gift) {
+    public boolean isEmpty() {
+      return lines.isEmpty();
+    }
+
+    public String getNote() {
+      return "a helper";
+    }
+  }
+
+  record Tree(@Nullable Tree child) {}
+
+  record Limits(int low, int high) {}
+
+  record Account(long balance, String currency, Limits limits, List<Limits> past) {}
+
+  enum Colour {
+    RED
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  @JsonSubTypes({@JsonSubTypes.Type(Circle.class), @JsonSubTypes.Type(Dot.class)})
+  sealed interface Shape {}
+
+  record Circle(double radius) implements Shape {}
+
+  record Dot() implements Shape {}
+
+  record Box<T>(T content) {}
+
+  record Mixed(
+      @JsonProperty("made_at") Instant madeAt,
+      Colour colour,
+      Map<String, Shape> shapes,
+      Box<Line> box,
+      Shape one) {}
+
+  private static byte[] json(String text) {
+    return text.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'lines':[                                  | not valid JSON
+          {'lines':[]} {}                             | more after its JSON
+          {'lines':[]} x                              | not valid JSON
+          {'lines':[],'lines':[]}                     | duplicate field: "lines"
+          {'lines':[],'Note':''}                      | "Note" is unknown; the fields are [lines, note, gift]
+          ``                                          | "lines" is required
+          null                                        | The body must not be null
+          []                                          | The body must be an object
+          {'lines':null}                              | "lines" must not be null
+          {'lines':{}}                                | "lines" must be an array
+          {'lines':[null]}                            | "lines[0]" must not be null
+          {'lines':[{'sku':'a'}]}                     | "lines[0].quantity" is required
+          {'lines':[{'sku':'a','quantity':null}]}     | "lines[0].quantity" must not be null
+          {'lines':[{'sku':'a','quantity':1.0}]}      | "lines[0].quantity" must be a whole number
+          {'lines':[{'sku':'a','quantity':'1'}]}      | "lines[0].quantity" must be a whole number
+          {'lines':[{'sku':'a','quantity':''}]}       | "lines[0].quantity" must be a whole number
+          {'lines':[{'sku':'a','quantity':true}]}     | "lines[0].quantity" must be a whole number
+          {'lines':[{'quantity':9223372036854775808}]}| "lines[0].quantity" is out of range
+          {'lines':[],'gift':2147483648}              | "gift" is out of range
+          {'lines':[{'sku':1,'quantity':1}]}          | "lines[0].sku" must be a string
+          {'lines':[],'note':false}                   | "note" must be a string
+          {'lines':[],'note':'\\ud800'}               | "note" is not valid Unicode
+          {'lines':[{'sku':'a','quantity':-1}]}       | "lines[0]": quantity must not be negative
+          """)
+  void aClientIsToldWhatIsWrong(String body, String message) {
+    assertThatThrownBy(() -> Codec.of(Cart.class).fromClient(json(body)))
+        .isInstanceOf(BadJsonException.class)
+        .hasMessageContaining(message)
+        .message()
+        .doesNotContain("java", "jackson", "CodecTest");
+  }
+
+  @Test
+  void optionalFieldsMayBeLeftOutAndHelpersAreNotFields() {
+    Codec<Cart> codec = Codec.of(Cart.class);
+    Cart cart = codec.fromClient(json("\uFEFF{'lines':[{'sku':'é😀','quantity':2}]}\r\n"));
+    assertThat(cart).isEqualTo(new Cart(List.of(new Line("é😀", 2)), null, Optional.empty()));
+    assertThat(codec.write(cart))
+        .isEqualTo(json("{'lines':[{'sku':'é😀','quantity':2}],'note':null,'gift':null}"));
+    assertThat(codec.fromClient(codec.write(cart))).isEqualTo(cart);
+  }
+
+  @Test
+  void nestingIsLimitedForClientsOnly() {
+    Codec<Tree> codec = Codec.of(Tree.class);
+    byte[] deepest = json("{'child':".repeat(64) + "null" + "}".repeat(64));
+    byte[] deeper = json("{'child':".repeat(65) + "null" + "}".repeat(65));
+    assertThat(codec.write(codec.fromClient(deepest))).isEqualTo(deepest);
+    assertThatThrownBy(() -> codec.fromClient(deeper)).hasMessageContaining("nested too deeply");
+    assertThat(codec.write(codec.fromStore(deeper))).isEqualTo(deeper);
+  }
+
+  @Test
+  void storedStateGainsFieldsButNeverLosesThem() {
+    Codec<Account> codec =
+        Codec.withDefaults(new Account(0, "EUR", new Limits(1, 9), List.of(new Limits(7, 7))));
+    assertThat(codec.fromStore(json("{'balance':5,'limits':{'low':2},'past':[{'low':3}]}")))
+        .isEqualTo(new Account(5, "EUR", new Limits(2, 9), List.of(new Limits(3, 0))));
+    assertThat(codec.fromStore(json("{'currency':null}")).currency()).isNull();
+    assertThat(Codec.of(Account.class).fromStore(json("{}")))
+        .isEqualTo(new Account(0, "", null, List.of()));
+    assertThatThrownBy(() -> codec.fromStore(json("{'owner':'x'}")))
+        .hasMessageContaining("\"owner\" is unknown");
+  }
+
+  @Test
+  void richerTypesSurviveARoundTrip() {
+    Codec<Mixed> codec = Codec.of(Mixed.class);
+    Mixed mixed =
+        new Mixed(
+            Instant.ofEpochMilli(1),
+            Colour.RED,
+            Map.of("c", new Circle(1.5)),
+            new Box<>(new Line("a", 1)),
+            new Dot());
+    assertThat(new String(codec.write(mixed), UTF_8)).contains("\"made_at\":\"1970-");
+    assertThat(codec.fromClient(codec.write(mixed))).isEqualTo(mixed);
+    assertThat(codec.fromStore(Json.write(mixed))).isEqualTo(mixed);
+  }
+
+  @Test
+  void voidIsNull() {
+    Codec<Void> codec = Codec.of(Void.class);
+    assertThat(codec.write(null)).isEqualTo(json("null"));
+    assertThat(codec.fromStore(json("null"))).isNull();
+    assertThat(codec.fromClient(json(""))).isNull();
+  }
+
+  @Test
+  void typeArgumentsKeepTheirGenerics() {
+    abstract class Lines implements Supplier<List<Line>> {}
+    Codec<Object> codec = Codec.of(Json.typeArgument(Lines.class, Supplier.class, 0));
+    assertThat(codec.fromStore(codec.write(List.of(new Line("a", 1)))))
+        .isEqualTo(List.of(new Line("a", 1)));
+  }
+
+  @Test
+  void otherSystemsMaySendMore() {
+    assertThat(Json.read(json("{'sku':'a','more':[1]}"), Line.class)).isEqualTo(new Line("a", 0));
+    assertThat(Json.write(Json.tree(json("[1.10, 'a']")))).isEqualTo(json("[1.10,'a']"));
+  }
+
+  @Test
+  void fingerprintsFollowMeaningAndNeverChange() {
+    long plain = Json.fingerprint(json("{'a':1,'b':['x',null]}"));
+    assertThat(Json.fingerprint(json("\uFEFF{ 'b': ['\\u0078', null],\r\n'a': 1 }")))
+        .isEqualTo(plain);
+    assertThat(Json.fingerprint(json(""))).isEqualTo(Json.fingerprint(json("{}")));
+    assertThat(
+            List.of(
+                    "{'a':1,'b':2}",
+                    "{'a':2,'b':1}",
+                    "{'a':'1','b':2}",
+                    "[1,2]",
+                    "[2,1]",
+                    "[[1],2]")
+                .stream()
+                .map(text -> Json.fingerprint(json(text))))
+        .doesNotHaveDuplicates();
+    assertThatThrownBy(() -> Json.fingerprint(json("{'a':[1")))
+        .isInstanceOf(BadJsonException.class);
+    assertThat(plain).isEqualTo(1345421497664451562L); // The stored format depends on it.
+  }
+}
