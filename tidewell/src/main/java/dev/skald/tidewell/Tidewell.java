@@ -1,0 +1,29 @@
+package dev.skald.tidewell;
+
+import dev.skald.api.App;
+import dev.skald.api.Service;
+import java.net.URI;
+import java.util.List;
+
+/** The marketplace as a Skald application. */
+public final class Tidewell {
+  private Tidewell() {}
+
+  /** Pays through the provider at that address, with no limit on calls. */
+  public static App app(URI provider) {
+    return app(provider, 0, 0);
+  }
+
+  /** With limits on the whole cluster's calls to the provider; 0 is no limit. */
+  public static App app(URI provider, int maxPerSecond, int maxInFlight) {
+    return App.named("tidewell")
+        .object("stock", new Stock(0, 0))
+        .object("wallet", new Wallet(0, 0))
+        .object("order", new Order(null))
+        .object("customer", new Customer(0, 0, 0, 0, List.of()))
+        .saga(Checkout.SAGA)
+        .service(
+            Service.of("payments", Payments.class, Payments.at(provider))
+                .withLimits(maxPerSecond, maxInFlight));
+  }
+}
