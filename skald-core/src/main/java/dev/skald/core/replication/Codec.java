@@ -1,0 +1,207 @@
+package dev.skald.core.replication;
+
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
+import dev.skald.core.replication.Message.Accepted;
+import dev.skald.core.replication.Message.Append;
+import dev.skald.core.replication.Message.Chunk;
+import dev.skald.core.replication.Message.Offer;
+import dev.skald.core.replication.Message.Probe;
+import dev.skald.core.replication.Message.Pull;
+import dev.skald.core.replication.Message.Rejected;
+import dev.skald.core.replication.Message.Report;
+import dev.skald.core.replication.Message.Resigned;
+import dev.skald.core.replication.Message.TakeOver;
+import dev.skald.core.replication.Message.Vote;
+import dev.skald.core.replication.Message.VoteWanted;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** Messages as bytes. {@code Frames.VERSION} covers this format. */
+final class Codec {
+  /** The most entries in an {@link Append}. */
+  static final int MAX_ENTRIES = 1024;
+
+  /** Far beyond any real term or index, and far enough from overflow to add to. */
+  private static final int MAX_TERM = 1 << 30;
+
+  private static final long MAX_NUMBER = 1L << 62;
+  private static final int APPEND_HEADER_BYTES = 37;
+  private static final int ENTRY_HEADER_BYTES = 8;
+  private static final int SMALL_MESSAGE_BYTES = 40;
+
+  /** Sent by position: add only at the end. */
+  private enum Kind {
+    APPEND,
+    ACCEPTED,
+    REJECTED,
+    VOTE_WANTED,
+    VOTE,
+    TAKE_OVER,
+    RESIGNED,
+    PROBE,
+    REPORT,
+    OFFER,
+    PULL,
+    CHUNK
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  private Codec() {}
+
+  /** The encoded size: exact for an {@link Append}, and a guess for the rest. */
+  static int size(Message message) {
+    if (message instanceof Append append) {
+      int size = APPEND_HEADER_BYTES;
+      for (Log.Entry entry : append.entries()) {
+        size += ENTRY_HEADER_BYTES + entry.payload().length;
+      }
+      return size;
+    }
+    return SMALL_MESSAGE_BYTES + (message instanceof Chunk chunk ? chunk.bytes().length : 0);
+  }
+
+  static void write(Message message, Output out) {
+    switch (message) {
+      case Append m -> {
+        put(start(out, Kind.APPEND).i32(m.term()).i64(m.round()), m.previous());
+        out.i64(m.committed()).i32(m.entries().size());
+        for (Log.Entry entry : m.entries()) {
+          out.i32(entry.term()).i32(entry.payload().length).raw(entry.payload());
+        }
+      }
+      case Accepted m ->
+          start(out, Kind.ACCEPTED)
+              .i32(m.term())
+              .i64(m.round())
+              .i64(m.index())
+              .bool(m.full())
+              .bool(m.electable());
+      case Rejected m -> start(out, Kind.REJECTED).i32(m.term()).i64(m.round()).i64(m.hint());
+      case VoteWanted m ->
+          put(start(out, Kind.VOTE_WANTED).i32(m.term()), m.last())
+              .bool(m.trial())
+              .bool(m.sticky());
+      case Vote m -> start(out, Kind.VOTE).i32(m.term()).bool(m.trial()).bool(m.granted());
+      case TakeOver m -> put(start(out, Kind.TAKE_OVER).i32(m.term()), m.last());
+      case Resigned m -> start(out, Kind.RESIGNED).i32(m.term());
+      case Probe m -> start(out, Kind.PROBE).i64(m.nonce());
+      case Report m -> put(start(out, Kind.REPORT).i64(m.nonce()).i32(m.term()), m.last());
+      case Offer m -> {
+        put(start(out, Kind.OFFER).i32(m.term()).i64(m.id()), m.position());
+        out.varint(m.parts().size());
+        m.parts().forEach(part -> out.string(part.name()).i64(part.size()));
+      }
+      case Pull m -> put(start(out, Kind.PULL), m);
+      case Chunk m ->
+          put(start(out, Kind.CHUNK), m.pull()).i32(checksum(m.bytes())).bytes(m.bytes());
+    }
+  }
+
+  /** Reads all that is left of {@code in}, or throws {@link MalformedException}. */
+  static Message read(Input in) {
+    Message message =
+        switch (in.oneOf(KINDS)) {
+          case APPEND -> append(in);
+          case ACCEPTED -> new Accepted(term(in), number(in), number(in), in.bool(), in.bool());
+          case REJECTED -> new Rejected(term(in), number(in), number(in));
+          case VOTE_WANTED -> new VoteWanted(term(in), position(in), in.bool(), in.bool());
+          case VOTE -> new Vote(term(in), in.bool(), in.bool());
+          case TAKE_OVER -> new TakeOver(term(in), position(in));
+          case RESIGNED -> new Resigned(term(in));
+          case PROBE -> new Probe(in.i64());
+          case REPORT -> new Report(in.i64(), term(in), position(in));
+          case OFFER -> new Offer(term(in), number(in), position(in), parts(in));
+          case PULL -> pull(in);
+          case CHUNK -> chunk(in);
+        };
+    require(in.remaining() == 0, "bytes follow the message");
+    return message;
+  }
+
+  private static Append append(Input in) {
+    int term = term(in);
+    long round = number(in);
+    Position previous = position(in);
+    long committed = number(in);
+    int count = in.i32();
+    require(count >= 0 && count <= MAX_ENTRIES, "the number of entries is out of range");
+    List<Log.Entry> entries = new ArrayList<>(count);
+    int previousTerm = previous.term();
+    for (int i = 1; i <= count; i++) {
+      int entryTerm = term(in);
+      require(entryTerm >= previousTerm && entryTerm <= term, "an entry's term is out of order");
+      int length = in.i32();
+      require(length <= Log.MAX_PAYLOAD, "an entry is too large");
+      entries.add(new Log.Entry(previous.index() + i, entryTerm, previousTerm, in.raw(length)));
+      previousTerm = entryTerm;
+    }
+    return new Append(term, round, previous, committed, entries);
+  }
+
+  private static List<Store.Part> parts(Input in) {
+    List<Store.Part> parts = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      parts.add(new Store.Part(in.string(), number(in)));
+    }
+    return parts;
+  }
+
+  private static Pull pull(Input in) {
+    return new Pull(term(in), number(in), in.varint(), number(in));
+  }
+
+  private static Chunk chunk(Input in) {
+    Pull pull = pull(in);
+    int checksum = in.i32();
+    byte[] bytes = in.bytes();
+    require(checksum == checksum(bytes), "a snapshot's chunk fails its checksum");
+    return new Chunk(pull, bytes);
+  }
+
+  private static Position position(Input in) {
+    return new Position(term(in), number(in));
+  }
+
+  private static int term(Input in) {
+    int term = in.i32();
+    require(term >= 0 && term <= MAX_TERM, "a term is out of range");
+    return term;
+  }
+
+  private static long number(Input in) {
+    long number = in.i64();
+    require(number >= 0 && number <= MAX_NUMBER, "a number is out of range");
+    return number;
+  }
+
+  private static Output start(Output out, Kind kind) {
+    return out.u8(kind.ordinal());
+  }
+
+  private static Output put(Output out, Position position) {
+    return out.i32(position.term()).i64(position.index());
+  }
+
+  private static Output put(Output out, Pull pull) {
+    return out.i32(pull.term()).i64(pull.id()).varint(pull.part()).i64(pull.offset());
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+
+  private static void require(boolean condition, String problem) {
+    if (!condition) {
+      throw new MalformedException(problem);
+    }
+  }
+}

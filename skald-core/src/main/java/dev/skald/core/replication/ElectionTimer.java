@@ -1,0 +1,85 @@
+package dev.skald.core.replication;
+
+/** Says when a replica should stand. Replicas take turns, so that votes seldom split. */
+final class ElectionTimer {
+  /** Lets the preferred leader win the first election. */
+  private static final long HEAD_START = 500;
+
+  private static final long TURN = 50;
+  private static final long NOISE = 20;
+  private static final long TRIAL = 100;
+  private static final long FIRST_ELECTION = 200;
+  private static final int MAX_DOUBLINGS = 4;
+
+  private final Seat seat;
+  private final Runnable due;
+  private long deadline;
+  private int lastLeader = Replica.NOBODY;
+  private int elections;
+  private int yieldedInTerm;
+
+  /** {@code due} may be run early, and must ask {@link #expired}. */
+  ElectionTimer(Seat seat, Runnable due) {
+    this.seat = seat;
+    this.due = due;
+    deadline = seat.now() + (turn() == 0 ? 0 : HEAD_START + stagger());
+  }
+
+  /** If the time has come, says so once, and allows a short while for a pre-vote. */
+  boolean expired() {
+    if (seat.now() < deadline) {
+      return false;
+    }
+    deadline = seat.now() + TRIAL + random(TRIAL);
+    return true;
+  }
+
+  /** Arranges a call for a deadline that falls before the next tick. */
+  void tick() {
+    long left = deadline - seat.now();
+    if (left < Timing.TICK) {
+      seat.after(Math.max(0, left), due);
+    }
+  }
+
+  void heard(int leader) {
+    lastLeader = leader;
+    elections = 0;
+    deadline = seat.now() + Timing.LEADER_TIMEOUT + stagger();
+  }
+
+  /** Stands after {@code millis} and its turn, unless a leader is heard first. */
+  void hurry(long millis) {
+    deadline = Math.min(deadline, seat.now() + millis + stagger());
+    tick();
+  }
+
+  /** Gives an election time to finish, and more each time, in case disks or links are slow. */
+  void electionBegan() {
+    long patience = FIRST_ELECTION << Math.min(elections++, MAX_DOUBLINGS);
+    deadline = seat.now() + patience + random(patience);
+  }
+
+  /** Lets a peer go first, but once a term: it may be unable to hear the answers. */
+  void grantedTrial(int term) {
+    if (term > yieldedInTerm) {
+      yieldedInTerm = term;
+      deadline = Math.max(deadline, seat.now() + FIRST_ELECTION + stagger());
+    }
+  }
+
+  private long stagger() {
+    return turn() * TURN + random(NOISE);
+  }
+
+  /** This replica's place in the order of preference, leaving out the leader being replaced. */
+  private int turn() {
+    int place = seat.spec.nodes().indexOf(seat.node);
+    int replaced = seat.spec.nodes().indexOf(lastLeader);
+    return replaced >= 0 && replaced < place ? place - 1 : place;
+  }
+
+  private long random(long bound) {
+    return seat.loop.random().nextLong(bound);
+  }
+}

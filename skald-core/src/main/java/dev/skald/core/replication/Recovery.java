@@ -1,0 +1,129 @@
+package dev.skald.core.replication;
+
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the log at a start: applies what is known to be committed, and collects the rest. */
+final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+  private static final int READ_BYTES = 2 << 20;
+  private static final long POLL_MILLIS = 5;
+
+  /** How far the owner has got, and the entries after that. */
+  record Result(Position applied, List<Log.Entry> rest) {
+    Position last() {
+      return rest.isEmpty() ? applied : new Position(rest.getLast().term(), rest.getLast().index());
+    }
+  }
+
+  private final Seat seat;
+  private final Log log;
+  private final Replica.Owner owner;
+  private final Consumer<Result> done;
+  private final Position stored;
+  private final List<Log.Entry> rest = new ArrayList<>();
+  private Position applied;
+  private Position last;
+
+  Recovery(Seat seat, Replica.Owner owner, Consumer<Result> done) {
+    this.seat = seat;
+    this.log = seat.log;
+    this.owner = owner;
+    this.done = done;
+    stored = seat.store.position();
+    applied = stored;
+    last = stored;
+  }
+
+  void start() {
+    if (log.synced() < log.written()) {
+      // An earlier replica in this process left writes that can't be read yet.
+      seat.after(POLL_MILLIS, this::start);
+    } else if (log.firstIndex() > log.lastIndex()) {
+      finish();
+    } else if (log.lastIndex() < stored.index() || log.firstIndex() > stored.index() + 1) {
+      dropLog();
+    } else if (log.lastIndex() == stored.index()) {
+      read(stored.index(), this::checkLastEntry);
+    } else {
+      readOn();
+    }
+  }
+
+  /** A checkpoint can outrun the log, which may then end in entries that were being replaced. */
+  private void checkLastEntry(List<Log.Entry> entries) {
+    if (!entries.isEmpty() && entries.getFirst().term() == stored.term()) {
+      finish();
+    } else {
+      dropLog();
+    }
+  }
+
+  private void readOn() {
+    if (last.index() >= log.lastIndex()) {
+      finish();
+    } else if (owner.backlogged()) {
+      seat.after(POLL_MILLIS, this::readOn);
+    } else {
+      read(last.index() + 1, this::take);
+    }
+  }
+
+  private void take(List<Log.Entry> entries) {
+    if (entries.isEmpty()) {
+      endEarly();
+      return;
+    }
+    for (Log.Entry entry : entries) {
+      if (entry.index() != last.index() + 1 || entry.previousTerm() != last.term()) {
+        endEarly();
+        return;
+      }
+      last = new Position(entry.term(), entry.index());
+      if (entry.index() > log.committedIndex()) {
+        rest.add(entry);
+        continue;
+      }
+      applied = last;
+      owner.apply(last, entry.payload());
+      if (seat.closed()) {
+        return;
+      }
+    }
+    readOn();
+  }
+
+  private void endEarly() {
+    LOG.warn("Shard {}: the log can't be followed past {}, so it ends there", seat.spec.id(), last);
+    if (last.equals(stored)) {
+      dropLog();
+    } else {
+      finish();
+    }
+  }
+
+  private void dropLog() {
+    log.clear();
+    finish();
+  }
+
+  private void finish() {
+    done.accept(new Result(applied, rest));
+  }
+
+  private void read(long from, Consumer<List<Log.Entry>> then) {
+    log.read(
+        from,
+        READ_BYTES,
+        entries -> {
+          if (!seat.closed()) {
+            then.accept(entries);
+          }
+        });
+  }
+}

@@ -1,0 +1,78 @@
+package dev.skald.core.replication;
+
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.Store;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.wire.Output;
+import java.util.List;
+
+/** A replica's place in its group: who it is, its disk, its loop and the way to its peers. */
+final class Seat {
+  final int node;
+  final ShardSpec spec;
+  final List<Integer> peers;
+  final Loop loop;
+  final Log log;
+  final Store store;
+  private final Replica.Owner owner;
+
+  /** The room that the owner's frames have beyond what is asked for. */
+  private int spareBytes;
+
+  private boolean closed;
+
+  Seat(int node, ShardSpec spec, Loop loop, Log log, Store store, Replica.Owner owner) {
+    if (!spec.nodes().contains(node)) {
+      throw new IllegalArgumentException("node " + node + " is not one of " + spec.nodes());
+    }
+    this.node = node;
+    this.spec = spec;
+    this.peers = spec.nodes().stream().filter(member -> member != node).toList();
+    this.loop = loop;
+    this.log = log;
+    this.store = store;
+    this.owner = owner;
+  }
+
+  long now() {
+    return loop.millis();
+  }
+
+  /** Runs {@code task} after a delay, unless the replica has closed by then. */
+  void after(long millis, Runnable task) {
+    loop.schedule(
+        millis,
+        () -> {
+          if (!closed) {
+            task.run();
+          }
+        });
+  }
+
+  void send(int peer, Message message) {
+    loop.send(peer, encode(message));
+  }
+
+  void broadcast(Message message) {
+    byte[] frame = encode(message);
+    peers.forEach(peer -> loop.send(peer, frame));
+  }
+
+  /** Asks for a buffer that an append will fill exactly, which saves copying its payloads twice. */
+  byte[] encode(Message message) {
+    int capacity = Math.max(0, Codec.size(message) - spareBytes);
+    Output out = owner.newFrame(capacity);
+    spareBytes = Math.max(0, out.array().length - out.size() - capacity);
+    Codec.write(message, out);
+    return out.size() == out.array().length ? out.array() : out.toBytes();
+  }
+
+  boolean closed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,160 @@
+package dev.skald.core.replication;
+
+import dev.skald.core.port.Store;
+import dev.skald.core.replication.Message.Chunk;
+import dev.skald.core.replication.Message.Offer;
+import dev.skald.core.replication.Message.Pull;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.MalformedException;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Pulls one offered snapshot, a few chunks at a time, into an import. */
+final class SnapshotReceiver {
+  /** The most chunks that are asked for and not yet written. */
+  private static final int WINDOW = 4;
+
+  /** With 256 KB chunks and ten ticks a second, 80 MB/s. */
+  private static final int CHUNKS_PER_TICK = 32;
+
+  private static final long RETRY_MILLIS = 300;
+
+  private static final class Slot {
+    final Pull pull;
+    final int length;
+    byte @Nullable [] bytes;
+
+    Slot(Pull pull, int length) {
+      this.pull = pull;
+      this.length = length;
+      this.bytes = length == 0 ? Bytes.EMPTY : null;
+    }
+  }
+
+  final Offer offer;
+  private final Seat seat;
+  private final int peer;
+  private final Store.Import target;
+  private final Runnable complete;
+  private final ArrayDeque<Slot> slots = new ArrayDeque<>();
+  private int part;
+  private long offset;
+  private int writes;
+  private int allowance = CHUNKS_PER_TICK;
+  private long received;
+  private long progressAt;
+  private long retriedAt;
+  private boolean pulling = true;
+
+  /** {@code complete} runs when all is written, and must {@link #install} or {@link #abandon}. */
+  SnapshotReceiver(Seat seat, int peer, Offer offer, Runnable complete) {
+    this.seat = seat;
+    this.peer = peer;
+    this.offer = offer;
+    this.complete = complete;
+    target = seat.store.beginImport(offer.parts());
+    progressAt = seat.now();
+    retriedAt = progressAt;
+  }
+
+  boolean pulling() {
+    return pulling;
+  }
+
+  long percent() {
+    return 100 * received / Math.max(1, offer.parts().stream().mapToLong(Store.Part::size).sum());
+  }
+
+  void take(Chunk chunk) {
+    for (Slot slot : slots) {
+      if (slot.bytes == null && slot.pull.equals(chunk.pull())) {
+        if (chunk.bytes().length != slot.length) {
+          throw new MalformedException("a snapshot's chunk has the wrong length");
+        }
+        slot.bytes = chunk.bytes();
+        received += slot.length;
+        progressAt = seat.now();
+      }
+    }
+    advance();
+  }
+
+  void tick() {
+    long now = seat.now();
+    if (writes == 0 && now - progressAt >= 2 * SnapshotSender.IDLE_MILLIS) {
+      abandon();
+    } else if (now - Math.max(progressAt, retriedAt) >= RETRY_MILLIS) {
+      retriedAt = now;
+      slots.forEach(this::ask);
+    }
+    allowance = CHUNKS_PER_TICK;
+    advance();
+  }
+
+  /** Asks for more, and writes what has arrived in order. */
+  void advance() {
+    while (pulling
+        && part < offer.parts().size()
+        && slots.size() + writes < WINDOW
+        && allowance > 0) {
+      askForNext();
+    }
+    while (pulling && !slots.isEmpty()) {
+      byte[] bytes = slots.element().bytes;
+      if (bytes == null) {
+        return;
+      }
+      writes++;
+      target.append(slots.remove().pull.part(), bytes, this::written);
+    }
+    if (pulling && writes == 0 && part == offer.parts().size()) {
+      complete.run();
+    }
+  }
+
+  void install(Consumer<Boolean> done) {
+    pulling = false;
+    target.install(done);
+  }
+
+  void abandon() {
+    if (pulling) {
+      pulling = false;
+      slots.clear();
+      target.abandon();
+    }
+  }
+
+  private void askForNext() {
+    Store.Part current = offer.parts().get(part);
+    Slot slot =
+        new Slot(
+            new Pull(offer.term(), offer.id(), part, offset),
+            SnapshotSender.chunkLength(current, offset));
+    slots.add(slot);
+    allowance--;
+    offset += slot.length;
+    if (offset == current.size()) {
+      part++;
+      offset = 0;
+    }
+    ask(slot);
+  }
+
+  private void ask(Slot slot) {
+    if (slot.bytes == null) {
+      seat.send(peer, slot.pull);
+    }
+  }
+
+  private void written(boolean ok) {
+    writes--;
+    progressAt = seat.now();
+    if (ok) {
+      advance();
+    } else {
+      abandon();
+    }
+  }
+}

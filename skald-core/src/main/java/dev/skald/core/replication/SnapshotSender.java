@@ -1,0 +1,106 @@
+package dev.skald.core.replication;
+
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
+import dev.skald.core.replication.Message.Chunk;
+import dev.skald.core.replication.Message.Offer;
+import dev.skald.core.replication.Message.Pull;
+import dev.skald.core.wire.MalformedException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Offers the store's latest checkpoint to one follower, and serves the chunks that it pulls. */
+final class SnapshotSender {
+  static final int CHUNK_BYTES = 256 << 10;
+
+  /** An export that nobody pulls for this long is given up. */
+  static final long IDLE_MILLIS = 5000;
+
+  /** Pulls beyond this many reads at once are dropped, and asked for again. */
+  private static final int MAX_READS = 8;
+
+  private final Seat seat;
+  private final int peer;
+  private final int term;
+  private final long id;
+  private Store.@Nullable Export export;
+  private long activeAt;
+  private int reads;
+  private boolean closed;
+
+  SnapshotSender(Seat seat, int peer, int term, long id) {
+    this.seat = seat;
+    this.peer = peer;
+    this.term = term;
+    this.id = id;
+  }
+
+  static int chunkLength(Store.Part part, long offset) {
+    return (int) Math.min(CHUNK_BYTES, part.size() - offset);
+  }
+
+  void start() {
+    seat.store.export(
+        made -> {
+          export = made;
+          activeAt = seat.now();
+          if (closed || made == null) {
+            close();
+          } else {
+            offer(made);
+          }
+        });
+  }
+
+  /** Null until the export is ready. */
+  @Nullable Position position() {
+    return export == null ? null : export.position();
+  }
+
+  /** Repeats an offer that may have been lost. Returns false once it has given up. */
+  boolean tick() {
+    long idle = seat.now() - activeAt;
+    if (export != null && idle >= IDLE_MILLIS) {
+      close();
+    } else if (export != null && idle >= Timing.TICK) {
+      offer(export);
+    }
+    return !closed;
+  }
+
+  void serve(Pull pull) {
+    if (export == null || pull.id() != id || reads == MAX_READS) {
+      return;
+    }
+    List<Store.Part> parts = export.parts();
+    if (pull.part() >= parts.size() || pull.offset() >= parts.get(pull.part()).size()) {
+      throw new MalformedException("a pull is outside the snapshot");
+    }
+    activeAt = seat.now();
+    reads++;
+    export.read(
+        pull.part(),
+        pull.offset(),
+        chunkLength(parts.get(pull.part()), pull.offset()),
+        bytes -> {
+          reads--;
+          if (bytes == null) {
+            close();
+          } else if (!closed) {
+            seat.send(peer, new Chunk(pull, bytes));
+          }
+        });
+  }
+
+  void close() {
+    closed = true;
+    if (export != null) {
+      export.close();
+      export = null;
+    }
+  }
+
+  private void offer(Store.Export offered) {
+    seat.send(peer, new Offer(term, id, offered.position(), offered.parts()));
+  }
+}

@@ -1,0 +1,88 @@
+package dev.skald.core.replication;
+
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Position;
+import org.jspecify.annotations.Nullable;
+
+/** The end of the log, in memory: all that is not yet applied, and a little that is. */
+final class Tail {
+  /** Applied entries are kept within these limits, for a follower that is slightly behind. */
+  private static final int KEPT_BYTES = 2 << 20;
+
+  private static final int KEPT_ENTRIES = 512;
+
+  private Log.Entry[] ring = new Log.Entry[16];
+  private Position before;
+  private Position last;
+  private long bytes;
+
+  Tail(Position before) {
+    this.before = before;
+    this.last = before;
+  }
+
+  Position last() {
+    return last;
+  }
+
+  boolean holds(long index) {
+    return index > before.index() && index <= last.index();
+  }
+
+  /** An entry that this {@link #holds}. */
+  Log.Entry get(long index) {
+    return ring[slot(index, ring)];
+  }
+
+  /** The position at {@code index}, or null if that is outside what is in memory. */
+  @Nullable Position positionAt(long index) {
+    if (holds(index)) {
+      return new Position(get(index).term(), index);
+    }
+    return index == before.index() ? before : null;
+  }
+
+  /** Adds an entry in place of any at or after its index. */
+  Log.Entry put(long index, int term, byte[] payload) {
+    if (index <= before.index() || index > last.index() + 1) {
+      throw new IllegalStateException(
+          "entry " + index + " is not within " + before + " to " + last);
+    }
+    for (long replaced = index; replaced <= last.index(); replaced++) {
+      remove(replaced);
+    }
+    if (index - before.index() > ring.length) {
+      Log.Entry[] larger = new Log.Entry[2 * ring.length];
+      for (long kept = before.index() + 1; kept < index; kept++) {
+        larger[slot(kept, larger)] = get(kept);
+      }
+      ring = larger;
+    }
+    int previousTerm = holds(index - 1) ? get(index - 1).term() : before.term();
+    Log.Entry entry = new Log.Entry(index, term, previousTerm, payload);
+    ring[slot(index, ring)] = entry;
+    bytes += payload.length;
+    last = new Position(term, index);
+    return entry;
+  }
+
+  /** Forgets the oldest entries, up to {@code applied} at most, while over the limits. */
+  void trim(long applied) {
+    while (before.index() < applied
+        && (bytes > KEPT_BYTES || last.index() - before.index() > KEPT_ENTRIES)) {
+      long oldest = before.index() + 1;
+      before = new Position(get(oldest).term(), oldest);
+      remove(oldest);
+    }
+  }
+
+  @SuppressWarnings("NullAway") // Slots outside the held range are never read.
+  private void remove(long index) {
+    bytes -= get(index).payload().length;
+    ring[slot(index, ring)] = null;
+  }
+
+  private static int slot(long index, Log.Entry[] ring) {
+    return (int) (index & (ring.length - 1));
+  }
+}

@@ -1,0 +1,24 @@
+package dev.skald.core.replication;
+
+/** The times, in milliseconds, that decide how soon a group replaces its leader. */
+final class Timing {
+  /** Between heartbeats, probes and checks for anything overdue. */
+  static final long TICK = 100;
+
+  /** The silence after which a follower stands, and a leader without a majority steps down. */
+  static final long LEADER_TIMEOUT = 800;
+
+  /** How long after hearing a leader a follower refuses to help replace it. */
+  static final long LOYALTY = 700;
+
+  /** How long a hand-over may take before the leader simply steps down. */
+  static final long HAND_OVER = 300;
+
+  /** A sync this late bars standing, and makes a leader yield to a follower that is ahead. */
+  static final long SLOW_SYNC = 1000;
+
+  /** A sync this late counts as a failed disk, however the others are doing. */
+  static final long STUCK_SYNC = 5000;
+
+  private Timing() {}
+}
