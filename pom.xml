@@ -22,6 +22,7 @@
     <module>skald-cli</module>
     <module>tidewell</module>
     <module>skald-verify</module>
+    <module>skald-dist</module>
     <module>simulation</module>
     <module>system-tests</module>
   </modules>

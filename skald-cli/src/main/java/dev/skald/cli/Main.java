@@ -1,0 +1,78 @@
+package dev.skald.cli;
+
+import dev.skald.cli.local.DownCommand;
+import dev.skald.cli.local.Example;
+import dev.skald.cli.local.InitCommand;
+import dev.skald.cli.local.Release;
+import dev.skald.cli.local.RenewCommand;
+import dev.skald.cli.local.UpCommand;
+import dev.skald.cli.local.UpgradeCommand;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The root of the command line. It exits with 0, with 1 on a failure, or with 2 on bad usage. */
+@Command(
+    name = "skald",
+    description = "Sharded durable objects, and sagas that finish or are undone.",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    versionProvider = Main.Version.class,
+    synopsisSubcommandLabel = "COMMAND")
+public final class Main {
+  private Main() {}
+
+  /** The commands, with {@code example} as the application to run when none is named. */
+  public static CommandLine commandLine(Example example, List<Class<?>> more) {
+    CommandLine root =
+        new CommandLine(new Main())
+            .addSubcommand(new InitCommand(example))
+            .addSubcommand(new UpCommand(example))
+            .addSubcommand(new DownCommand())
+            .addSubcommand(new UpgradeCommand())
+            .addSubcommand(new RenewCommand());
+    more.forEach(root::addSubcommand);
+    return root.setExpandAtFiles(false)
+        .setParameterExceptionHandler(Main::badUsage)
+        .setExecutionExceptionHandler(Main::failed);
+  }
+
+  private static int badUsage(CommandLine.ParameterException e, String[] args) {
+    CommandLine command = e.getCommandLine();
+    if (args.length == 0) {
+      command.usage(command.getErr());
+    } else {
+      command.getErr().println("skald: " + e.getMessage());
+      CommandLine.UnmatchedArgumentException.printSuggestions(e, command.getErr());
+      command.getErr().println("See: " + command.getCommandSpec().qualifiedName() + " --help");
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  /** Mistakes and the machine's refusals get one line. Anything else is a bug, and gets a trace. */
+  private static int failed(Exception e, CommandLine command, CommandLine.ParseResult parsed)
+      throws Exception {
+    Exception cause = e instanceof UncheckedIOException wrapped ? wrapped.getCause() : e;
+    String message =
+        switch (cause) {
+          case NoSuchFileException missing -> missing.getFile() + " does not exist";
+          case AccessDeniedException denied -> "no permission for " + denied.getFile();
+          case IOException io -> io.getMessage();
+          case IllegalArgumentException mistake -> mistake.getMessage();
+          case null, default -> throw e;
+        };
+    command.getErr().println("skald: " + message);
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Skald " + Release.version()};
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package dev.skald.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.Codec;
+import dev.skald.core.json.Json;
+import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.TextFiles;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code cluster.json}: what tools need to start a cluster's nodes and to call them.
+ *
+ * @param dir the folder that the paths in this file were written for
+ * @param separateHosts whether the nodes belong on other machines
+ * @param provider the simulated payment provider, if the cluster has its own
+ */
+record ClusterFile(
+    int version,
+    String dir,
+    String token,
+    String adminToken,
+    String authority,
+    boolean separateHosts,
+    List<Node> nodes,
+    @Nullable Provider provider) {
+  static final int VERSION = 1;
+
+  /** Something that {@code up} starts. Its command runs it in the foreground. */
+  sealed interface Program {
+    String name();
+
+    URI http();
+
+    List<String> command();
+
+    Path log(Path dir);
+  }
+
+  record Node(String name, URI http, String config, String dataDir, List<String> command)
+      implements Program {
+    @Override
+    public Path log(Path dir) {
+      return dir.resolve(name).resolve("node.log");
+    }
+  }
+
+  record Provider(URI http, List<String> command) implements Program {
+    @Override
+    public String name() {
+      return "provider";
+    }
+
+    @Override
+    public Path log(Path dir) {
+      return dir.resolve("provider.log");
+    }
+  }
+
+  static Path in(Path dir) {
+    return dir.resolve("cluster.json");
+  }
+
+  /** If the folder has been moved or restored elsewhere, the paths follow it. */
+  static ClusterFile read(Path dir) throws IOException {
+    if (!Files.exists(in(dir))) {
+      throw new ConfigException(dir + " holds no cluster; make one with: skald init --dir " + dir);
+    }
+    ClusterFile file;
+    try {
+      byte[] json = TextFiles.read(in(dir)).getBytes(UTF_8);
+      if (Json.tree(json).path("version").asInt(0) != VERSION) {
+        throw new BadJsonException("this release reads only \"version\": " + VERSION);
+      }
+      file = Codec.of(ClusterFile.class).fromClient(json);
+    } catch (BadJsonException e) {
+      throw new ConfigException(in(dir) + ": " + e.getMessage(), e);
+    }
+    String now = dir.toRealPath().toString();
+    return file.dir.equals(now) ? file : file.movedTo(now);
+  }
+
+  /** Replaces the file atomically. It holds tokens, so only its owner may read it. */
+  void write() throws IOException {
+    Path draft = Files.createTempFile(Path.of(dir), "cluster", ".tmp");
+    String json = Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsString(this);
+    Files.writeString(draft, json + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    Files.move(draft, in(Path.of(dir)), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** The provider first, since the nodes call it. */
+  List<Program> programs() {
+    return Stream.<Program>concat(Stream.ofNullable(provider), nodes.stream()).toList();
+  }
+
+  ClusterFile withClasspath(String classpath) {
+    return rewritten(
+        dir, UnaryOperator.identity(), old -> JavaCommand.withClasspath(old, classpath));
+  }
+
+  private ClusterFile movedTo(String newDir) {
+    UnaryOperator<String> move =
+        path -> path.replace(dir + File.separator, newDir + File.separator);
+    return rewritten(newDir, move, old -> old.stream().map(move).toList());
+  }
+
+  private ClusterFile rewritten(
+      String newDir, UnaryOperator<String> path, UnaryOperator<List<String>> command) {
+    return new ClusterFile(
+        version,
+        newDir,
+        token,
+        adminToken,
+        path.apply(authority),
+        separateHosts,
+        nodes.stream()
+            .map(
+                node ->
+                    new Node(
+                        node.name,
+                        node.http,
+                        path.apply(node.config),
+                        path.apply(node.dataDir),
+                        command.apply(node.command)))
+            .toList(),
+        provider == null ? null : new Provider(provider.http, command.apply(provider.command)));
+  }
+
+  @Override
+  public String toString() {
+    return "the cluster in " + dir; // Not its tokens.
+  }
+}

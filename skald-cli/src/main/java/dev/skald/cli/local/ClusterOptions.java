@@ -1,0 +1,240 @@
+package dev.skald.cli.local;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.setup.ClusterSetup;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that {@code init} and {@code up} share, and the cluster that they describe. */
+final class ClusterOptions {
+  private static final int DEFAULT_NODES = 3;
+  private static final int DEFAULT_PORT = 9000;
+  private static final long SMALLEST_HEAP = 256L << 20;
+  private static final long LARGEST_HEAP = 4L << 30;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "1, or 3 or more. Default: 3.")
+  private @Nullable Integer nodes;
+
+  @Option(
+      names = "--port",
+      paramLabel = "BASE",
+      description = "Node i serves on BASE+10i, and meets peers on the next port. Default: 9000.")
+  private @Nullable Integer port;
+
+  @Option(
+      names = "--provider",
+      paramLabel = "URL",
+      description = "Tidewell's payment provider. Default: a simulated one on port BASE.")
+  private @Nullable URI provider;
+
+  @Option(
+      names = "--main",
+      paramLabel = "CLASS",
+      description = "Your application's main class. Default: Tidewell.")
+  private @Nullable String mainClass;
+
+  @Option(
+      names = "--classpath",
+      paramLabel = "PATH",
+      description = "Your application's jars and folders, as for java -cp. Skald's are added.")
+  private @Nullable String classpath;
+
+  @Option(names = "--app", paramLabel = "KEY=VALUE", description = "A setting of the application.")
+  private Map<String, String> app = new LinkedHashMap<>();
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "HOST",
+      split = ",",
+      description = "One machine for each node, instead of loopback. Clients then use HTTPS.")
+  private List<String> hosts = new ArrayList<>();
+
+  @Option(
+      names = "--tls-by-proxy",
+      description = "With --hosts: serve plain HTTP, because a proxy in front provides TLS.")
+  private boolean tlsByProxy;
+
+  @Option(names = "--shards", paramLabel = "N", description = "In all. Default: 4 for each node.")
+  private @Nullable Integer shards;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description =
+          "Each node's heap, such as 2GiB. Default: its share of half the machine, up to 4GiB.")
+  private @Nullable String memory;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "TIME",
+      description = "How long keys, finished sagas and journals are kept. Default: 24h.")
+  private @Nullable String retention;
+
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "Each node's event loops. Default: one a core.")
+  private @Nullable String loops;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A top-level key of node.toml.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
+  /** Writes the cluster's folder. {@code cluster.json} comes last, and marks it as complete. */
+  ClusterFile create(Path folder, Example example) throws IOException {
+    check(folder);
+    List<String> jvm = JavaCommand.words(System.getenv().getOrDefault("SKALD_JAVA_OPTS", ""));
+    String main = mainClass == null ? example.mainClass() : mainClass;
+    Libraries libraries = new Libraries(classpath);
+    libraries.requireClass(main);
+    boolean ownProvider = provider == null && mainClass == null;
+    URI providerUri = ownProvider ? URI.create("http://127.0.0.1:" + basePort()) : provider;
+
+    Path dir = Files.createDirectories(folder).toRealPath();
+    ClusterSetup.Cluster cluster = setup(providerUri).write(dir);
+    String installed = libraries.installIn(dir);
+    List<ClusterFile.Node> members = new ArrayList<>();
+    for (ClusterSetup.Node node : cluster.nodes()) {
+      members.add(
+          new ClusterFile.Node(
+              node.name(),
+              node.http(),
+              node.config().toString(),
+              node.dataDir().toString(),
+              JavaCommand.node(heap(node), jvm, installed, main, node.config())));
+    }
+    ClusterFile file =
+        new ClusterFile(
+            ClusterFile.VERSION,
+            dir.toString(),
+            cluster.token(),
+            cluster.adminToken(),
+            cluster.authority().toString(),
+            !hosts.isEmpty(),
+            members,
+            ownProvider
+                ? new ClusterFile.Provider(
+                    requireNonNull(providerUri),
+                    JavaCommand.provider(installed, example.providerClass(), basePort()))
+                : null);
+    file.write();
+    return file;
+  }
+
+  /** An option can't change a cluster that exists, so one that disagrees with it is a mistake. */
+  void requireMatch(ClusterFile cluster) {
+    ClusterFile.Node first = cluster.nodes().getFirst();
+    NodeConfig config = NodeConfig.load(Path.of(first.config()));
+    match("--nodes", nodes, cluster.nodes().size());
+    match("--port", port, first.http().getPort() - 10);
+    match("--shards", shards, config.shards());
+    match("--provider", provider, config.app().get("provider"));
+    match("--main", mainClass, JavaCommand.mainClassOf(first.command()));
+  }
+
+  /** Whether any option was given that only a new cluster heeds. */
+  boolean hasSettings() {
+    return classpath != null || !app.isEmpty() || !allSettings().isEmpty();
+  }
+
+  boolean separateHosts() {
+    return !hosts.isEmpty();
+  }
+
+  private static void match(String option, @Nullable Object given, @Nullable Object actual) {
+    if (given != null && !given.toString().equals(String.valueOf(actual))) {
+      throw new ConfigException(
+          "This cluster was made with %s %s, not %s; use another --dir for a new one"
+              .formatted(option, actual, given));
+    }
+  }
+
+  private void check(Path folder) throws IOException {
+    require(!Files.exists(ClusterFile.in(folder)), folder + " already holds a cluster");
+    require(!Files.isRegularFile(folder), folder + " is a file, not a folder");
+    require(
+        !folder.toAbsolutePath().toString().contains(File.pathSeparator),
+        "Java can't load code from a folder with " + File.pathSeparator + " in its path");
+    require(classpath == null || mainClass != null, "--classpath needs --main");
+    require(!tlsByProxy || separateHosts(), "--tls-by-proxy needs --hosts");
+    require(
+        !separateHosts() || nodes == null || nodes == hosts.size(),
+        "--nodes must equal the number of --hosts");
+    require(
+        !separateHosts() || provider != null || mainClass != null,
+        "--hosts needs --provider, because the simulated provider serves only its own machine");
+    require(
+        provider == null
+            || (provider.getHost() != null && provider.toString().matches("https?://[^?#]*")),
+        "--provider must be a URL such as http://127.0.0.1:8999");
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new ConfigException(otherwise);
+    }
+  }
+
+  private ClusterSetup setup(@Nullable URI providerUri) {
+    ClusterSetup setup =
+        separateHosts()
+            ? ClusterSetup.onHosts(hosts, basePort())
+            : ClusterSetup.onLoopback(nodeCount(), basePort());
+    if (shards != null) {
+      setup = setup.shards(shards);
+    }
+    if (tlsByProxy) {
+      setup = setup.tlsByProxy();
+    }
+    for (Map.Entry<String, String> setting : allSettings().entrySet()) {
+      setup = setup.set(setting.getKey(), setting.getValue());
+    }
+    Map<String, String> application = new LinkedHashMap<>(app);
+    if (providerUri != null) {
+      application.put("provider", providerUri.toString());
+    }
+    return setup.app(application);
+  }
+
+  private Map<String, String> allSettings() {
+    Map<String, String> all = new LinkedHashMap<>(settings);
+    all.compute("memory", (key, old) -> memory == null ? old : memory);
+    all.compute("retention", (key, old) -> retention == null ? old : retention);
+    all.compute("loops", (key, old) -> loops == null ? old : loops);
+    return all;
+  }
+
+  /** Unless told otherwise, a node sizes its buffers from its heap. */
+  private long heap(ClusterSetup.Node node) {
+    if (allSettings().containsKey("memory")) {
+      return NodeConfig.load(node.config()).memory();
+    }
+    if (separateHosts()) {
+      return LARGEST_HEAP;
+    }
+    long machine =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp(machine / 2 / nodeCount(), SMALLEST_HEAP, LARGEST_HEAP);
+  }
+
+  private int nodeCount() {
+    return nodes == null ? DEFAULT_NODES : nodes;
+  }
+
+  private int basePort() {
+    return port == null ? DEFAULT_PORT : port;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.skald.cli.local;
+
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code skald init}. */
+@Command(
+    name = "init",
+    sortOptions = false,
+    description = "Write a new cluster's configuration, certificates and data folders.",
+    footer = "%nSKALD_JAVA_OPTS adds flags to the nodes' commands in DIR/cluster.json.")
+public final class InitCommand extends FolderCommand {
+  private final Example example;
+  @Mixin private ClusterOptions options = new ClusterOptions();
+
+  public InitCommand(Example example) {
+    this.example = example;
+  }
+
+  @Override
+  void run() throws IOException {
+    ClusterFile cluster = options.create(dir, example);
+    say("Wrote a " + cluster.nodes().size() + "-node cluster to " + cluster.dir() + ".");
+    say(
+        cluster.separateHosts()
+            ? "Copy each node's folder and lib to its machine, as docs/deployment.md describes."
+            : "Start it with: skald up --dir " + dir);
+  }
+}

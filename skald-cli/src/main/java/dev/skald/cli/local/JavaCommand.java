@@ -1,0 +1,82 @@
+package dev.skald.cli.local;
+
+import dev.skald.node.config.ConfigException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Makes the command lines of nodes, on the JVM that runs this tool. */
+final class JavaCommand {
+  private static final String CLASSPATH = "-cp";
+  private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
+  private static final Pattern WORD = Pattern.compile("(?:[^\\s\"']|\"[^\"]*\"|'[^']*')++");
+
+  private JavaCommand() {}
+
+  /** {@code extra} comes last, so it overrides the defaults. */
+  static List<String> node(
+      long heapBytes, List<String> extra, String classpath, String mainClass, Path config) {
+    List<String> command = java();
+    command.add("-Xmx" + (heapBytes >> 20) + "m");
+    if (extra.stream().noneMatch(COLLECTOR.asMatchPredicate())) {
+      command.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+    }
+    // The JVM's statistics file is mapped memory, and a write to it can wait for a busy disk.
+    command.add("-XX:+PerfDisableSharedMem");
+    command.addAll(extra);
+    command.addAll(List.of(CLASSPATH, classpath, mainClass, config.toString()));
+    return command;
+  }
+
+  static List<String> provider(String classpath, String mainClass, int port) {
+    List<String> command = java();
+    command.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+    command.addAll(List.of(CLASSPATH, classpath, mainClass, "--port", String.valueOf(port)));
+    return command;
+  }
+
+  static List<String> withClasspath(List<String> command, String classpath) {
+    List<String> changed = new ArrayList<>(command);
+    changed.set(classpathIndex(command), classpath);
+    return changed;
+  }
+
+  static String mainClassOf(List<String> command) {
+    return command.get(classpathIndex(command) + 1);
+  }
+
+  private static int classpathIndex(List<String> command) {
+    int flag = command.lastIndexOf(CLASSPATH);
+    if (flag < 0 || flag + 2 >= command.size()) {
+      throw new ConfigException("A command in cluster.json lacks \"-cp PATH CLASS\"");
+    }
+    return flag + 1;
+  }
+
+  /** Splits at white space, except inside quotes. */
+  static List<String> words(String options) {
+    if (!WORD.matcher(options).replaceAll("").isBlank()) {
+      throw new ConfigException("SKALD_JAVA_OPTS has a quote that is not closed");
+    }
+    List<String> words = new ArrayList<>();
+    for (Matcher word = WORD.matcher(options); word.find(); ) {
+      words.add(word.group().replaceAll("\"([^\"]*)\"|'([^']*)'", "$1$2"));
+    }
+    return words;
+  }
+
+  private static List<String> java() {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-XX:+ExitOnOutOfMemoryError"));
+    if (Runtime.version().feature() >= 23) {
+      command.add("--sun-misc-unsafe-memory-access=allow");
+    }
+    if (Runtime.version().feature() >= 25) {
+      command.add("-XX:+UseCompactObjectHeaders");
+    }
+    return command;
+  }
+}

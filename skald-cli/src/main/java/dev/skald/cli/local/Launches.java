@@ -1,0 +1,69 @@
+package dev.skald.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Starts background JVMs and finds them again. A process id alone may have been reused, so each JVM
+ * also carries a random mark on its command line.
+ */
+final class Launches {
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+  private final Path run;
+
+  Launches(Path run) {
+    this.run = run;
+  }
+
+  Process start(String name, List<String> command, Path log) throws IOException {
+    String id = UUID.randomUUID().toString();
+    List<String> marked = new ArrayList<>(command);
+    marked.add(1, mark(id));
+    if (Files.isExecutable(SETSID)) {
+      marked.addFirst(SETSID.toString()); // Closing the terminal must not stop it.
+    }
+    Process process =
+        new ProcessBuilder(marked)
+            .directory(log.toAbsolutePath().resolveSibling("").toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+            .start();
+    process.getOutputStream().close();
+    Files.writeString(run.resolve(name + ".mark"), id);
+    Files.writeString(run.resolve(name + ".pid"), process.pid() + "\n");
+    return process;
+  }
+
+  /** The process that was started under that name, if it still runs. */
+  Optional<ProcessHandle> find(String name) throws IOException {
+    Path pidFile = run.resolve(name + ".pid");
+    Path markFile = run.resolve(name + ".mark");
+    if (!Files.exists(pidFile) || !Files.exists(markFile)) {
+      return Optional.empty();
+    }
+    String pid = Files.readString(pidFile).strip();
+    String mark = mark(Files.readString(markFile));
+    return pid.matches("\\d{1,18}")
+        ? ProcessHandle.of(Long.parseLong(pid))
+            .filter(process -> process.info().commandLine().orElse("").contains(mark))
+        : Optional.empty();
+  }
+
+  void forget(String name) throws IOException {
+    Files.deleteIfExists(run.resolve(name + ".pid"));
+    Files.deleteIfExists(run.resolve(name + ".mark"));
+  }
+
+  /** It depends on the folder too, so that a copy of a folder can't stop the original's nodes. */
+  private String mark(String id) {
+    return "-Dskald.up=" + UUID.nameUUIDFromBytes((run + id).getBytes(UTF_8));
+  }
+}

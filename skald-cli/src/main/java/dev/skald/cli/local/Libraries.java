@@ -1,0 +1,115 @@
+package dev.skald.cli.local;
+
+import dev.skald.node.config.ConfigException;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The code that a cluster runs: the application's class path, then Skald's own. Each installation
+ * is a copy in a new folder under {@code DIR/lib}, so that no rebuild can change a running node.
+ */
+final class Libraries {
+  private final List<Path> application;
+  private final List<Path> skald = entries(System.getProperty("java.class.path"), false);
+
+  Libraries(@Nullable String applicationClasspath) {
+    application = applicationClasspath == null ? List.of() : entries(applicationClasspath, true);
+  }
+
+  /** Fails now, rather than when a node starts. */
+  void requireClass(String name) throws IOException {
+    List<URL> urls = new ArrayList<>();
+    for (Path entry : Stream.concat(application.stream(), skald.stream()).toList()) {
+      urls.add(entry.toUri().toURL());
+    }
+    try (URLClassLoader loader = new URLClassLoader(urls.toArray(URL[]::new), null)) {
+      if (loader.findResource(name.replace('.', '/') + ".class") == null) {
+        throw new ConfigException("The class " + name + " was not found; check --classpath");
+      }
+    }
+  }
+
+  /** Returns the class path of the copy. */
+  String installIn(Path dir) throws IOException {
+    Path lib = Files.createDirectories(dir.resolve("lib"));
+    int number = 1;
+    while (Files.exists(lib.resolve(String.valueOf(number)))) {
+      number++;
+    }
+    Path home = Files.createDirectory(lib.resolve(String.valueOf(number)));
+    Path shared = Files.createDirectory(home.resolve("skald"));
+    List<String> classpath = new ArrayList<>();
+    for (Path entry : application) {
+      classpath.add(copyNumbered(entry, home, classpath.size()));
+    }
+    for (Path entry : skald) {
+      if (Files.isDirectory(entry)) {
+        classpath.add(copyNumbered(entry, home, classpath.size()));
+      } else {
+        linkOrCopy(entry, shared.resolve(entry.getFileName()));
+      }
+    }
+    classpath.add(shared + File.separator + "*");
+    return String.join(File.pathSeparator, classpath);
+  }
+
+  private static String copyNumbered(Path entry, Path home, int position) throws IOException {
+    Path target = home.resolve("%03d-%s".formatted(position, entry.getFileName()));
+    Path source = entry.toRealPath();
+    if (home.startsWith(source)) {
+      throw new ConfigException("The cluster's folder can't be inside " + entry + " (--classpath)");
+    }
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
+    return target.toString();
+  }
+
+  /** Skald's jars are large and are never rewritten in place, so a hard link is as good. */
+  private static void linkOrCopy(Path source, Path target) throws IOException {
+    try {
+      Files.createLink(target, source.toRealPath());
+    } catch (FileSystemException | UnsupportedOperationException e) {
+      Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
+    }
+  }
+
+  private static List<Path> entries(String classpath, boolean mustExist) {
+    List<Path> entries = new ArrayList<>();
+    for (String entry : classpath.strip().split(File.pathSeparator, -1)) {
+      boolean wildcard = entry.endsWith("*");
+      Path path = Path.of(wildcard ? entry.substring(0, entry.length() - 1) : entry);
+      if (entry.isEmpty() || !Files.exists(path)) {
+        if (mustExist) {
+          throw new ConfigException("--classpath names \"" + entry + "\", which does not exist");
+        }
+      } else if (wildcard) {
+        entries.addAll(jarsIn(path));
+      } else {
+        entries.add(path.toAbsolutePath().normalize());
+      }
+    }
+    return entries;
+  }
+
+  private static List<Path> jarsIn(Path folder) {
+    try (Stream<Path> files = Files.list(folder.toAbsolutePath())) {
+      return files.filter(file -> file.toString().endsWith(".jar")).sorted().toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

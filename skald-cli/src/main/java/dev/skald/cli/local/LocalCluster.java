@@ -1,0 +1,142 @@
+package dev.skald.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.cli.local.ClusterFile.Program;
+import dev.skald.node.config.ConfigException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A cluster's processes on this machine. Only one command at a time may hold it. */
+final class LocalCluster implements AutoCloseable {
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration GRACE = Duration.ofSeconds(20);
+  private static final int LOG_TAIL_BYTES = 2000;
+
+  private final ClusterFile file;
+  private final Path dir;
+  private final FileChannel lock;
+  private final Launches launches;
+
+  private LocalCluster(ClusterFile file, FileChannel lock, Path run) {
+    this.file = file;
+    this.dir = Path.of(file.dir());
+    this.lock = lock;
+    this.launches = new Launches(run);
+  }
+
+  static LocalCluster lock(Path folder) throws IOException {
+    Path run = Files.createDirectories(Path.of(ClusterFile.read(folder).dir(), "run"));
+    FileChannel lock =
+        FileChannel.open(run.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lock.lock();
+    return new LocalCluster(ClusterFile.read(folder), lock, run); // As the last holder left it.
+  }
+
+  ClusterFile file() {
+    return file;
+  }
+
+  boolean startedByUp(Program program) throws IOException {
+    return launches.find(program.name()).isPresent();
+  }
+
+  /** Starts those that aren't running. If one of them exits, stops the others that it started. */
+  void start(List<? extends Program> programs, Duration timeout)
+      throws IOException, InterruptedException {
+    if (file.separateHosts()) {
+      throw new ConfigException(
+          "This cluster's nodes run on their own machines; see docs/deployment.md");
+    }
+    List<Program> missing = new ArrayList<>();
+    for (Program program : programs) {
+      if (!startedByUp(program) && !Probe.runsAlready(program, file.token())) {
+        missing.add(program);
+      }
+    }
+    Map<Program, Process> started = new LinkedHashMap<>();
+    for (Program program : missing) {
+      started.put(program, launches.start(program.name(), program.command(), program.log(dir)));
+    }
+    await(programs, started, timeout);
+  }
+
+  void awaitReady(List<? extends Program> programs, Duration timeout)
+      throws IOException, InterruptedException {
+    await(programs, Map.of(), timeout);
+  }
+
+  private void await(
+      List<? extends Program> programs, Map<Program, Process> started, Duration timeout)
+      throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    for (Program awaited : programs) {
+      while (!Probe.healthy(awaited)) {
+        for (Map.Entry<Program, Process> entry : started.entrySet()) {
+          if (!entry.getValue().isAlive()) {
+            stop(List.copyOf(started.keySet()));
+            throw new IOException(entry.getKey().name() + " exited. " + logTail(entry.getKey()));
+          }
+        }
+        if (System.nanoTime() - deadline > 0) {
+          throw new IOException(
+              "%s is not ready after %d s. %s"
+                  .formatted(awaited.name(), timeout.toSeconds(), logTail(awaited)));
+        }
+        Thread.sleep(POLL);
+      }
+    }
+  }
+
+  /** Asks those that {@code up} started to stop, kills any that won't, and returns their names. */
+  List<String> stop(List<? extends Program> programs) throws IOException, InterruptedException {
+    List<String> names = new ArrayList<>();
+    for (Program program : programs) {
+      if (launches.find(program.name()).map(ProcessHandle::destroy).isPresent()) {
+        names.add(program.name());
+      }
+    }
+    long deadline = System.nanoTime() + GRACE.toNanos();
+    for (Program program : programs) {
+      while (startedByUp(program)) {
+        long overdue = System.nanoTime() - deadline;
+        if (overdue > GRACE.toNanos()) {
+          throw new IOException(program.name() + " can't be stopped; is it another user's?");
+        } else if (overdue > 0) {
+          launches.find(program.name()).ifPresent(ProcessHandle::destroyForcibly);
+        }
+        Thread.sleep(POLL);
+      }
+      launches.forget(program.name());
+    }
+    return names;
+  }
+
+  private String logTail(Program program) throws IOException {
+    Path log = program.log(dir);
+    if (!Files.exists(log)) {
+      return "It has no log here.";
+    }
+    try (InputStream in = Files.newInputStream(log)) {
+      long skipped = in.skip(Math.max(0, Files.size(log) - LOG_TAIL_BYTES));
+      String tail = new String(in.readNBytes(LOG_TAIL_BYTES), UTF_8);
+      return log
+          + " ends with:\n"
+          + tail.substring(skipped == 0 ? 0 : tail.indexOf('\n') + 1).strip();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

@@ -1,0 +1,49 @@
+package dev.skald.cli.local;
+
+import dev.skald.node.config.ConfigException;
+import java.io.IOException;
+import java.nio.file.Files;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code skald up}. */
+@Command(
+    name = "up",
+    sortOptions = false,
+    description = "Start a cluster on this machine, after init if DIR is new.")
+public final class UpCommand extends FolderCommand {
+  private final Example example;
+  @Mixin private ClusterOptions options = new ClusterOptions();
+  @Mixin private Patience patience = new Patience();
+
+  public UpCommand(Example example) {
+    this.example = example;
+  }
+
+  @Override
+  void run() throws IOException, InterruptedException {
+    if (options.separateHosts()) {
+      throw new ConfigException("up runs nodes on this machine; use init with --hosts");
+    }
+    if (Files.exists(ClusterFile.in(dir))) {
+      options.requireMatch(ClusterFile.read(dir));
+      if (options.hasSettings()) {
+        say("The cluster exists, so it keeps its settings and its code.");
+        say("To change them, edit each node.toml or run: skald upgrade");
+      }
+    } else {
+      options.create(dir, example);
+    }
+    try (LocalCluster local = LocalCluster.lock(dir)) {
+      local.file().write(); // In case the folder has moved.
+      local.start(local.file().programs(), patience.timeout());
+      for (ClusterFile.Program program : local.file().programs()) {
+        say("%-9s%s".formatted(program.name() + " ", program.http()));
+      }
+      if (local.file().nodes().size() == 1) {
+        say("This one node keeps one copy of its data: use it for development only.");
+      }
+      say("Ready. The tokens are in " + ClusterFile.in(dir) + ".");
+    }
+  }
+}

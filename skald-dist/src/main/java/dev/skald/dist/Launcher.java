@@ -1,0 +1,23 @@
+package dev.skald.dist;
+
+import dev.skald.cli.Main;
+import dev.skald.cli.local.Example;
+import dev.skald.tidewell.provider.ProviderCommand;
+import java.util.List;
+import picocli.CommandLine;
+
+/** The main class of {@code bin/skald}. */
+public final class Launcher {
+  private Launcher() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  /** Every command. */
+  public static CommandLine commandLine() {
+    Example tidewell =
+        new Example(dev.skald.tidewell.Main.class.getName(), ProviderCommand.class.getName());
+    return Main.commandLine(tidewell, List.of(ProviderCommand.class));
+  }
+}

@@ -1,0 +1,94 @@
+package dev.skald.tidewell.provider;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.concurrent.TimeUnit;
+
+/** The provider's HTTP server. It asks for no token, so it listens on loopback only. */
+public final class Provider implements AutoCloseable {
+  private static final int MAX_BODY_BYTES = 16 << 10;
+  private static final int MAX_LOOPS = 4;
+  private static final int BACKLOG = 8192;
+
+  private final EventLoopGroup loops;
+  private final Channel listener;
+  private final Desk desk;
+
+  private Provider(EventLoopGroup loops, Channel listener, Desk desk) {
+    this.loops = loops;
+    this.listener = listener;
+    this.desk = desk;
+  }
+
+  /** Port 0 picks one. Throws IllegalArgumentException if the port can't be had. */
+  public static Provider start(int port) {
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    boolean epoll = Epoll.isAvailable();
+    EventLoopGroup loops =
+        new MultiThreadIoEventLoopGroup(
+            Math.min(MAX_LOOPS, Runtime.getRuntime().availableProcessors()),
+            epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    Desk desk = new Desk();
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new HttpServerCodec(),
+                            new HttpObjectAggregator(MAX_BODY_BYTES),
+                            new Connection(desk));
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+      throw new IllegalArgumentException(
+          "The provider can't listen on port " + port + ": " + bound.cause().getMessage(),
+          bound.cause());
+    }
+    return new Provider(loops, bound.channel(), desk);
+  }
+
+  public URI uri() {
+    return URI.create(
+        "http://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
+  }
+
+  /** As {@code PUT /admin/settings} does. */
+  public void set(Behaviour behaviour) {
+    desk.set(behaviour);
+  }
+
+  void awaitClose() {
+    listener.closeFuture().awaitUninterruptibly();
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

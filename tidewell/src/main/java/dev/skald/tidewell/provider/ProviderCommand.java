@@ -1,0 +1,29 @@
+package dev.skald.tidewell.provider;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs the provider in the foreground. */
+@Command(name = "provider", description = "Run Tidewell's simulated payment provider on loopback.")
+public final class ProviderCommand implements Callable<Integer> {
+  @Option(names = "--port", required = true, paramLabel = "PORT", description = "0 picks one.")
+  private int port;
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new ProviderCommand()).execute(args));
+  }
+
+  @Override
+  public Integer call() {
+    try (Provider provider = Provider.start(port)) {
+      System.out.println("The simulated payment provider is at " + provider.uri());
+      provider.awaitClose();
+      return CommandLine.ExitCode.OK;
+    } catch (IllegalArgumentException e) {
+      System.err.println(e.getMessage());
+      return CommandLine.ExitCode.SOFTWARE;
+    }
+  }
+}
