@@ -1,0 +1,62 @@
+package dev.skald.verify.bench;
+
+import dev.skald.verify.history.Names;
+import dev.skald.verify.http.Answer;
+import dev.skald.verify.http.Call;
+import dev.skald.verify.http.Reader;
+import dev.skald.verify.trial.Trial;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** What scenarios ask a running cluster, through the operator's routes. */
+final class Insight {
+  private Insight() {}
+
+  static String journalPath(String type, String key, int limit) {
+    return Names.objectPath(type, key) + "/journal?limit=" + limit;
+  }
+
+  static boolean metricsName(Trial trial, String key) {
+    Reader admin = trial.cluster().admin();
+    return IntStream.range(0, trial.cluster().size())
+        .anyMatch(node -> admin.send(node, Call.get("/metrics")).text().contains(key + '"'));
+  }
+
+  /** An item's available units, or NaN if no node will say. */
+  static double available(Trial trial, String item) {
+    for (int node = 0; node < trial.cluster().size(); node++) {
+      Answer answer = trial.cluster().admin().send(node, Call.get(Names.objectPath("stock", item)));
+      if (answer.status() == 200) {
+        return answer.json().at("/state/available").asDouble();
+      }
+    }
+    return Double.NaN;
+  }
+
+  /** Those of {@code count} numbered keys whose shard's leader is, or is not, that node. */
+  static int[] ledBy(
+      Trial trial,
+      int node,
+      boolean led,
+      String type,
+      IntFunction<String> keys,
+      int from,
+      int count) {
+    String name = trial.cluster().node(node).name();
+    List<String> paths =
+        IntStream.range(from, from + count)
+            .mapToObj(number -> "/v1/admin/locate/" + type + "/" + keys.apply(number))
+            .toList();
+    List<Answer> answers = trial.cluster().admin().get(paths);
+    int[] found =
+        IntStream.range(0, count)
+            .filter(i -> answers.get(i).json().path("leader").asString("").equals(name) == led)
+            .map(i -> from + i)
+            .toArray();
+    if (found.length == 0) {
+      throw new IllegalStateException("No key suits " + name + ", such as " + answers.getFirst());
+    }
+    return found;
+  }
+}

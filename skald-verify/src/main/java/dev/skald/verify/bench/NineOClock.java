@@ -1,0 +1,130 @@
+package dev.skald.verify.bench;
+
+import dev.skald.verify.cluster.Child;
+import dev.skald.verify.figures.Series;
+import dev.skald.verify.figures.Span;
+import dev.skald.verify.figures.Timeline;
+import dev.skald.verify.history.Entry.Calls;
+import dev.skald.verify.http.Pause;
+import dev.skald.verify.load.Checkouts;
+import dev.skald.verify.load.Engine;
+import dev.skald.verify.load.Jobs;
+import dev.skald.verify.trial.Trial;
+import dev.skald.verify.trial.Usage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Two million reminders fall due together, while checkouts go on. */
+@Command(name = "nine-oclock", description = "Two million reminders are due at one instant.")
+public final class NineOClock extends Scenario {
+  private static final int REMINDERS = 2_000_000;
+  private static final int SECONDS_TO_FIRE = 10;
+
+  /** What else happens at the due time. */
+  enum Variant {
+    CALM,
+    KILL,
+    DOWN;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  @Option(
+      names = "--variant",
+      split = ",",
+      description = "calm, kill (a node, mid-burst), down (the cluster) (default: all).")
+  private List<Variant> variants = new ArrayList<>();
+
+  private int sleepers;
+
+  @Override
+  void drive(Trial trial) {
+    Checkouts mix = openShop(trial);
+    warmUp(trial, scaled(5000), mix);
+    trial.drain();
+    // A first, small round shows how fast reminders can be set, and so when the rest can be due.
+    long began = trial.engine().now();
+    set(trial, scaled(REMINDERS / 10.0), System.currentTimeMillis());
+    int secondsToSet = (int) Math.ceil(10 * (trial.engine().now() - began) / 1e6);
+    for (Variant variant : variants.isEmpty() ? List.of(Variant.values()) : variants) {
+      burst(trial, variant, mix, secondsToSet);
+    }
+  }
+
+  private void set(Trial trial, int count, long dueAt) {
+    Jobs.callEach(trial.engine(), Calls.Kind.REMIND, sleepers, count, dueAt);
+    sleepers += count;
+  }
+
+  private void burst(Trial trial, Variant variant, Checkouts mix, int secondsToSet) {
+    Engine engine = trial.engine();
+    int start = trial.nextSecond();
+    int due = start + secondsToSet + 10;
+    long dueAt = engine.epochMillis() + due * 1000L;
+    say(trial, "setting %,d reminders for %d s".formatted(scaled(REMINDERS), due));
+    set(trial, scaled(REMINDERS), dueAt);
+    int ready = trial.nextSecond();
+    for (int i = 1; i <= Math.min(200, sleepers); i++) {
+      engine.start(Jobs.peek(sleepers - i, dueAt));
+    }
+    engine.atRate(scaled(5000), mix);
+    int from = variant == Variant.DOWN ? outage(trial, due) : trial.awaitSecond(due);
+    mark(trial, variant == Variant.DOWN ? "up" : "due");
+    if (variant == Variant.KILL) {
+      Pause.seconds(1);
+      trial.cluster().node(0).kill();
+      mark(trial, "kill");
+    }
+    Span span = new Span(from, trial.awaitSecond(from + SECONDS_TO_FIRE));
+    trial.hold(3);
+    trial.mend();
+    trial.drain();
+    afterAudit(
+        card -> {
+          Series fired = trial.timeline().series(Timeline.FIRED);
+          Series checkouts = trial.timeline().series("checkout");
+          Span instant = new Span(due, due + 1);
+          double last = fired.finishedWaitMillis(instant, 100) / 1000 - (from - due);
+          card.heading("Reminders: " + variant);
+          card.atLeast("all were set ahead of time by", due - ready, "s", 1);
+          card.atLeast("fired", (double) fired.offeredCount(instant), "", scaled(REMINDERS));
+          String since = variant == Variant.DOWN ? "the cluster was healthy" : "the due time";
+          card.atMost("the last fired, after " + since, last, "s", SECONDS_TO_FIRE);
+          if (variant == Variant.CALM) {
+            card.atMost("checkouts' wait, p99", checkouts.waitMillis(span, 99), "ms", P99_MILLIS);
+          } else {
+            // A failover may take 2 s, and is scored by other scenarios.
+            Span settled = new Span(from + 3, span.to());
+            card.figure("checkouts' wait, p99", checkouts.waitMillis(span, 99), "ms");
+            card.atMost(
+                "the same from 3 s on", checkouts.waitMillis(settled, 99), "ms", P99_MILLIS);
+          }
+          Usage usage = trial.usage();
+          double disk = (usage.diskBytes(ready) - usage.diskBytes(start)) / scaled(REMINDERS);
+          card.figure("a node's disk for each pending", disk, "B");
+          double memory = usage.peakMebibytes(new Span(start, span.to()));
+          card.atMost("a node's memory", memory, "MiB", memoryMebibytes());
+        });
+  }
+
+  /** Keeps the cluster down across the due second, and gives the second when it is healthy. */
+  private int outage(Trial trial, int due) {
+    trial.awaitSecond(due - 2);
+    trial.cluster().nodes().forEach(Child::kill);
+    mark(trial, "down");
+    trial.awaitSecond(due + 2);
+    trial.mend();
+    return (int) (trial.engine().now() / 1_000_000);
+  }
+
+  @Override
+  List<String> plotted() {
+    return List.of("checkout", Timeline.FIRED);
+  }
+}

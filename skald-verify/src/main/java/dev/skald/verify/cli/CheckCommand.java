@@ -1,0 +1,99 @@
+package dev.skald.verify.cli;
+
+import dev.skald.verify.audit.Audit;
+import dev.skald.verify.audit.Findings;
+import dev.skald.verify.cluster.ProviderControl;
+import dev.skald.verify.figures.Scorecard;
+import dev.skald.verify.figures.Series;
+import dev.skald.verify.figures.Span;
+import dev.skald.verify.figures.Timeline;
+import dev.skald.verify.history.Entry.ProbeWrite;
+import dev.skald.verify.history.History;
+import dev.skald.verify.http.Reader;
+import dev.skald.verify.trial.Checking;
+import dev.skald.verify.trial.MixedLoad;
+import dev.skald.verify.trial.Trial;
+import dev.skald.verify.trial.Verdict;
+import java.io.PrintStream;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code skald verify check}. */
+@Command(
+    name = "check",
+    description = "Checks all of a run's histories against the cluster and the provider.")
+final class CheckCommand extends Checking {
+  private static final int GAPS_SHOWN = 12;
+  private static final long NOTABLE_GAP_MICROS = 500_000;
+
+  @Mixin private RemoteOptions remote = new RemoteOptions();
+
+  @Option(names = "--provider", required = true, description = "The payment simulator's URL.")
+  private URI provider = URI.create("");
+
+  @Option(names = "--patience", description = "Seconds to wait for work to end (default: 90).")
+  private long patience = Trial.PATIENCE.toSeconds();
+
+  @Option(names = "--audit-one-in", description = "Reads back only a sample (default: 1, all).")
+  private int oneIn = 1;
+
+  @Parameters(arity = "1..*", paramLabel = "DIR", description = "Folders that hold the histories.")
+  private List<Path> folders = new ArrayList<>();
+
+  @Override
+  protected Verdict run(PrintStream out) {
+    History history = new History(folders);
+    ProviderControl control = new ProviderControl(provider);
+    control.summary();
+    Timeline timeline = new Timeline();
+    Audit.Options options = new Audit.Options(Duration.ofSeconds(patience), oneIn, false);
+    Findings findings;
+    try (Reader reader = new Reader(remote.target(), Trial.threads())) {
+      findings = new Audit(reader::get, options, timeline).run(history, control::ledger);
+    }
+    Scorecard card = new Scorecard();
+    MixedLoad.describe(timeline, card);
+    Series checkouts = timeline.series("checkout");
+    card.heading("Checkouts by each client's own clock, all clients together");
+    for (int from = 0; from < checkouts.span().to(); from += 10) {
+      Span span = new Span(from, from + 10);
+      card.note(
+          "from %4d s: %8s a second finished, p50 %s ms, p99 %s ms"
+              .formatted(
+                  from,
+                  Scorecard.number(checkouts.finishedRate(span)),
+                  Scorecard.number(checkouts.waitMillis(span, 50)),
+                  Scorecard.number(checkouts.waitMillis(span, 99))));
+    }
+    timeline.gaps().forEach((client, writes) -> listGaps(client, writes, card));
+    return Verdict.announce(findings, card, out);
+  }
+
+  /** Lists the longest writes that don't overlap a longer one: about one for each fault. */
+  private static void listGaps(String client, List<ProbeWrite> writes, Scorecard card) {
+    List<ProbeWrite> longest = new ArrayList<>();
+    writes.sort(Comparator.comparingLong(write -> write.began() - write.ended()));
+    for (ProbeWrite write : writes) {
+      if (longest.size() < GAPS_SHOWN
+          && (longest.isEmpty() || write.ended() - write.began() > NOTABLE_GAP_MICROS)
+          && longest.stream()
+              .allMatch(other -> other.ended() < write.began() || write.ended() < other.began())) {
+        longest.add(write);
+      }
+    }
+    longest.sort(Comparator.comparingLong(ProbeWrite::began));
+    card.heading("Longest gaps in service for " + client);
+    for (ProbeWrite write : longest) {
+      card.figure(
+          "at %.1f s".formatted(write.began() / 1e6), (write.ended() - write.began()) / 1e3, "ms");
+    }
+  }
+}

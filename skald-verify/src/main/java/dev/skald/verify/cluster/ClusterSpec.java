@@ -1,0 +1,64 @@
+package dev.skald.verify.cluster;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The cluster to start.
+ *
+ * @param launcher the path of {@code bin/skald}
+ * @param parent the folder in which to make a temporary one
+ * @param port the first port to use, or 0 to find free ones
+ * @param cpus for each node, a CPU list as {@code taskset} takes it; or empty
+ * @param relayed whether the nodes reach each other through a {@link Network}
+ * @param initOptions more options for {@code skald init}
+ */
+public record ClusterSpec(
+    Path launcher,
+    Path parent,
+    int nodes,
+    int port,
+    List<String> cpus,
+    boolean relayed,
+    List<String> initOptions) {
+  private static final int LOWEST_PORT = 15_000;
+
+  /** Stays clear of the ports that the kernel gives to outgoing connections. */
+  private static final int HIGHEST_PORT = 29_000;
+
+  public ClusterSpec {
+    if (!cpus.isEmpty()
+        && (cpus.size() != nodes || !cpus.stream().allMatch(list -> list.matches("\\d[\\d,-]*")))) {
+      throw new IllegalArgumentException("--cpus needs one list for each node, as in 0-3:4-7:8-11");
+    }
+  }
+
+  int choosePort() {
+    if (port != 0) {
+      if (!free(port)) {
+        throw new IllegalArgumentException("Some of the ports from " + port + " up are in use");
+      }
+      return port;
+    }
+    return ThreadLocalRandom.current()
+        .ints(100, LOWEST_PORT, HIGHEST_PORT)
+        .filter(this::free)
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("Can't find a run of free ports"));
+  }
+
+  private boolean free(int base) {
+    try {
+      for (int each = base; each < base + 10 * nodes + 10; each++) {
+        new ServerSocket(each, 1, InetAddress.getLoopbackAddress()).close();
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

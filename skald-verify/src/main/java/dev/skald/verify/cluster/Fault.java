@@ -1,0 +1,101 @@
+package dev.skald.verify.cluster;
+
+import dev.skald.verify.http.Pause;
+import java.util.Locale;
+
+/** What can befall a local cluster. Each is within what the promises cover. */
+public enum Fault {
+  /** SIGKILL, and a restart some seconds later. */
+  KILL,
+  /** SIGKILL, and a restart at once. */
+  RESTART,
+  /** SIGSTOP, then SIGCONT. */
+  PAUSE,
+  /** The node and its peers can't hear each other. Clients still reach it. */
+  CUT,
+  /** The node can't hear its peers. */
+  DEAF,
+  /** Its peers can't hear the node. */
+  MUTE,
+  /** The node and one peer can't hear each other, while the third hears both. */
+  BRIDGE,
+  /** The node comes back with an empty disk. */
+  WIPE,
+  /** The node comes back with a copy of its disk from some seconds before it died. */
+  OLD_DISK,
+  /** Every node is killed at once. */
+  KILL_ALL,
+  /**
+   * Two nodes commit while the third is cut off. Then one of them stops, the other comes back
+   * empty, and the cut heals. The two that are up must not serve the shorter history.
+   */
+  SHORT_HISTORY;
+
+  /** As on the command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  /** Whether a majority of each shard's replicas stays in touch throughout. */
+  public boolean leavesMajority() {
+    return this != KILL_ALL && this != SHORT_HISTORY;
+  }
+
+  /** Brings the fault about, and returns when it is time to {@link #mend}. */
+  public void inflict(LocalCluster cluster, int node, double seconds) {
+    Child victim = cluster.node(node);
+    int next = (node + 1) % cluster.size();
+    switch (this) {
+      case KILL, RESTART -> victim.kill();
+      case PAUSE -> victim.pause();
+      case CUT -> isolate(cluster, node, true, true);
+      case DEAF -> isolate(cluster, node, true, false);
+      case MUTE -> isolate(cluster, node, false, true);
+      case BRIDGE -> {
+        cluster.network().cut(node, next);
+        cluster.network().cut(next, node);
+      }
+      case WIPE -> {
+        victim.kill();
+        cluster.wipeDisk(node);
+      }
+      case OLD_DISK -> {
+        cluster.saveDisk(node);
+        Pause.seconds(seconds);
+        victim.kill();
+        cluster.restoreDisk(node);
+      }
+      case KILL_ALL -> cluster.nodes().parallelStream().forEach(Child::kill);
+      case SHORT_HISTORY -> {
+        isolate(cluster, (node + 2) % cluster.size(), true, true);
+        Pause.seconds(seconds);
+        cluster.node(next).kill();
+        victim.kill();
+        cluster.wipeDisk(node);
+        victim.start();
+        cluster.network().heal();
+        Pause.seconds(seconds);
+      }
+    }
+    Pause.seconds(this == RESTART || this == OLD_DISK || this == KILL_ALL ? 0 : seconds);
+  }
+
+  private static void isolate(LocalCluster cluster, int node, boolean inward, boolean outward) {
+    for (int peer = 0; peer < cluster.size(); peer++) {
+      if (inward) {
+        cluster.network().cut(peer, node);
+      }
+      if (outward) {
+        cluster.network().cut(node, peer);
+      }
+    }
+  }
+
+  /** Heals the network, and wakes or starts every node. */
+  public static void mend(LocalCluster cluster) {
+    cluster.network().heal();
+    cluster.nodes().forEach(Child::resume);
+    cluster.nodes().forEach(Child::start);
+  }
+}

@@ -1,0 +1,217 @@
+package dev.skald.verify.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.verify.http.Pause;
+import dev.skald.verify.http.Reader;
+import dev.skald.verify.http.Target;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Tidewell and its provider in a temporary folder. Closing it, or the end of this process, stops
+ * them and deletes the folder. Nodes are numbered from 0.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Pattern PEER = Pattern.compile("(?m)^peer = \"[^\"]+:(\\d+)\"");
+
+  private final Path folder;
+  private final Network network = new Network();
+  private final List<Child> children = new CopyOnWriteArrayList<>();
+  private final List<Child> nodes = new ArrayList<>();
+  private final List<Path> disks = new ArrayList<>();
+  private final Thread cleanUp = new Thread(this::stop);
+  private final Target target;
+  private final Reader admin;
+  private final Child providerProcess;
+  private final ProviderControl provider;
+  private volatile boolean keep;
+  private volatile boolean stopping;
+
+  /** Starts the processes, without waiting for them to be ready. */
+  public LocalCluster(ClusterSpec spec) throws IOException {
+    int port = spec.choosePort();
+    folder = Files.createTempDirectory(Files.createDirectories(spec.parent()), "skald-");
+    Runtime.getRuntime().addShutdownHook(cleanUp);
+    try {
+      JsonNode cluster = init(spec, port);
+      List<URI> addresses = new ArrayList<>();
+      for (JsonNode node : cluster.path("nodes")) {
+        List<String> pin =
+            spec.cpus().isEmpty()
+                ? List.of()
+                : List.of("taskset", "-c", spec.cpus().get(nodes.size()));
+        String name = node.path("name").asString();
+        if (spec.relayed()) {
+          relay(nodes.size(), folder.resolve("cluster").resolve(name).resolve("node.toml"));
+        }
+        nodes.add(child(name, pin, node));
+        disks.add(Path.of(node.path("dataDir").asString()));
+        addresses.add(URI.create(node.path("http").asString()));
+      }
+      target = new Target(addresses, cluster.path("token").asString());
+      admin = new Reader(new Target(addresses, cluster.path("adminToken").asString()), 1);
+      provider = new ProviderControl(URI.create(cluster.at("/provider/http").asString()));
+      providerProcess = child("provider", List.of(), cluster.path("provider"));
+      children.forEach(Child::start);
+    } catch (IOException | RuntimeException e) {
+      stop();
+      throw e;
+    }
+  }
+
+  private JsonNode init(ClusterSpec spec, int port) throws IOException {
+    Path cluster = folder.resolve("cluster");
+    List<String> command = new ArrayList<>(List.of(spec.launcher().toString(), "init"));
+    command.addAll(List.of("--dir", cluster.toString(), "--nodes", "" + spec.nodes()));
+    command.addAll(List.of("--port", "" + port));
+    command.addAll(spec.initOptions());
+    Process init = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(init.getInputStream().readAllBytes(), UTF_8);
+    if (init.onExit().join().exitValue() != 0) {
+      throw new IllegalStateException("skald init failed: " + output.strip());
+    }
+    return JsonMapper.shared().readTree(cluster.resolve("cluster.json"));
+  }
+
+  private Child child(String name, List<String> prefix, JsonNode description) {
+    List<String> command = new ArrayList<>(prefix);
+    description.path("command").forEach(word -> command.add(word.asString()));
+    Child child = new Child(name, command, folder.resolve(name + ".log"));
+    children.add(child);
+    return child;
+  }
+
+  /** Points a node's configuration at relays, in place of its peers. They are listed in order. */
+  private void relay(int from, Path config) throws IOException {
+    Matcher peer = PEER.matcher(Files.readString(config));
+    StringBuilder edited = new StringBuilder();
+    for (int to = 0; peer.find(); to++) {
+      if (to != from) {
+        int port = network.relay(from, to, Integer.parseInt(peer.group(1)));
+        peer.appendReplacement(edited, "peer = \"127.0.0.1:" + port + "\"");
+      }
+    }
+    Files.writeString(config, peer.appendTail(edited));
+  }
+
+  /** Whether the provider answers and every node is healthy in time. Fails fast if one has died. */
+  public boolean awaitHealthy(double seconds) {
+    BooleanSupplier alive = () -> children.stream().allMatch(Child::running);
+    BooleanSupplier healthy =
+        () -> IntStream.range(0, size()).allMatch(admin::healthy) && providerAnswers();
+    return Pause.until(seconds, () -> !alive.getAsBoolean() || healthy.getAsBoolean())
+        && alive.getAsBoolean();
+  }
+
+  private boolean providerAnswers() {
+    try {
+      return provider.summary().isObject();
+    } catch (UncheckedIOException e) {
+      return false;
+    }
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  public Target target() {
+    return target;
+  }
+
+  /** Requests with the operator's token. */
+  public Reader admin() {
+    return admin;
+  }
+
+  public ProviderControl provider() {
+    return provider;
+  }
+
+  public Child providerProcess() {
+    return providerProcess;
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  public int size() {
+    return nodes.size();
+  }
+
+  public Child node(int node) {
+    return nodes.get(node);
+  }
+
+  public List<Child> nodes() {
+    return List.copyOf(nodes);
+  }
+
+  public long diskBytes(int node) {
+    return Folders.size(disks.get(node).toFile());
+  }
+
+  /** The node must be down. */
+  public void wipeDisk(int node) {
+    Folders.empty(disks.get(node));
+  }
+
+  /** Copies a running node's disk, pausing it meanwhile as a volume snapshot would. */
+  public void saveDisk(int node) {
+    node(node).pause();
+    Folders.copy(disks.get(node), savedDisk(node));
+    node(node).resume();
+  }
+
+  /** Puts back the saved copy. The node must be down. */
+  public void restoreDisk(int node) {
+    Folders.delete(disks.get(node));
+    Folders.copy(savedDisk(node), disks.get(node));
+    Folders.delete(savedDisk(node));
+  }
+
+  private Path savedDisk(int node) {
+    return folder.resolve("saved-disk-" + node);
+  }
+
+  /** Leaves the folder, with its logs, data and history, as evidence. */
+  public void keepFolder() {
+    keep = true;
+  }
+
+  /** Whether the cluster is being taken down, as after Ctrl-C, so that failures mean nothing. */
+  public boolean stopping() {
+    return stopping;
+  }
+
+  private synchronized void stop() {
+    stopping = true;
+    children.forEach(Child::retire);
+    network.close();
+    if (!keep) {
+      Folders.delete(folder);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!stopping) {
+      admin.close();
+      stop();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Turns an audited history into rates, waits, gaps and plots. */
+package dev.skald.verify.figures;

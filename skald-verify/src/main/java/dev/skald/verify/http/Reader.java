@@ -1,0 +1,84 @@
+package dev.skald.verify.http;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Blocking requests to a cluster, for set-up and audits. */
+public final class Reader implements AutoCloseable {
+  private static final int READS_A_LOOP = 256;
+
+  private final Loops loops;
+  private final List<Line> lines = new ArrayList<>();
+
+  private record Line(EventLoop loop, List<Pool> pools) {}
+
+  public Reader(Target target, int threads) {
+    loops = new Loops(threads);
+    for (int i = 0; i < threads; i++) {
+      EventLoop loop = loops.next();
+      List<Pool> pools =
+          target.nodes().stream()
+              .map(node -> new Pool(loop, node, target.token(), READS_A_LOOP))
+              .toList();
+      lines.add(new Line(loop, pools));
+    }
+  }
+
+  /** One attempt through one node. */
+  public Answer send(int node, Call call) {
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    Line line = lines.getFirst();
+    line.loop.execute(() -> line.pools.get(node).send(call, answer::complete));
+    return answer.join();
+  }
+
+  public boolean healthy(int node) {
+    return send(node, Call.get("/health").timeout(1000)).status() == 200;
+  }
+
+  /** One attempt at each path, many at a time, spread over the nodes at random. */
+  public List<Answer> get(List<String> paths) {
+    Answer[] answers = new Answer[paths.size()];
+    AtomicInteger next = new AtomicInteger();
+    List<CompletableFuture<?>> chains = new ArrayList<>();
+    for (int i = 0; i < Math.min(paths.size(), READS_A_LOOP * lines.size()); i++) {
+      Line line = lines.get(i % lines.size());
+      CompletableFuture<Boolean> done = new CompletableFuture<>();
+      chains.add(done);
+      line.loop.execute(() -> getNext(line, paths, next, answers, done));
+    }
+    chains.forEach(CompletableFuture::join);
+    return Arrays.asList(answers);
+  }
+
+  private static void getNext(
+      Line line,
+      List<String> paths,
+      AtomicInteger next,
+      Answer[] answers,
+      CompletableFuture<Boolean> done) {
+    int index = next.getAndIncrement();
+    if (index >= paths.size()) {
+      done.complete(true);
+      return;
+    }
+    line.pools
+        .get(ThreadLocalRandom.current().nextInt(line.pools.size()))
+        .send(
+            Call.get(paths.get(index)),
+            answer -> {
+              answers[index] = answer;
+              getNext(line, paths, next, answers, done);
+            });
+  }
+
+  @Override
+  public void close() {
+    loops.close();
+  }
+}

@@ -1,0 +1,26 @@
+package dev.skald.verify.load;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/** Running counts of checkouts, for display. Figures come from the history instead. */
+public final class Progress {
+  final LongAdder started = new LongAdder();
+  final LongAdder completed = new LongAdder();
+  final LongAdder compensated = new LongAdder();
+
+  public long started() {
+    return started.sum();
+  }
+
+  public long completed() {
+    return completed.sum();
+  }
+
+  public long compensated() {
+    return compensated.sum();
+  }
+
+  public long ended() {
+    return completed() + compensated();
+  }
+}

@@ -1,0 +1,28 @@
+package dev.skald.verify.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReaderTest {
+  private static Target at(ServerSocket server) {
+    return new Target(List.of(URI.create("http://127.0.0.1:" + server.getLocalPort())), "token");
+  }
+
+  /** The audit allows an effect after the first, and none after the second. */
+  @Test
+  void anUnansweredRequestIsToldFromOneThatNeverLeft() throws IOException {
+    ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    try (Reader reader = new Reader(at(silent), 1)) {
+      try (silent) {
+        assertThat(reader.send(0, Call.get("/").timeout(3000))).isSameAs(Answer.LOST);
+      }
+      assertThat(reader.send(0, Call.get("/"))).isSameAs(Answer.NOT_SENT);
+    }
+  }
+}
