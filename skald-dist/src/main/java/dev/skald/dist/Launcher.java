@@ -3,6 +3,9 @@ package dev.skald.dist;
 import dev.skald.cli.Main;
 import dev.skald.cli.local.Example;
 import dev.skald.tidewell.provider.ProviderCommand;
+import dev.skald.verify.cli.BenchCommand;
+import dev.skald.verify.cli.DemoCommand;
+import dev.skald.verify.cli.VerifyCommand;
 import java.util.List;
 import picocli.CommandLine;
 
@@ -18,6 +21,8 @@ public final class Launcher {
   public static CommandLine commandLine() {
     Example tidewell =
         new Example(dev.skald.tidewell.Main.class.getName(), ProviderCommand.class.getName());
-    return Main.commandLine(tidewell, List.of(ProviderCommand.class));
+    return Main.commandLine(
+        tidewell,
+        List.of(DemoCommand.class, VerifyCommand.class, BenchCommand.class, ProviderCommand.class));
   }
 }
