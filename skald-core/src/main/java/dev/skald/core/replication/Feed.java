@@ -80,6 +80,10 @@ final class Feed {
   void accepted(Accepted reply) {
     heardAt = seat.now();
     long index = reply.index();
+    if (reply.round() == Message.NO_ROUND && full && !reply.full()) {
+      full = false;
+      pump();
+    }
     if (reply.round() <= staleRound || index > tail.last().index()) {
       return;
     }

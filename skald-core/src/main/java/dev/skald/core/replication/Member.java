@@ -37,6 +37,7 @@ final class Member {
   private long knownCommitted;
 
   private int resignedTerm;
+  private boolean refusedEntries;
   private boolean frozen;
 
   /** {@code wake} must lead to {@link #standIfDue}. */
@@ -171,6 +172,7 @@ final class Member {
       return;
     }
     boolean full = backlogged || frozen || seat.log.trouble() != null;
+    refusedEntries = full;
     Append taken = full ? withoutEntries(request) : request;
     knownCommitted = Math.max(consensus.committed(), taken.committed());
     long index = consensus.append(from, taken);
@@ -178,8 +180,6 @@ final class Member {
     timer.heard(from);
     if (index != Consensus.REFUSED) {
       gate.send(from, new Accepted(term(), request.round(), index, full, electable()));
-    } else if (full) {
-      gate.send(from, new Accepted(term(), request.round(), 0, true, false));
     } else {
       long last = tail.last().index();
       long hint = last < request.previous().index() ? last : consensus.committed();
@@ -189,6 +189,14 @@ final class Member {
     if (waited >= Timing.TICK && waited < Timing.STUCK_SYNC) {
       // Promises nothing, but keeps a slow sync from looking like a dead follower.
       seat.send(from, new Accepted(term(), Message.NO_ROUND, 0, full, false));
+    }
+  }
+
+  /** Tells a leader that was turned away to go on, without waiting for its next heartbeat. */
+  void hasRoom() {
+    if (refusedEntries && leadership == null && leader() != Replica.NOBODY) {
+      refusedEntries = false;
+      seat.send(leader(), new Accepted(term(), Message.NO_ROUND, 0, false, false));
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.List;
 
 /** What the replicas of a shard say to each other. Any may be lost, repeated or late. */
 sealed interface Message {
-  /** The round of a reply that answers no particular {@link Append}. */
+  /** The round of a reply that answers no particular {@link Append}, and acknowledges nothing. */
   long NO_ROUND = 0;
 
   /**

@@ -155,6 +155,9 @@ public final class RaftReplica implements Replica {
       checkpointed = index;
       wanted = -1;
       releaseLog();
+      if (member != null && !member.frozen() && !owner.backlogged()) {
+        member.hasRoom();
+      }
     }
   }
 

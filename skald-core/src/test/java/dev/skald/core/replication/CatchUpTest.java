@@ -1,0 +1,133 @@
+package dev.skald.core.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.replication.Message.Accepted;
+import dev.skald.core.replication.Message.Chunk;
+import dev.skald.core.replication.Message.Rejected;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CatchUpTest {
+  private final Group group = Group.started(1);
+
+  @Test
+  void servesALaggingFollowerFromTheDisk() {
+    group.isolate(2);
+    group.commit(10_000, 1000);
+    group.heal();
+    List<Group.Packet> sent = group.watch();
+
+    group.await(300, group::level);
+
+    assertThat(group.restores).isZero();
+    assertThat(sent.size()).isLessThan(60);
+  }
+
+  /** MicroRaft alone never goes back below what a follower once acknowledged. */
+  @Test
+  void refillsAnEmptiedFollowerUnderTheSameLeader() {
+    group.commit(100, 8);
+    group.restart(2, Machine.Backup.empty());
+    group.await(300, group::level);
+    assertThat(group.run(0).leadingTerm).isEqualTo(2);
+  }
+
+  @Test
+  void anAcknowledgementFromAnEarlierRunDoesNotCountAsProgress() {
+    List<Group.Packet> sent = group.watch();
+    group.commit(100, 8);
+    group.pass(200);
+    group.restart(2, Machine.Backup.empty());
+    group.run(2).backlogged = true;
+    group.pass(300);
+
+    List.copyOf(sent).stream()
+        .filter(
+            packet ->
+                packet.from() == 2
+                    && packet.message() instanceof Accepted reply
+                    && reply.index() > 0)
+        .forEach(group::deliver);
+
+    assertThat(group.run(0).replica.canHandOverTo(2)).isFalse();
+    group.run(2).backlogged = false;
+    group.await(300, group::level);
+  }
+
+  /** MicroRaft alone would step back one entry in each round trip. */
+  @Test
+  void aNewLeaderFindsAFollowersPlaceAtOnce() {
+    group.isolate(0);
+    IntStream.range(0, 200).forEach(i -> group.run(0).propose(8));
+    group.await(2000, () -> group.run(1).leads());
+    group.commit(500, 8);
+    group.run(1).replica.handOver(2);
+    group.await(100, () -> group.run(2).leads());
+    group.heal();
+    List<Group.Packet> sent = group.watch();
+
+    group.await(300, group::level);
+
+    assertThat(sent.stream().filter(packet -> packet.message() instanceof Rejected).count())
+        .isBetween(1L, 3L);
+  }
+
+  @Test
+  void aFollowerThatIsOftenBackloggedDoesNotWaitForHeartbeats() {
+    group.checkpointEvery = 1;
+    group.entryOverhead = 300_000;
+    group.isolate(2);
+    group.commit(1000, 8);
+    group.heal();
+    assertThat(group.await(60_000, group::level)).isLessThan(1500);
+  }
+
+  @Test
+  void sendsASnapshotOverALossyLinkWhileEntriesGoOn() {
+    trimWhileNode2IsAway();
+    group.lose = packet -> packet.message() instanceof Chunk && group.random.nextInt(10) == 0;
+
+    for (int i = 0; i < 500 && group.restores == 0; i++) {
+      group.commit(1, 8);
+      group.pass(10);
+    }
+    group.await(500, group::level);
+
+    assertThat(group.run(2).restores).as("the log was kept for it meanwhile").isEqualTo(1);
+    assertThat(group.runs()).allMatch(run -> run.store.openTransfers == 0);
+  }
+
+  @Test
+  void bothEndsGiveUpAnAbandonedSnapshot() {
+    trimWhileNode2IsAway();
+    group.await(500, () -> group.run(2).replica.describe().startsWith("receiving a snapshot"));
+    group.isolate(2);
+    group.pass(11_000);
+    assertThat(group.runs()).allMatch(run -> run.store.openTransfers == 0);
+
+    group.heal();
+    group.await(1000, group::level);
+  }
+
+  @Test
+  void aLeaderThatCannotReadWhatAFollowerNeedsYields() {
+    group.isolate(2);
+    group.commit(1000, 8);
+    group.machine(0).unreadable = 100;
+    group.heal();
+    group.await(1000, group::level);
+    assertThat(group.leader().node).isEqualTo(1);
+  }
+
+  private void trimWhileNode2IsAway() {
+    group.checkpointEvery = 10;
+    group.retainedEntries = 0;
+    group.snapshotBytes = 8 << 20;
+    group.isolate(2);
+    group.pass(11_000);
+    group.commit(1000, 8);
+    group.heal();
+  }
+}

@@ -1,0 +1,152 @@
+package dev.skald.core.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.replication.Message.Rejected;
+import dev.skald.core.replication.Message.VoteWanted;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** All times are virtual. */
+class ElectionTest {
+  /** The times until node 0 is replaced, over many seeds and moments. */
+  static LongSummaryStatistics failover(int seeds, Consumer<Group> fault) {
+    return LongStream.range(0, seeds)
+        .map(
+            seed -> {
+              Group group = Group.started(seed);
+              group.pass(group.random.nextInt(100));
+              group.commit(1, 8);
+              fault.accept(group);
+              return group.await(5000, () -> group.run(1).leads() || group.run(2).leads());
+            })
+        .summaryStatistics();
+  }
+
+  private static long worst(Consumer<Group> fault) {
+    return failover(30, fault).getMax();
+  }
+
+  @Test
+  void replacesALeaderThatIsKilledPausedOrCutOff() {
+    assertThat(worst(group -> group.kill(0))).isLessThan(1300);
+    assertThat(worst(group -> group.run(0).pausedUntil = Long.MAX_VALUE)).isLessThan(1300);
+    assertThat(worst(group -> group.cut[0][1] = group.cut[0][2] = true)).isLessThan(1300);
+    assertThat(worst(group -> group.cut[1][0] = group.cut[2][0] = true)).isLessThan(1300);
+  }
+
+  @Test
+  void replacesASuspectedLeaderSooner() {
+    assertThat(
+            worst(
+                group -> {
+                  group.pass(1);
+                  group.kill(0);
+                  group.run(1).replica.suspect(0);
+                  group.run(2).replica.suspect(0);
+                }))
+        .isLessThan(200);
+  }
+
+  @Test
+  void keepsALeaderThatIsWronglySuspected() {
+    Group group = Group.started(1);
+    for (int i = 0; i < 50; i++) {
+      group.run(1).replica.suspect(0);
+      group.run(2).replica.suspect(0);
+      group.pass(137);
+    }
+    assertThat(group.run(0).leadingTerm).isEqualTo(2);
+  }
+
+  @Test
+  void aFollowerThatReturnsDoesNotDisturbTheLeader() {
+    Group group = Group.started(1);
+    group.isolate(1);
+    group.pass(5000);
+    group.heal();
+    group.pass(2000);
+    assertThat(group.run(0).leadingTerm).isEqualTo(2);
+  }
+
+  @Test
+  void handsOverAtOnce() {
+    Group group = Group.started(1);
+    group.commit(5, 8);
+    assertThat(group.run(0).replica.canHandOverTo(2)).isTrue();
+
+    group.run(0).replica.handOver(2);
+
+    assertThat(group.run(0).propose(8)).isFalse();
+    group.await(5, () -> group.run(2).leads() && !group.run(0).leads());
+  }
+
+  @Test
+  void aFailedHandOverEndsTheTerm() {
+    Group group = Group.started(1);
+    group.kill(2);
+    group.run(0).replica.handOver(2);
+    group.await(Timing.HAND_OVER + 1, () -> !group.run(0).leads());
+    group.await(100, () -> group.run(1).leads());
+    assertThat(group.run(1).replica.canHandOverTo(2)).isFalse();
+  }
+
+  @Test
+  void followersDoNotWaitOutALeaderThatStepsDown() {
+    assertThat(worst(group -> group.run(0).replica.stepDown())).isLessThan(100);
+  }
+
+  @Test
+  void aLeaderWhoseDiskFailsYieldsAndDoesNotStand() {
+    assertThat(worst(group -> group.machine(0).diskFull = true)).isLessThan(200);
+
+    Group group = Group.started(1);
+    group.machine(0).diskStuck = true;
+    group.run(0).propose(8);
+    group.await(1300, () -> group.run(1).leads());
+    group.kill(1);
+    List<Group.Packet> sent = group.watch();
+    group.pass(5000);
+    assertThat(sent)
+        .noneMatch(packet -> packet.from() == 0 && packet.message() instanceof VoteWanted);
+  }
+
+  @Test
+  void aStallOfEveryDiskChangesNoLeader() {
+    Group group = Group.started(1);
+    group.runs().forEach(run -> run.machine.diskStuck = true);
+    group.run(0).propose(8);
+    group.pass(3000);
+    group.runs().forEach(run -> run.machine.diskStuck = false);
+    group.commit(1, 8);
+    assertThat(group.run(0).leadingTerm).isEqualTo(2);
+  }
+
+  @Test
+  void electsOverSlowDisksAndLinks() {
+    Group group = Group.started(1);
+    group.linkMicros = 150_000;
+    group.runs().forEach(run -> run.machine.diskMicros = 200_000);
+    group.kill(0);
+    assertThat(group.await(20_000, () -> group.leader() != null)).isGreaterThan(1000);
+  }
+
+  /** MicroRaft alone ignores the higher term in a refused pre-vote, and would wait for ever. */
+  @Test
+  void theLongestLogWinsThoughItsTermIsFarBehind() {
+    Group group = Group.started(1);
+    group.isolate(2);
+    group.commit(3, 8);
+    group.kill(0);
+    group.pass(1);
+    group.inject(0, 2, new Rejected(50, 0, 0));
+    group.heal();
+
+    group.await(2000, () -> group.run(1).leads());
+
+    assertThat(group.run(1).leadingTerm).isGreaterThan(50);
+  }
+}

@@ -1,0 +1,166 @@
+package dev.skald.core.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.port.Position;
+import dev.skald.core.replication.Message.Append;
+import dev.skald.core.replication.Message.Probe;
+import dev.skald.core.replication.Message.Report;
+import dev.skald.core.replication.Message.Vote;
+import dev.skald.core.replication.Message.VoteWanted;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RestartTest {
+  private final Group group = Group.started(1);
+
+  @Test
+  void anOldDiskDoesNotHelpElectALogThatLacksACommit() {
+    assertCommitsSurvive(group.machine(1).backUp());
+  }
+
+  @Test
+  void anEmptyDiskDoesNotHelpElectALogThatLacksACommit() {
+    assertCommitsSurvive(Machine.Backup.empty());
+  }
+
+  private void assertCommitsSurvive(Machine.Backup disk) {
+    group.isolate(2);
+    group.commit(5, 8);
+    group.heal();
+    // Node 0 alone now has the entries, and can only answer probes.
+    group.lose = packet -> packet.from() == 0 && !(packet.message() instanceof Report);
+    group.restart(1, disk);
+    group.pass(10_000);
+    assertThat(group.run(1).replica.describe()).startsWith("catching up");
+    assertThat(group.run(2).term).isEqualTo(2);
+
+    group.lose = packet -> false;
+    group.await(3000, group::level);
+  }
+
+  @Test
+  void takesNoPartUntilBothPeersHaveAnswered() {
+    group.kill(2);
+    group.kill(1);
+    group.start(1);
+    List<Group.Packet> sent = group.watch();
+    group.inject(2, 1, new Report(123, 2, Position.NONE));
+    group.pass(3000);
+
+    assertThat(sent)
+        .filteredOn(packet -> packet.from() == 1)
+        .isNotEmpty()
+        .allMatch(packet -> packet.message() instanceof Probe);
+    assertThat(group.run(1).replica.describe()).isEqualTo("waiting to hear from nodes [2]");
+  }
+
+  @Test
+  void neverVotesInATermThatItMayHaveVotedIn() {
+    group.restart(2, Machine.Backup.empty());
+    group.await(500, group::level);
+    group.isolate(2);
+    group.pass(2000);
+    List<Group.Packet> sent = group.watch();
+
+    group.inject(1, 2, new VoteWanted(2, new Position(2, 99), false, false));
+    group.pass(10);
+
+    assertThat(sent).anyMatch(packet -> packet.message().equals(new Vote(2, false, false)));
+  }
+
+  @Test
+  void theBarFallsWhenAPeerLosesAnUnsyncedEntry() {
+    group.lose = packet -> packet.message() instanceof Append;
+    group.machine(0).diskStuck = true;
+    group.run(0).propose(8);
+    group.kill(1);
+    group.start(1);
+    group.pass(50);
+    assertThat(group.run(1).replica.caughtUp()).isFalse();
+
+    group.run(0).dead = true;
+    group.start(0);
+
+    group.await(200, group.run(1).replica::caughtUp);
+  }
+
+  @Test
+  void allThreeReturnFromAPowerCut() {
+    group.commit(20, 8);
+    group.spec.nodes().forEach(group::kill);
+    group.spec.nodes().forEach(group::start);
+    group.await(1000, group::level);
+    assertThat(group.committed()).isEqualTo(23);
+  }
+
+  @Test
+  void twoGoOnOnceTheThirdIsAssumedLost() {
+    group.commit(20, 8);
+    group.spec.nodes().forEach(group::kill);
+    group.start(1);
+    group.start(2);
+    group.pass(3000);
+    assertThat(group.leader()).isNull();
+
+    group.run(1).replica.assumeLost(0);
+    group.run(2).replica.assumeLost(0);
+
+    group.await(2000, group::level);
+    assertThat(group.leader().term).isGreaterThan(1000);
+  }
+
+  @Test
+  void emptyDisksNeverFoundAGroup() {
+    for (int size : new int[] {1, 3}) {
+      Group empty = new Group(size, 1);
+      empty.spec.nodes().forEach(node -> empty.machine(node).restore(Machine.Backup.empty()));
+      empty.spec.nodes().forEach(empty::start);
+      empty.pass(5000);
+      assertThat(empty.runs()).noneMatch(run -> run.term > 0 || run.replica.caughtUp());
+    }
+  }
+
+  @Test
+  void replaysCommittedEntriesWithoutItsPeersAndPausesWhileBacklogged() {
+    group.commit(100, 8);
+    group.spec.nodes().forEach(group::kill);
+    group.entryOverhead = 300_000;
+    group.start(0);
+    group.run(0).backlogged = true;
+    group.pass(100);
+    assertThat(group.run(0).applied.index()).isBetween(1L, 10L);
+
+    group.run(0).backlogged = false;
+    group.pass(100);
+    assertThat(group.run(0).applied.index()).isEqualTo(101);
+  }
+
+  @Test
+  void anUnreadableEntryEndsTheLog() {
+    group.commit(100, 8);
+    group.kill(1);
+    group.machine(1).unreadable = 50;
+    group.isolate(1);
+    group.start(1);
+    group.pass(100);
+    assertThat(group.run(1).applied.index()).isEqualTo(49);
+
+    group.heal();
+    group.await(500, group::level);
+  }
+
+  @Test
+  void dropsALogThatDoesNotContinueTheStore() {
+    for (long storedIndex : new long[] {5, 12, 20}) {
+      Group other = Group.started(1);
+      other.commit(10, 8);
+      other.spec.nodes().forEach(other::kill);
+      other.machine(0).stored = new MemoryStore.Contents(new Position(3, storedIndex), 0);
+      other.start(0);
+      other.pass(100);
+      assertThat(other.machine(0).logged.entries).isEmpty();
+      assertThat(other.run(0).applied).isEqualTo(new Position(3, storedIndex));
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.skald.core.replication;
+
+import java.util.SplittableRandom;
+
+/** Random faults and proposals for one group, followed by calm in which it must recover. */
+final class Storm {
+  private static final long MILLIS = 40_000;
+
+  private final Group group;
+  private final SplittableRandom random;
+  private final Machine.Backup[] backups = new Machine.Backup[3];
+  private final int largePayload;
+  private final int faultGapMillis;
+  private boolean raging = true;
+
+  private Storm(long seed) {
+    group = new Group(3, seed);
+    random = group.random.split();
+    group.badLuck = pick(0, 1, 5, 20, 50) / 1000.0;
+    group.checkpointEvery = pick(1, 10, 100, 100_000);
+    group.retainedEntries = pick(0, 20, 100_000);
+    group.pinnedEntries = pick(0, 200);
+    group.entryOverhead = pick(0, 100_000);
+    group.snapshotBytes = pick(100, 100, 600_000);
+    group.linkMicros = pick(100, 2000, 20_000);
+    largePayload = pick(8, 8, 300_000);
+    faultGapMillis = pick(300, 1200, 3000);
+    for (int node = 0; node < 3; node++) {
+      group.machine(node).diskMicros = pick(300, 3000, 20_000);
+      backups[node] = group.machine(node).backUp();
+      group.start(node);
+    }
+  }
+
+  static Group run(long seed) {
+    try {
+      return new Storm(seed).rage();
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError("seed " + seed + ": " + e, e);
+    }
+  }
+
+  private Group rage() {
+    propose();
+    fault();
+    group.pass(MILLIS);
+    raging = false;
+    group.badLuck = 0;
+    mend();
+    group.pass(5000);
+    group.await(15_000, group::level);
+    group.pass(1000);
+    group.commit(3, 8);
+    group.await(1000, group::level);
+    group.await(15_000, () -> group.runs().stream().allMatch(run -> run.store.openTransfers == 0));
+    return group;
+  }
+
+  private void propose() {
+    if (!raging) {
+      return;
+    }
+    for (Run run : group.runs()) {
+      if (run.leads() && run.pausedUntil <= group.micros()) {
+        for (int left = pick(1, 1, 1, 5); left > 0; left--) {
+          run.propose(random.nextInt(20) == 0 ? largePayload : 8);
+        }
+      }
+    }
+    group.after(1 + random.nextInt(40), this::propose);
+  }
+
+  private void fault() {
+    if (!raging) {
+      return;
+    }
+    Run leader = group.leader();
+    int node = leader != null && random.nextBoolean() ? leader.node : random.nextInt(3);
+    int other = random.nextInt(3);
+    Run run = group.run(node);
+    switch (random.nextInt(20)) {
+      case 0, 1, 2, 3, 4 -> mend();
+      case 5 -> group.isolate(node);
+      case 6 -> group.cut[node][other] = true;
+      case 7 ->
+          backups[node] = random.nextInt(3) == 0 ? Machine.Backup.empty() : run.machine.backUp();
+      case 8 -> run.run(() -> run.replica.handOver(other));
+      case 9 ->
+          run.run(random.nextBoolean() ? run.replica::stepDown : () -> run.replica.suspect(other));
+      case 10 -> run.pausedUntil = group.micros() + random.nextInt(2_000_000);
+      case 11 -> run.backlogged = true;
+      case 12 -> run.machine.diskStuck = true;
+      case 13 -> run.machine.diskFull = true;
+      case 14 -> group.spec.nodes().forEach(this::crash);
+      case 15, 16 -> crash(node);
+      default -> {
+        crash(node);
+        if (group.runs().stream().noneMatch(peer -> peer.node != node && peer.machine.recovering)) {
+          run.machine.restore(backups[node]);
+        }
+      }
+    }
+    group.after(random.nextInt(faultGapMillis), this::fault);
+  }
+
+  private void crash(int node) {
+    if (!group.run(node).dead) {
+      group.kill(node);
+      group.after(random.nextInt(pick(10, 800)), () -> group.start(node));
+    }
+  }
+
+  private void mend() {
+    group.heal();
+    for (Run run : group.runs()) {
+      run.backlogged = false;
+      run.machine.diskFull = false;
+      run.machine.diskStuck = false;
+    }
+  }
+
+  private int pick(int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

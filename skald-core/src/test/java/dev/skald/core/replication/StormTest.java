@@ -1,0 +1,34 @@
+package dev.skald.core.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** For a long run, add {@code -Dreplication.seeds=100000}. */
+class StormTest {
+  private static final int SEEDS = Integer.getInteger("replication.seeds", 150);
+
+  @Test
+  void staysSafeAndRecovers() {
+    List<long[]> totals =
+        LongStream.range(0, SEEDS)
+            .parallel()
+            .mapToObj(Storm::run)
+            .map(group -> new long[] {group.committed(), group.restores})
+            .toList();
+
+    assertThat(totals.stream().mapToLong(total -> total[0]).sum())
+        .as("entries committed")
+        .isGreaterThan(100L * SEEDS);
+    assertThat(totals.stream().mapToLong(total -> total[1]).sum())
+        .as("snapshots installed")
+        .isGreaterThan(SEEDS / 4);
+  }
+
+  @Test
+  void aSeedRepeatsExactly() {
+    assertThat(Storm.run(7).trace).isEqualTo(Storm.run(7).trace).isNotEqualTo(Storm.run(8).trace);
+  }
+}
