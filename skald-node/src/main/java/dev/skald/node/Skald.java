@@ -1,42 +1,127 @@
 package dev.skald.node;
 
 import dev.skald.api.App;
+import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
+import dev.skald.node.setup.ClusterSetup;
+import dev.skald.node.storage.StorageException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** A running node. */
+/**
+ * A running node.
+ *
+ * <pre>{@code
+ * try (Skald skald = Skald.embedded(app, Path.of("data"), 8080)) {
+ *   // Call skald.uri() with skald.token().
+ * }
+ * }</pre>
+ */
 public final class Skald implements AutoCloseable {
-  private Skald() {}
+  private static final int EXIT_MISTAKE = 2;
+  private static final Duration START_UP = Duration.ofMinutes(2);
 
-  /** A node's {@code main}. The one argument is its configuration file. */
+  private final Deque<Runnable> cleanUp = new ArrayDeque<>();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final Node node;
+
+  private Skald(NodeConfig config, App app) {
+    try {
+      node = new Node(config, app, cleanUp);
+    } catch (RuntimeException | Error e) {
+      close();
+      throw e;
+    }
+  }
+
+  /**
+   * A node's {@code main}, whose one argument is its configuration file. It serves until the
+   * process is told to stop. A mistake in the set-up is printed, and exits with status 2.
+   */
   public static void run(String[] args, Function<NodeConfig, App> app) {
-    throw new UnsupportedOperationException();
+    try {
+      System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+      if (args.length != 1 || args[0].startsWith("-")) {
+        throw new ConfigException("Give one argument: the path of this node's node.toml");
+      }
+      NodeConfig config = NodeConfig.load(Path.of(args[0]));
+      Skald skald = start(config, app.apply(config));
+      Runtime.getRuntime().addShutdownHook(new Thread(skald::close, "skald-stop"));
+      skald.awaitClose();
+    } catch (IllegalArgumentException | StorageException e) {
+      System.err.println("The node can't start. " + e.getMessage());
+      exit();
+    }
   }
 
-  /** Starts a one-node cluster in {@code dir}, and returns once it serves. Port 0 picks one. */
+  /**
+   * Runs a one-node cluster in this process, and returns once it serves. It keeps one copy of its
+   * data, under {@code dir}, and takes up what an earlier run left there.
+   *
+   * @param port the HTTP port on loopback, or 0 for any free one
+   */
   public static Skald embedded(App app, Path dir, int port) {
-    throw new UnsupportedOperationException();
+    Path file = ClusterSetup.configFile(dir, 0);
+    if (!Files.exists(file)) {
+      ClusterSetup.onLoopback(1, 9000).write(dir);
+    }
+    NodeConfig config = NodeConfig.load(file);
+    if (config.nodes().size() != 1) {
+      throw new ConfigException(dir + " holds a cluster of several nodes, which can't be embedded");
+    }
+    Skald skald = start(config.withHttpPort(port), app);
+    if (!Node.await(START_UP, skald::healthy)) {
+      skald.close();
+      throw new IllegalStateException("The node in " + dir + " did not become ready; see its log");
+    }
+    return skald;
   }
 
-  /** Starts the configured node in this process. */
+  /** Starts any cluster's node in this process. It does not wait to be {@link #healthy}. */
   public static Skald start(NodeConfig config, App app) {
-    throw new UnsupportedOperationException();
+    return new Skald(config, app);
   }
 
+  /** Where it serves the HTTP API. */
   public URI uri() {
-    throw new UnsupportedOperationException();
+    return node.uri;
   }
 
   public String token() {
-    throw new UnsupportedOperationException();
+    return node.guard.clients().first();
   }
 
   public String adminToken() {
-    throw new UnsupportedOperationException();
+    return node.guard.admins().first();
   }
 
+  /** What {@code GET /health} says. */
+  public boolean healthy() {
+    return node.healthy();
+  }
+
+  /** Blocks until another thread has closed it. The node's own threads keep no process alive. */
+  public void awaitClose() {
+    closed.join();
+  }
+
+  /** Hands leadership over, lets open requests finish briefly, and stops. */
   @Override
-  public void close() {}
+  public synchronized void close() {
+    while (!cleanUp.isEmpty()) {
+      cleanUp.pop().run();
+    }
+    closed.complete(null);
+  }
+
+  @SuppressWarnings("SystemExitOutsideMain") // Skald.run stands in for main.
+  private static void exit() {
+    System.exit(EXIT_MISTAKE);
+  }
 }

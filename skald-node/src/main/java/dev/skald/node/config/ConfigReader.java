@@ -25,10 +25,9 @@ final class ConfigReader {
     this.file = file;
   }
 
-  static NodeConfig read(Path file) {
-    String text = TextFiles.read(file);
+  static NodeConfig read(String text, Path file) {
     try {
-      Table root = new Table(new TomlMapper().readTree(text), "");
+      Table root = new Table(TomlMapper.shared().readTree(text), "");
       return new ConfigReader(file.toAbsolutePath()).config(root);
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
@@ -74,7 +73,7 @@ final class ConfigReader {
         root.size("memory", Math.min(runtime.maxMemory(), 4L << 30), "128MiB"),
         root.duration("retention", Settings.DEFAULT.retention(), "1s"),
         root.duration("handlerTimeout", Duration.ofSeconds(2), "100ms"),
-        root.size("retainedLog", 1L << 30, "1MiB"),
+        root.size("retainedLog", 2L << 30, "1MiB"),
         peer(root.table("peer"), nodes.get(node)),
         http(root.table("http"), nodes.get(node)),
         root.has("traces") ? root.parsed("traces", ConfigReader::url) : null,
@@ -148,14 +147,16 @@ final class ConfigReader {
         path(table, "adminTokens", "admin.tokens"),
         table.has("maxConnections")
             ? table.number("maxConnections", 1, 10_000_000)
-            : defaultConnections());
+            : openFiles(50));
   }
 
-  /** Leaves the rest of the process's files to stores, peers and outgoing calls. */
-  private static int defaultConnections() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-        ? (int) Math.min(unix.getMaxFileDescriptorCount() / 2, 50_000)
-        : 10_000;
+  /** A share of the files that the process may have open. */
+  static int openFiles(int percent) {
+    long limit =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : 20_000;
+    return (int) (Math.min(limit, 100_000) * percent / 100);
   }
 
   private Identity identity(Table table) {

@@ -53,7 +53,12 @@ public record NodeConfig(
 
   /** Throws {@link ConfigException} if the file is missing or wrong. */
   public static NodeConfig load(Path file) {
-    return ConfigReader.read(file);
+    return parse(TextFiles.read(file), file);
+  }
+
+  /** Reads {@code text} as if it were in {@code file}. */
+  public static NodeConfig parse(String text, Path file) {
+    return ConfigReader.read(text, file);
   }
 
   public String name() {
@@ -73,14 +78,9 @@ public record NodeConfig(
     return Topology.even(nodes.size(), shards);
   }
 
-  /** What every node and every data folder of the cluster must agree on. */
+  /** What all nodes and data folders must agree on. The counts decide where each object is. */
   public String clusterIdentity() {
-    return clusterIdentity(cluster, nodes.size(), shards);
-  }
-
-  /** The counts are part of it because they decide where each object is. */
-  public static String clusterIdentity(String cluster, int nodes, int shards) {
-    return cluster + "-" + nodes + "n-" + shards + "s";
+    return cluster + "-" + nodes.size() + "n-" + shards + "s";
   }
 
   /** Replicas' logs in memory may take a quarter of {@link #memory}. */
@@ -103,6 +103,11 @@ public record NodeConfig(
   /** The bytes for frames that wait to be sent. */
   public long peerMemory() {
     return memory / 16;
+  }
+
+  /** How many connections the application's calls may have open. */
+  public int outboundConnections() {
+    return ConfigReader.openFiles(30);
   }
 
   /** This configuration, serving clients on another port. */

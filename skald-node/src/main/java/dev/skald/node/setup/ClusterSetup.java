@@ -1,49 +1,213 @@
 package dev.skald.node.setup;
 
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.Endpoint;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.security.NodeName;
+import dev.skald.node.security.Secrets;
+import dev.skald.node.security.Tls;
+import dev.skald.node.storage.NodeStorage;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tools.jackson.dataformat.toml.TomlMapper;
 
-/** Makes a new cluster's folders: one for each node, and one for its certificate authority. */
+/**
+ * Makes a new cluster: a folder for its certificate authority, and for each node a folder that can
+ * be copied to its machine. Node <i>i</i>, counted from 1, serves HTTP on the base port plus
+ * 10<i>i</i>, and its peers on the next port. Mistakes throw {@link ConfigException}.
+ */
 public final class ClusterSetup {
-  /** What was made. Every path is absolute. */
+  /** What was made. {@code authority} is the certificate that HTTPS clients should trust. */
   public record Cluster(String token, String adminToken, Path authority, List<Node> nodes) {}
 
-  /** One node's folder. */
+  /** One node's folder. The paths are absolute. */
   public record Node(String name, URI http, Path config, Path dataDir) {}
 
-  private ClusterSetup() {}
+  private static final String CONFIG = "node.toml";
+  private static final String AUTHORITY = "authority";
+  private static final int SHARDS_A_NODE = 4;
+
+  private final List<Endpoint> http = new ArrayList<>();
+  private final Map<String, Object> settings = new TreeMap<>();
+  private final Map<String, String> app = new TreeMap<>();
+  private int shards;
+  private boolean tlsByProxy;
+
+  private ClusterSetup(List<String> hosts, int basePort) {
+    checkCount(hosts.size());
+    if (basePort < 0 || basePort + 10L * hosts.size() + 1 > 65_535) {
+      throw new ConfigException("The base port " + basePort + " leaves no room for the nodes");
+    }
+    for (String host : hosts) {
+      http.add(Endpoint.parse(host + ":" + (basePort + 10 * (http.size() + 1))));
+    }
+    shards = SHARDS_A_NODE * hosts.size();
+  }
 
   public static ClusterSetup onLoopback(int nodes, int basePort) {
-    throw new UnsupportedOperationException();
+    checkCount(nodes);
+    return onHosts(Collections.nCopies(nodes, "127.0.0.1"), basePort);
   }
 
+  /** A node on each host. Off loopback, its clients use HTTPS. */
   public static ClusterSetup onHosts(List<String> hosts, int basePort) {
-    throw new UnsupportedOperationException();
+    return new ClusterSetup(hosts, basePort);
   }
 
+  /** It can't be changed later. The default is four for each node. */
   public ClusterSetup shards(int shards) {
+    this.shards = shards;
     return this;
   }
 
+  /** Serves plain HTTP off loopback too, because a proxy in front provides TLS. */
   public ClusterSetup tlsByProxy() {
+    tlsByProxy = true;
     return this;
   }
 
+  /** Sets a top-level key of every node's file, such as {@code retention}. */
   public ClusterSetup set(String key, String value) {
+    settings.put(key, value.matches("\\d{1,9}") ? Integer.valueOf(value) : value);
     return this;
   }
 
+  /** Adds settings of the application. */
   public ClusterSetup app(Map<String, String> settings) {
+    app.putAll(settings);
     return this;
   }
 
+  /** Writes the cluster into {@code dir}, which may hold other files but no cluster. */
   public Cluster write(Path dir) {
-    throw new UnsupportedOperationException();
+    Path root = dir.toAbsolutePath().normalize();
+    String id = "skald-" + Secrets.randomHex(8);
+    NodeConfig.parse(configText(id, 0), Path.of(CONFIG)); // Fails before anything is written.
+    for (int i = -1; i < http.size(); i++) {
+      Path folder = root.resolve(i < 0 ? AUTHORITY : name(i));
+      if (Files.exists(folder)) {
+        throw new ConfigException(folder + " exists already; make a new cluster in a new folder");
+      }
+    }
+    try {
+      Authority authority = Authority.create(root.resolve(AUTHORITY), id);
+      Path trusted = root.resolve(AUTHORITY).resolve(Authority.CERTIFICATE);
+      String token = Secrets.randomHex(24);
+      String adminToken = Secrets.randomHex(24);
+      List<Node> nodes = new ArrayList<>();
+      for (int i = 0; i < http.size(); i++) {
+        Path file = Files.createDirectory(root.resolve(name(i))).resolve(CONFIG);
+        String text = configText(id, i);
+        NodeConfig config = NodeConfig.parse(text, file);
+        Files.copy(trusted, config.peer().authority());
+        issue(authority, config);
+        Secrets.write(config.http().clientTokens(), token + "\n");
+        Secrets.write(config.http().adminTokens(), adminToken + "\n");
+        List<Integer> held = config.topology().shardsOn(i).stream().map(ShardSpec::id).toList();
+        NodeStorage.format(config.data(), config.clusterIdentity(), i, held);
+        Secrets.write(file, text); // Last, so that a folder with this file is whole.
+        nodes.add(new Node(name(i), url(i), file, config.data()));
+      }
+      return new Cluster(token, adminToken, trusted, List.copyOf(nodes));
+    } catch (IOException | GeneralSecurityException e) {
+      throw new ConfigException("Can't write a cluster in " + root + ": " + e, e);
+    }
   }
 
+  /** Where {@link #write} puts the configuration of a node, counted from 0. */
+  public static Path configFile(Path dir, int node) {
+    return dir.resolve(name(node)).resolve(CONFIG);
+  }
+
+  /**
+   * Gives each node in {@code dir} a new key and certificate, which it takes up when it restarts.
+   * Old and new work together. Returns the files that changed.
+   */
   public static List<Path> renewCertificates(Path dir) {
-    throw new UnsupportedOperationException();
+    try (Stream<Path> folders = Files.list(dir)) {
+      Authority authority = Authority.load(dir.resolve(AUTHORITY));
+      List<Path> changed = new ArrayList<>();
+      for (Path file :
+          folders.map(f -> f.resolve(CONFIG)).filter(Files::exists).sorted().toList()) {
+        NodeConfig config = NodeConfig.load(file);
+        NodeConfig.Identity files = config.peer().identity();
+        if (!NodeName.of(Tls.certificate(files.certificate())).equals(NodeName.of(config))) {
+          throw new ConfigException(file + " describes another node than " + files.certificate());
+        }
+        issue(authority, config);
+        changed.addAll(List.of(files.certificate(), files.key()));
+      }
+      return changed;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new ConfigException("Can't renew the certificates in " + dir + ": " + e, e);
+    }
+  }
+
+  private static void issue(Authority authority, NodeConfig config)
+      throws IOException, GeneralSecurityException {
+    String host = config.nodes().get(config.node()).http().getHost();
+    authority.issue(NodeName.of(config), host, config.peer().identity());
+  }
+
+  private String configText(String id, int node) {
+    StringBuilder text = new StringBuilder();
+    text.append(
+        """
+        # A Skald node. Paths are relative to this file.
+        # cluster, shards and the names and order of [[nodes]] are fixed for the cluster's life.
+        version = 1
+        cluster = "%s"
+        node = "%s"
+        shards = %s
+        %s
+        [peer]
+        listen = "%s"
+
+        [http]
+        listen = "%s"
+        """
+            .formatted(id, name(node), shards, toml(settings), peer(node), http.get(node)));
+    if (!http.get(node).loopback()) {
+      text.append(tlsByProxy ? "tlsByProxy = true\n" : "tls = true\n");
+    }
+    for (int i = 0; i < http.size(); i++) {
+      text.append(
+          "\n[[nodes]]\nname = \"%s\"\npeer = \"%s\"\nhttp = \"%s\"\n"
+              .formatted(name(i), peer(i), url(i)));
+    }
+    return text.append("\n[app]\n").append(toml(app)).toString();
+  }
+
+  private static String toml(Map<String, ?> values) {
+    return values.isEmpty() ? "" : TomlMapper.shared().writeValueAsString(values);
+  }
+
+  private static String name(int node) {
+    return "n" + (node + 1);
+  }
+
+  private Endpoint peer(int node) {
+    return new Endpoint(http.get(node).host(), http.get(node).port() + 1);
+  }
+
+  private URI url(int node) {
+    boolean plain = tlsByProxy || http.get(node).loopback();
+    return URI.create((plain ? "http://" : "https://") + http.get(node));
+  }
+
+  private static void checkCount(int nodes) {
+    if (nodes < 1 || nodes == 2) {
+      throw new ConfigException("A cluster has one node, or at least three, not " + nodes);
+    }
   }
 }

@@ -1,0 +1,248 @@
+package dev.skald.node;
+
+import dev.skald.api.App;
+import dev.skald.core.host.Host;
+import dev.skald.core.port.Observer;
+import dev.skald.node.api.Api;
+import dev.skald.node.api.Guard;
+import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.http.HttpServer;
+import dev.skald.node.loop.Reactor;
+import dev.skald.node.loop.Watchdog;
+import dev.skald.node.monitor.Metrics;
+import dev.skald.node.monitor.Tracing;
+import dev.skald.node.outbound.HttpCaller;
+import dev.skald.node.peer.FrameSink;
+import dev.skald.node.peer.Questions;
+import dev.skald.node.peer.Transport;
+import dev.skald.node.security.Tls;
+import dev.skald.node.security.TokenFile;
+import dev.skald.node.storage.NodeStorage;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires a node's parts together and starts them. */
+final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final int EXIT_BROKEN = 70;
+  private static final Duration HAND_OVER = Duration.ofSeconds(3);
+  private static final Duration DRAIN = Duration.ofSeconds(2);
+
+  final NodeConfig config;
+  final App app;
+  final Guard guard;
+  final Metrics metrics;
+  final List<Reactor> reactors;
+  final Host host;
+  final Questions questions;
+  final HttpServer server;
+  final URI uri;
+  private volatile boolean stopping;
+
+  /** Adds to the front of {@code cleanUp} how to stop each part, even if a later one fails. */
+  Node(NodeConfig config, App app, Deque<Runnable> cleanUp) {
+    this.config = config;
+    this.app = app;
+    NodeConfig.Http http = config.http();
+    guard = new Guard(new TokenFile(http.clientTokens()), new TokenFile(http.adminTokens()));
+    Tls.Peers peerTls = Tls.peers(config);
+    SslContext clientTls = http.tls() == null ? null : Tls.clients(http.tls());
+    NodeStorage storage = openStorage(config);
+    cleanUp.push(storage::close);
+    metrics = new Metrics();
+    cleanUp.push(metrics::close);
+    Observer observer = metrics;
+    if (config.traces() != null) {
+      Tracing tracing = new Tracing(config.traces(), app.name(), config.name(), metrics);
+      cleanUp.push(tracing::close);
+      observer = tracing;
+    }
+
+    reactors =
+        IntStream.range(0, config.loops()).mapToObj(i -> new Reactor(i, Node::halt)).toList();
+    cleanUp.push(new Watchdog(reactors, config.handlerTimeout())::close);
+    cleanUp.push(this::stopLoops);
+    Transport transport = new Transport(config, peerTls, reactors, new Frames());
+    int callsEach = Math.ceilDiv(config.outboundConnections(), reactors.size());
+    List<NodeLoop> loops =
+        reactors.stream()
+            .map(r -> new NodeLoop(r, transport.port(r.index()), new HttpCaller(r, callsEach)))
+            .toList();
+    var topology = config.topology();
+    host = new Host(app, topology, config.node(), config.settings(), storage, loops, observer);
+    NodeViews views = new NodeViews(this);
+    questions = new Questions(transport, views::answer);
+    server =
+        new HttpServer(
+            reactors,
+            r ->
+                new Api(
+                    r, host.worker(r.index())::submit, views, topology, guard, metrics.requests()),
+            clientTls,
+            HttpServer.Limits.of(http.maxConnections(), config.httpMemory()));
+
+    reactors.forEach(r -> r.execute(host.worker(r.index())::start));
+    reactors.forEach(r -> loops.get(r.index()).start(host.worker(r.index())));
+    uri = listen(transport);
+    cleanUp.push(keepHouse(peerTls.expires())::shutdownNow);
+    addMeters(transport.counters(), peerTls.expires());
+    cleanUp.push(this::retire);
+    LOG.info(
+        "{} serves {} at {} with {} loop(s) and {} MiB",
+        config.name(),
+        app.name(),
+        uri,
+        reactors.size(),
+        config.memory() >> 20);
+    if (alone(config)) {
+      LOG.warn("This cluster has one node, so it keeps one copy: losing this disk loses the data");
+    }
+  }
+
+  boolean healthy() {
+    return !stopping && host.healthy();
+  }
+
+  int abandonedThreads() {
+    return reactors.stream().mapToInt(Reactor::abandonedThreads).sum();
+  }
+
+  /** Returns false if the time ran out first. */
+  static boolean await(Duration patience, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadline > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(5_000_000);
+    }
+    return true;
+  }
+
+  private static boolean alone(NodeConfig config) {
+    return config.nodes().size() == 1;
+  }
+
+  private static NodeStorage openStorage(NodeConfig config) {
+    return NodeStorage.open(
+        config.data(),
+        config.clusterIdentity(),
+        config.node(),
+        alone(config),
+        config.storeMemory(),
+        config.retainedLog());
+  }
+
+  private URI listen(Transport transport) {
+    String what = "peers on " + config.peer().listen();
+    try {
+      if (!alone(config)) {
+        transport.listen();
+      }
+      var address = config.http().listen();
+      what = "clients on " + address;
+      int port = server.listen(address.resolve());
+      return URI.create(
+          (config.http().tls() == null ? "http://" : "https://") + address.host() + ":" + port);
+    } catch (IOException e) {
+      throw new ConfigException("Can't listen for " + what + ": " + e.getMessage(), e);
+    }
+  }
+
+  private ScheduledExecutorService keepHouse(Instant certificateEnd) {
+    ScheduledExecutorService chores =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("skald-chores").daemon().factory());
+    chores.scheduleWithFixedDelay(guard.clients()::reload, 1, 1, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(guard.admins()::reload, 1, 1, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(
+        () -> {
+          if (Duration.between(Instant.now(), certificateEnd).toDays() < 90) {
+            LOG.warn("This node's certificate ends at {}; renew it and restart", certificateEnd);
+          }
+        },
+        0,
+        1,
+        TimeUnit.DAYS);
+    return chores;
+  }
+
+  private void addMeters(Transport.Counters peers, Instant certificateEnd) {
+    metrics.gauge("skald.healthy", () -> healthy() ? 1 : 0);
+    metrics.gauge("skald.http.connections", server::connections);
+    metrics.gauge("skald.http.open.requests", server::openRequests);
+    metrics.gauge("skald.certificate.expiry.seconds", certificateEnd::getEpochSecond);
+    metrics.counter("skald.abandoned.threads", this::abandonedThreads);
+    metrics.counter("skald.loop.rounds", () -> reactors.stream().mapToLong(Reactor::rounds).sum());
+    metrics.counter("skald.peer.sent.bytes", peers.bytesSent()::sum);
+    metrics.counter("skald.peer.writes", peers.writes()::sum);
+    metrics.counter("skald.peer.dropped.frames", peers.framesDropped()::sum);
+    metrics.counter("skald.peer.turned.away", peers.turnedAway()::sum);
+  }
+
+  private void retire() {
+    stopping = true;
+    if (!alone(config)) {
+      host.retire();
+      if (!await(HAND_OVER, () -> host.leading() == 0)) {
+        LOG.warn("Stopping as the leader of {} shard(s) that no peer took", host.leading());
+      }
+    }
+    server.drain();
+    await(DRAIN, () -> server.openRequests() == 0);
+    LOG.info("{} is stopping", config.name());
+  }
+
+  private void stopLoops() {
+    reactors.forEach(Reactor::shutdownGracefully);
+    reactors.forEach(reactor -> reactor.terminationFuture().awaitUninterruptibly());
+  }
+
+  /** After a failure that nobody expected, memory can't be trusted, but the disk can. */
+  private static void halt(Throwable cause) {
+    try {
+      LOG.error(
+          "Halting, because {} failed with {}. Nothing acknowledged is lost; restart this node",
+          Thread.currentThread().getName(),
+          cause.toString(),
+          cause);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_BROKEN);
+    }
+  }
+
+  private final class Frames implements FrameSink {
+    @Override
+    public int loopFor(byte[] frame) {
+      return Questions.owns(frame) ? Questions.LOOP : host.workerFor(frame);
+    }
+
+    @Override
+    public void receive(int loop, int sender, byte[] frame) {
+      if (Questions.owns(frame)) {
+        questions.receive(sender, frame);
+      } else {
+        host.worker(loop).receive(sender, frame);
+      }
+    }
+
+    @Override
+    public void suspect(int node) {
+      host.suspect(node);
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.skald.node;
+
+import dev.skald.api.Http;
+import dev.skald.core.host.Worker;
+import dev.skald.core.port.Loop;
+import dev.skald.node.loop.LoopThread;
+import dev.skald.node.loop.Reactor;
+import dev.skald.node.outbound.Blocking;
+import dev.skald.node.outbound.HttpCaller;
+import dev.skald.node.peer.Port;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionStage;
+import java.util.random.RandomGenerator;
+
+/** The core's view of a real loop. */
+final class NodeLoop implements Loop {
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Reactor reactor;
+  private final Port port;
+  private final HttpCaller caller;
+
+  NodeLoop(Reactor reactor, Port port, HttpCaller caller) {
+    this.reactor = reactor;
+    this.port = port;
+    this.caller = caller;
+  }
+
+  void start(Worker worker) {
+    reactor.start(
+        new Reactor.Job() {
+          @Override
+          public boolean work() {
+            return worker.work();
+          }
+
+          @Override
+          public void flush() {
+            port.flush();
+          }
+
+          @Override
+          public void abandonTurn() {
+            worker.abandonTurn();
+          }
+        });
+  }
+
+  @Override
+  public long nanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    reactor.execute(task);
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    reactor.after(delayMillis, task);
+  }
+
+  @Override
+  public void send(int node, byte[] frame) {
+    port.send(node, frame);
+  }
+
+  @Override
+  public void enterUserCode() {
+    LoopThread.enterUserCode();
+  }
+
+  @Override
+  public void exitUserCode() {
+    LoopThread.exitUserCode();
+  }
+
+  @Override
+  public CompletionStage<Http.Response> http(Http.Request request, long timeoutMillis) {
+    return caller.send(request, timeoutMillis);
+  }
+
+  @Override
+  public <T> CompletionStage<T> blocking(Callable<T> work, long timeoutMillis) {
+    return Blocking.run(reactor, work, timeoutMillis);
+  }
+}

@@ -1,0 +1,230 @@
+package dev.skald.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.skald.api.ObjectType;
+import dev.skald.api.Saga;
+import dev.skald.core.host.ShardStatus;
+import dev.skald.core.json.Json;
+import dev.skald.core.openapi.OpenApi;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.routing.Topology;
+import dev.skald.core.wire.Bytes;
+import dev.skald.node.api.Views;
+import dev.skald.node.config.NodeConfig.Member;
+import dev.skald.node.http.Answer;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What a node tells operators of itself and of its cluster. It is put together off the loops. */
+final class NodeViews implements Views {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeViews.class);
+  private static final Executor OFF_LOOP = Thread::startVirtualThread;
+
+  // Questions between nodes.
+  private static final String VIEW = "view";
+  private static final String ALIVE = "alive";
+  private static final String LOST = "lost ";
+
+  private final Node node;
+  private final List<Member> members;
+  private final int self;
+  private final Topology topology;
+  private volatile byte @Nullable [] openApi;
+
+  NodeViews(Node node) {
+    this.node = node;
+    members = node.config.nodes();
+    self = node.config.node();
+    topology = node.config.topology();
+  }
+
+  CompletableFuture<byte[]> answer(String question) {
+    if (question.startsWith(LOST)) {
+      int lost = Integer.parseInt(question.substring(LOST.length()));
+      LOG.warn("An operator has declared that {} will never return", members.get(lost).name());
+      node.host.assumeLost(lost);
+    }
+    return question.equals(VIEW) ? node().thenApply(Answer::body) : completedFuture(Bytes.EMPTY);
+  }
+
+  @Override
+  public boolean healthy() {
+    return node.healthy();
+  }
+
+  @Override
+  public CompletableFuture<Answer> openApi() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          byte[] known = openApi;
+          if (known == null) {
+            openApi = known = OpenApi.of(node.app);
+          }
+          return new Answer(200, known, Map.of());
+        },
+        OFF_LOOP);
+  }
+
+  @Override
+  public CompletableFuture<Answer> node() {
+    return fromStatus(
+        shards -> {
+          var latency = node.metrics.requests().latency();
+          ObjectNode view = heading(self, true).put("healthy", healthy());
+          Runtime runtime = Runtime.getRuntime();
+          Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+          view.putObject("stats")
+              .put("time", System.currentTimeMillis())
+              .put("uptimeMillis", ManagementFactory.getRuntimeMXBean().getUptime())
+              .put("loops", node.reactors.size())
+              .put("cpuMillis", cpu.toMillis())
+              .put("heapBytes", runtime.totalMemory() - runtime.freeMemory())
+              .put("maxHeapBytes", runtime.maxMemory())
+              .put("connections", node.server.connections())
+              .put("requests", latency.count())
+              .put("abandonedThreads", node.abandonedThreads());
+          return Answer.json(view.putPOJO("latency", latency).putPOJO("shards", shards));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Answer> cluster() {
+    return askAll(
+        VIEW,
+        answers -> {
+          ObjectNode view =
+              object().put("cluster", node.config.cluster()).put("app", node.app.name());
+          view.putPOJO("objects", node.app.objects().stream().map(ObjectType::name).toList());
+          view.putPOJO("sagas", node.app.sagas().stream().map(Saga::name).distinct().toList());
+          ArrayNode nodes = view.putArray("nodes");
+          for (int i = 0; i < members.size(); i++) {
+            ObjectNode absent =
+                heading(i, false).put("healthy", false).putPOJO("shards", List.of());
+            nodes.add(answers.get(i).map(Json::tree).orElse(absent));
+          }
+          return Answer.json(view);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Answer> routes() {
+    return fromStatus(
+        held -> {
+          ObjectNode view = object().put("self", members.get(self).http().toString());
+          ArrayNode shards = view.putArray("shards");
+          for (ShardSpec shard : topology.shards()) {
+            shards
+                .addObject()
+                .put("start", shard.id())
+                .put("end", shard.end())
+                .put("leader", leader(shard, held).map(m -> m.http().toString()).orElse(null));
+          }
+          return Answer.json(view);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Answer> locate(Address address) {
+    ShardSpec shard = topology.shardOf(address.hash());
+    return fromStatus(
+        held ->
+            Answer.json(
+                object()
+                    .put("shard", shard.id())
+                    .put("leader", leader(shard, held).map(Member::name).orElse(null))
+                    .putPOJO("nodes", shard.nodes().stream().map(this::name).toList())));
+  }
+
+  @Override
+  public CompletableFuture<Answer> metrics() {
+    return fromStatus(
+        shards ->
+            new Answer(
+                200,
+                node.metrics.scrape(self, shards).getBytes(UTF_8),
+                Map.of("content-type", "text/plain; version=0.0.4; charset=utf-8")));
+  }
+
+  @Override
+  public CompletableFuture<Answer> assumeLost(String name) {
+    int lost = members.stream().map(Member::name).toList().indexOf(name);
+    if (lost < 0) {
+      return completedFuture(Answer.problem(404, "No node has that name"));
+    }
+    return node.questions
+        .ask(lost, ALIVE)
+        .thenCompose(
+            alive ->
+                alive.isPresent()
+                    ? completedFuture(
+                        Answer.problem(409, name + " still answers, so it is not lost"))
+                    : askAll(LOST + lost, answers -> told(lost, answers)));
+  }
+
+  private Answer told(int lost, List<Optional<byte[]>> answers) {
+    ObjectNode view = object().put("lost", name(lost));
+    ArrayNode told = view.putArray("told");
+    ArrayNode unreachable = view.putArray("unreachable");
+    for (int i = 0; i < members.size(); i++) {
+      if (i != lost) {
+        (answers.get(i).isPresent() ? told : unreachable).add(name(i));
+      }
+    }
+    return Answer.json(view);
+  }
+
+  /** For a shard that this node holds no copy of, the preferred leader is the best guess. */
+  private Optional<Member> leader(ShardSpec shard, List<ShardStatus> held) {
+    int leader =
+        held.stream()
+            .filter(status -> status.shard() == shard.id())
+            .mapToInt(ShardStatus::leader)
+            .findAny()
+            .orElse(shard.nodes().getFirst());
+    return leader < 0 ? Optional.empty() : Optional.of(members.get(leader));
+  }
+
+  private CompletableFuture<Answer> fromStatus(Function<List<ShardStatus>, Answer> view) {
+    return node.host.status().orTimeout(5, TimeUnit.SECONDS).thenApplyAsync(view, OFF_LOOP);
+  }
+
+  private CompletableFuture<Answer> askAll(
+      String question, Function<List<Optional<byte[]>>, Answer> view) {
+    var asked =
+        IntStream.range(0, members.size()).mapToObj(i -> node.questions.ask(i, question)).toList();
+    return CompletableFuture.supplyAsync(
+        () -> view.apply(asked.stream().map(CompletableFuture::join).toList()), OFF_LOOP);
+  }
+
+  private ObjectNode heading(int number, boolean reachable) {
+    return object()
+        .put("name", name(number))
+        .put("node", number)
+        .put("http", members.get(number).http().toString())
+        .put("reachable", reachable);
+  }
+
+  private String name(int number) {
+    return members.get(number).name();
+  }
+
+  private static ObjectNode object() {
+    return Json.mapper().createObjectNode();
+  }
+}

@@ -1,0 +1,212 @@
+package dev.skald.node.api;
+
+import static dev.skald.node.api.Guard.Access.ADMIN;
+import static dev.skald.node.api.Guard.Access.ANYONE;
+import static dev.skald.node.api.Guard.Access.CLIENT;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.HEAD;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Request.Op;
+import dev.skald.core.routing.Topology;
+import dev.skald.node.api.Guard.Access;
+import dev.skald.node.console.Console;
+import dev.skald.node.http.Answer;
+import dev.skald.node.http.Rejection;
+import dev.skald.node.http.Router;
+import dev.skald.node.monitor.RequestMeters;
+import dev.skald.node.monitor.RequestMeters.Kind;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.AsciiString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** The routes, for one loop. */
+public final class Api implements Router {
+  private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
+  private static final AsciiString AFTER = AsciiString.cached("Skald-After");
+
+  private interface Handler {
+    Action prepare(Incoming in) throws Rejection;
+  }
+
+  /** In a pattern, * stands for any one segment. */
+  private record Entry(
+      HttpMethod method, String[] pattern, Access access, Kind kind, Handler handler) {
+    boolean matches(List<String> segments) {
+      boolean same = segments.size() == pattern.length;
+      for (int i = 0; same && i < pattern.length; i++) {
+        same = pattern[i].equals("*") || pattern[i].equals(segments.get(i));
+      }
+      return same;
+    }
+  }
+
+  private final List<Entry> entries = new ArrayList<>();
+  private final Executor loop;
+  private final Core core;
+  private final Views views;
+  private final Topology topology;
+  private final Guard guard;
+  private final RequestMeters meters;
+
+  public Api(
+      Executor loop, Core core, Views views, Topology topology, Guard guard, RequestMeters meters) {
+    this.loop = loop;
+    this.core = core;
+    this.views = views;
+    this.topology = topology;
+    this.guard = guard;
+    this.meters = meters;
+
+    add(PUT, "v1/sagas/*/*", CLIENT, Kind.START, in -> ask(in, Op.START, 2, "", in.waitMillis()));
+    add(POST, "v1/objects/*/*/*", CLIENT, Kind.CALL, in -> ask(in, Op.CALL, 2, in.segment(4), 0));
+    add(POST, "v1/batch", CLIENT, Kind.BATCH, this::batch);
+    add(GET, "v1/objects/*/*", CLIENT, Kind.READ, in -> ask(in, Op.READ, 2, "", 0));
+    add(GET, "v1/sagas/*/*", CLIENT, Kind.READ, in -> ask(in, Op.SAGA, 2, "", in.waitMillis()));
+    add(GET, "v1/objects/*/*/journal", CLIENT, this::journal);
+    add(GET, "v1/sagas/*/*/journal", CLIENT, this::journal);
+    add(POST, "v1/sagas/*/*/signals/*", CLIENT, in -> ask(in, Op.SIGNAL, 2, in.segment(5), 0));
+    add(POST, "v1/sagas/*/*/cancel", CLIENT, in -> ask(in, Op.CANCEL, 2, "", 0));
+    add(GET, "v1/openapi.json", CLIENT, in -> later(views::openApi));
+    add(GET, "v1/routes", CLIENT, in -> later(views::routes));
+
+    add(GET, "health", ANYONE, in -> now(health()));
+    add(GET, "", ANYONE, in -> now(new Answer(302, new byte[0], Map.of("location", "/console"))));
+    add(GET, "console", ANYONE, Api::console);
+    add(GET, "console/*", ANYONE, Api::console);
+
+    add(GET, "metrics", ADMIN, in -> later(views::metrics));
+    add(GET, "v1/admin/node", ADMIN, in -> later(views::node));
+    add(GET, "v1/admin/cluster", ADMIN, in -> later(views::cluster));
+    add(GET, "v1/admin/running", ADMIN, in -> list(in, Op.RUNNING, "sagas"));
+    add(GET, "v1/admin/stalled", ADMIN, in -> list(in, Op.STALLED, "stalled"));
+    add(GET, "v1/admin/locate/*/*", ADMIN, this::locate);
+    add(POST, "v1/admin/retry/*/*", ADMIN, in -> ask(in, Op.RETRY, 3, "", 0));
+    add(POST, "v1/admin/resolve/*/*/*", ADMIN, in -> ask(in, Op.RESOLVE, 3, in.segment(5), 0));
+    add(POST, "v1/admin/assume-lost/*", ADMIN, in -> later(() -> views.assumeLost(in.segment(3))));
+  }
+
+  @Override
+  public Route route(HttpRequest head) throws Rejection {
+    Incoming in = new Incoming(head);
+    HttpMethod method = head.method().equals(HEAD) ? GET : head.method();
+    for (Entry entry : entries) {
+      if (entry.method.equals(method) && entry.matches(in.segments)) {
+        guard.require(entry.access, head);
+        int maxBody =
+            method.equals(GET) ? 0 : entry.kind == Kind.BATCH ? Batch.MAX_BYTES : Request.MAX_BODY;
+        return new Route(
+            maxBody, entry.access != ANYONE, timed(entry.kind, entry.handler.prepare(in)));
+      }
+    }
+    guard.require(CLIENT, head);
+    String allowed =
+        entries.stream()
+            .filter(entry -> entry.matches(in.segments))
+            .map(entry -> entry.method.name())
+            .collect(Collectors.joining(", "));
+    throw allowed.isEmpty()
+        ? new Rejection(404, "There is no such route. In a key, write / as %2F")
+        : new Rejection(Answer.problem(405, "This route takes " + allowed).with("allow", allowed));
+  }
+
+  @Override
+  public void rejected(int status) {
+    meters.answered(status);
+  }
+
+  private void add(HttpMethod method, String pattern, Access access, Handler handler) {
+    add(method, pattern, access, Kind.OTHER, handler);
+  }
+
+  private void add(HttpMethod method, String pattern, Access access, Kind kind, Handler handler) {
+    entries.add(new Entry(method, pattern.split("/", -1), access, kind, handler));
+  }
+
+  private Action timed(Kind kind, Action action) {
+    return (body, done) -> {
+      long start = System.nanoTime();
+      action.run(
+          body,
+          answer -> {
+            meters.served(kind, answer.status(), System.nanoTime() - start);
+            done.accept(answer);
+          });
+    };
+  }
+
+  /** Passes one request to the core. The segment {@code typeAt} is a type, and the next its key. */
+  private Action ask(Incoming in, Op op, int typeAt, String name, int number) throws Rejection {
+    String type = in.segment(typeAt);
+    String key = in.segment(typeAt + 1);
+    String idempotencyKey = op == Op.CALL ? in.key(IDEMPOTENCY_KEY) : "";
+    String after = op == Op.CALL ? in.key(AFTER) : "";
+    String trace = in.trace();
+    return (body, done) ->
+        core.submit(
+            List.of(new Request(op, type, key, name, body, idempotencyKey, after, number, trace)),
+            responses -> done.accept(Answer.of(responses.getFirst())));
+  }
+
+  private Action journal(Incoming in) throws Rejection {
+    return ask(in, Op.JOURNAL, 2, in.parameter("cursor"), in.pageSize());
+  }
+
+  private Action batch(Incoming in) throws Rejection {
+    if (!in.key(IDEMPOTENCY_KEY).isEmpty()) { // Ignoring it would let a repeat take effect twice.
+      throw new Rejection(
+          400, "A batch takes no Idempotency-Key; give each call an idempotencyKey");
+    }
+    String trace = in.trace();
+    return (body, done) -> {
+      List<Request> calls = Batch.read(body, trace);
+      if (calls.isEmpty()) {
+        done.accept(Batch.answer(List.of()));
+      } else {
+        core.submit(calls, responses -> done.accept(Batch.answer(responses)));
+      }
+    };
+  }
+
+  private Action list(Incoming in, Op op, String field) throws Rejection {
+    Listing page = new Listing(topology, op, field, in.parameter("cursor"), in.pageSize());
+    return (body, done) -> core.submit(page.requests, parts -> done.accept(page.answer(parts)));
+  }
+
+  private Action locate(Incoming in) {
+    return later(() -> views.locate(new Address(in.segment(3), in.segment(4))));
+  }
+
+  private Answer health() {
+    return views.healthy()
+        ? Answer.json(Map.of("healthy", true))
+        : Answer.problem(503, "This node is catching up, cut off or stopping");
+  }
+
+  private static Action console(Incoming in) throws Rejection {
+    Console.File file =
+        Console.find(in.path).orElseThrow(() -> new Rejection(404, "The console has no such file"));
+    return now(new Answer(200, file.body(), file.headers()));
+  }
+
+  private static Action now(Answer answer) {
+    return (body, done) -> done.accept(answer);
+  }
+
+  private Action later(Supplier<CompletableFuture<Answer>> view) {
+    return (body, done) ->
+        view.get()
+            .exceptionally(failure -> Answer.problem(503, "This node could not tell: " + failure))
+            .thenAccept(answer -> loop.execute(() -> done.accept(answer)));
+  }
+}

@@ -1,0 +1,149 @@
+package dev.skald.node.api;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.wire.Bytes;
+import dev.skald.node.http.Answer;
+import dev.skald.node.http.Rejection;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
+
+/** Reads and answers /v1/batch. Bodies are cut out as bytes, and only the core builds values. */
+final class Batch {
+  static final int MAX_CALLS = 1000;
+  static final int MAX_BYTES = 16 << 20;
+
+  private static final int MAX_ANSWER = 64 << 20;
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+  private static final byte[] STATUS = "{\"status\":".getBytes(US_ASCII);
+  private static final byte[] BODY = ",\"body\":".getBytes(US_ASCII);
+  private static final byte[] NULL = "null".getBytes(US_ASCII);
+  private static final List<String> FIELDS =
+      List.of("type", "key", "handler", "idempotencyKey", "after", "body");
+  private static final int REQUIRED_FIELDS = 3;
+  private static final int BODY_FIELD = 5;
+  private static final JsonFactory JSON =
+      JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
+
+  private final byte[] json;
+  private final JsonParser parser;
+  private final List<Request> calls = new ArrayList<>();
+
+  private Batch(byte[] json, JsonParser parser) {
+    this.json = json;
+    this.parser = parser;
+  }
+
+  static List<Request> read(byte[] given, String trace) throws Rejection {
+    boolean marked = given.length >= 3 && Arrays.equals(given, 0, 3, BYTE_ORDER_MARK, 0, 3);
+    byte[] json = marked ? Arrays.copyOfRange(given, 3, given.length) : given;
+    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), json)) {
+      return new Batch(json, parser).calls(trace);
+    } catch (JacksonException e) {
+      String reason = String.valueOf(e.getOriginalMessage()).lines().findFirst().orElse("");
+      throw new Rejection(400, "The batch is not valid JSON in UTF-8: " + reason);
+    }
+  }
+
+  static Answer answer(List<Response> responses) {
+    long size = 2;
+    boolean refused = false;
+    for (Response response : responses) {
+      size += STATUS.length + BODY.length + NULL.length + 5 + response.body().length;
+      refused |= response.status() == 429;
+    }
+    if (size > MAX_ANSWER) {
+      return Answer.problem(
+          503, "The answers are over 64 MiB; repeat the calls in smaller batches");
+    }
+    ByteBuffer out = ByteBuffer.allocate((int) size).put((byte) '[');
+    for (Response response : responses) {
+      if (out.position() > 1) {
+        out.put((byte) ',');
+      }
+      out.put(STATUS);
+      for (int place = 100; place > 0; place /= 10) {
+        out.put((byte) ('0' + response.status() / place % 10));
+      }
+      out.put(BODY).put(response.body().length == 0 ? NULL : response.body()).put((byte) '}');
+    }
+    byte[] body = new byte[out.put((byte) ']').position()];
+    out.get(0, body);
+    Answer answer = new Answer(200, body, Map.of());
+    return refused ? answer.retryAfterASecond() : answer;
+  }
+
+  private List<Request> calls(String trace) throws Rejection {
+    if (parser.nextToken() != JsonToken.START_ARRAY) {
+      throw new Rejection(400, "A batch is a JSON array of calls");
+    }
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      if (calls.size() == MAX_CALLS) {
+        throw new Rejection(413, "A batch may have " + MAX_CALLS + " calls");
+      }
+      calls.add(call(trace));
+    }
+    if (parser.nextToken() != null) {
+      throw new Rejection(400, "There is more after the batch's closing ]");
+    }
+    return calls;
+  }
+
+  private Request call(String trace) throws Rejection {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      throw wrong(400, "must be a JSON object");
+    }
+    String[] text = {"", "", "", "", ""};
+    byte[] body = Bytes.EMPTY;
+    int seen = 0;
+    for (String name; (name = parser.nextName()) != null; ) {
+      int field = FIELDS.indexOf(name);
+      if (field < 0 || (seen & (1 << field)) != 0) {
+        throw wrong(400, "may have only the fields " + FIELDS + ", once each, not \"" + name + '"');
+      }
+      seen |= 1 << field;
+      JsonToken value = parser.nextToken();
+      if (value == JsonToken.VALUE_NULL) {
+        continue;
+      }
+      if (field == BODY_FIELD) {
+        body = slice();
+      } else if (value != JsonToken.VALUE_STRING || (text[field] = parser.getString()).isEmpty()) {
+        throw wrong(400, "needs a string that is not empty for \"" + name + '"');
+      }
+    }
+    for (int field = 0; field < REQUIRED_FIELDS; field++) {
+      if (text[field].isEmpty()) {
+        throw wrong(400, "lacks \"" + FIELDS.get(field) + '"');
+      }
+    }
+    return new Request(
+        Request.Op.CALL, text[0], text[1], text[2], body, text[3], text[4], 0, trace);
+  }
+
+  private byte[] slice() throws Rejection {
+    int from = (int) parser.currentTokenLocation().getByteOffset();
+    parser.skipChildren();
+    parser.finishToken();
+    int to = (int) parser.currentLocation().getByteOffset();
+    if (to - from > Request.MAX_BODY) {
+      throw wrong(413, "has a body of over " + Request.MAX_BODY + " bytes");
+    }
+    return Arrays.copyOfRange(json, from, to);
+  }
+
+  private Rejection wrong(int status, String problem) {
+    return new Rejection(status, "The call at index " + calls.size() + " " + problem);
+  }
+}

@@ -1,0 +1,11 @@
+package dev.skald.node.api;
+
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One loop's way into the core, as {@code Worker.submit} describes it. */
+public interface Core {
+  void submit(List<Request> requests, Consumer<List<Response>> done);
+}

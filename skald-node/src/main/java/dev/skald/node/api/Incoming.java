@@ -1,0 +1,147 @@
+package dev.skald.node.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.node.http.Rejection;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.AsciiString;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Reads a request's path, query and headers, strictly. What is absent is the empty string. */
+final class Incoming {
+  static final int MAX_WAIT_SECONDS = 60;
+
+  private static final AsciiString PREFER = AsciiString.cached("prefer");
+  private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
+  private static final Pattern SAMPLED =
+      Pattern.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f][13579bdf]");
+
+  final String path;
+  final List<String> segments = new ArrayList<>(6);
+
+  private final String query;
+  private final HttpHeaders headers;
+
+  Incoming(HttpRequest head) throws Rejection {
+    headers = head.headers();
+    String target = head.uri();
+    if (!target.startsWith("/")) {
+      target = target.replaceFirst("^(?i)https?://[^/?]*", "");
+    }
+    int mark = target.indexOf('?');
+    path = mark < 0 ? target : target.substring(0, mark);
+    query = mark < 0 ? "" : target.substring(mark + 1);
+    if (!path.startsWith("/")) {
+      throw new Rejection(400, "The path must start with /");
+    }
+    for (int from = 1; from <= path.length(); ) {
+      int slash = path.indexOf('/', from);
+      int to = slash < 0 ? path.length() : slash;
+      segments.add(decode(path.substring(from, to), true, "The path"));
+      from = to + 1;
+    }
+  }
+
+  String segment(int index) {
+    return segments.get(index);
+  }
+
+  String parameter(String name) throws Rejection {
+    for (String pair : query.split("&", -1)) {
+      if (pair.startsWith(name + "=")) {
+        return decode(pair.substring(name.length() + 1), true, "The parameter " + name);
+      }
+    }
+    return "";
+  }
+
+  int pageSize() throws Rejection {
+    String text = parameter("limit");
+    long limit = text.isEmpty() ? 100 : wholeNumber(text);
+    if (limit < 1 || limit > 1000) {
+      throw new Rejection(400, "limit must be from 1 to 1000");
+    }
+    return (int) limit;
+  }
+
+  /** A header that names something, so that it may be neither empty nor repeated. */
+  String key(AsciiString name) throws Rejection {
+    Iterator<? extends CharSequence> values = headers.valueCharSequenceIterator(name);
+    if (!values.hasNext()) {
+      return "";
+    }
+    String value = values.next().toString();
+    if (value.isEmpty() || values.hasNext()) {
+      throw new Rejection(400, "Give the header " + name + " once, and not empty");
+    }
+    return decode(value, false, "A header");
+  }
+
+  /** From {@code Prefer: wait=SECONDS}, among any other preferences. */
+  int waitMillis() throws Rejection {
+    for (String line : headers.getAll(PREFER)) {
+      for (String preference : line.split(",", -1)) {
+        int equals = preference.indexOf('=');
+        String name = equals < 0 ? preference : preference.substring(0, equals);
+        if (name.strip().equalsIgnoreCase("wait")) {
+          String value = preference.substring(equals + 1).split(";", -1)[0];
+          long seconds = wholeNumber(value.replace("\"", "").strip());
+          if (seconds < 0) {
+            throw new Rejection(400, "Prefer: wait takes whole seconds, as in wait=10");
+          }
+          return (int) Math.min(seconds, MAX_WAIT_SECONDS) * 1000;
+        }
+      }
+    }
+    return 0;
+  }
+
+  /** The trace context, if it is valid and sampled. The W3C says to ignore any other. */
+  String trace() {
+    String value = headers.get(TRACEPARENT);
+    return value != null && SAMPLED.matcher(value).matches() ? value : "";
+  }
+
+  /** Gives -1 for anything but digits, and saturates. */
+  static long wholeNumber(String text) {
+    long value = text.isEmpty() ? -1 : 0;
+    for (int i = 0; i < text.length() && value >= 0; i++) {
+      int digit = text.charAt(i) - '0';
+      value = digit < 0 || digit > 9 ? -1 : Math.min(value * 10 + digit, Integer.MAX_VALUE);
+    }
+    return value;
+  }
+
+  /** Each char of {@code raw} is a byte. Lenient decoding would make two keys one. */
+  private static String decode(String raw, boolean escapes, String what) throws Rejection {
+    int plain = 0;
+    while (plain < raw.length() && raw.charAt(plain) < 0x80 && raw.charAt(plain) != '%') {
+      plain++;
+    }
+    if (plain == raw.length()) {
+      return raw;
+    }
+    byte[] bytes = raw.getBytes(ISO_8859_1);
+    int length = 0;
+    try {
+      for (int at = 0; at < bytes.length; ) {
+        boolean escape = escapes && bytes[at] == '%';
+        bytes[length++] = escape ? (byte) HexFormat.fromHexDigits(raw, at + 1, at + 3) : bytes[at];
+        at += escape ? 3 : 1;
+      }
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, 0, length)).toString();
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw new Rejection(400, what + " has a % without two hex digits; write % itself as %25");
+    } catch (CharacterCodingException e) {
+      throw new Rejection(400, what + " is not UTF-8");
+    }
+  }
+}

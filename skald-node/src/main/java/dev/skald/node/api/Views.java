@@ -1,0 +1,24 @@
+package dev.skald.node.api;
+
+import dev.skald.core.routing.Address;
+import dev.skald.node.http.Answer;
+import java.util.concurrent.CompletableFuture;
+
+/** The answers that come from the node rather than from a shard. Any loop may ask for them. */
+public interface Views {
+  boolean healthy();
+
+  CompletableFuture<Answer> openApi();
+
+  CompletableFuture<Answer> node();
+
+  CompletableFuture<Answer> cluster();
+
+  CompletableFuture<Answer> routes();
+
+  CompletableFuture<Answer> locate(Address address);
+
+  CompletableFuture<Answer> metrics();
+
+  CompletableFuture<Answer> assumeLost(String node);
+}

@@ -1,0 +1,2 @@
+/** The routes of docs/http-api.md. */
+package dev.skald.node.api;

@@ -1,0 +1,2 @@
+/** A node's configuration file. */
+package dev.skald.node.config;

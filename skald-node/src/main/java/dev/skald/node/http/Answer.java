@@ -1,0 +1,33 @@
+package dev.skald.node.http;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Response;
+import java.util.HashMap;
+import java.util.Map;
+
+/** An HTTP response. It is JSON, or from 400 up a problem document, unless a header says not. */
+public record Answer(int status, byte[] body, Map<String, String> headers) {
+  public static Answer of(Response response) {
+    Answer answer = new Answer(response.status(), response.body(), Map.of());
+    return response.status() == 429 ? answer.retryAfterASecond() : answer;
+  }
+
+  public static Answer json(Object value) {
+    return new Answer(200, Json.write(value), Map.of());
+  }
+
+  public static Answer problem(int status, String detail) {
+    return of(Response.problem(status, detail));
+  }
+
+  public Answer retryAfterASecond() {
+    return with("retry-after", "1");
+  }
+
+  /** Header names are in lower case. */
+  public Answer with(String name, String value) {
+    Map<String, String> more = new HashMap<>(headers);
+    more.put(name, value);
+    return new Answer(status, body, more);
+  }
+}

@@ -1,0 +1,276 @@
+package dev.skald.node.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_ENCODING;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
+import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
+
+import dev.skald.core.wire.Bytes;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.AsciiString;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request and its answer. A rejected request is answered at once and its body is discarded. The
+ * exchange ends when the body has been read and the answer written.
+ */
+final class Exchange {
+  private static final AsciiString JSON = AsciiString.cached("application/json");
+  private static final AsciiString PROBLEM = AsciiString.cached("application/problem+json");
+  private static final HttpHeadersFactory HEADERS =
+      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
+  /** What a request costs besides its body. */
+  private static final int OVERHEAD = 1024;
+
+  private static final int LARGE_ANSWER = 64 << 10;
+
+  /** Closing with bytes unread would reset the connection, and could lose the answer. */
+  private static final int LINGER_MILLIS = 1000;
+
+  private final Desk desk;
+  private final Desk.Client client;
+  private final ChannelHandlerContext context;
+  private final boolean stream;
+  private final Consumer<Boolean> ended;
+  private final boolean headOnly;
+  private final boolean oldVersion;
+  private Router.@Nullable Route route;
+  private byte[] body = Bytes.EMPTY;
+  private int length;
+  private long held;
+  private long since;
+  private boolean keepAlive;
+  private boolean received;
+  private boolean running;
+  private boolean answered;
+  private boolean written;
+  private boolean over;
+
+  Exchange(
+      Desk desk,
+      Desk.Client client,
+      ChannelHandlerContext context,
+      HttpRequest head,
+      boolean stream,
+      Consumer<Boolean> ended) {
+    this.desk = desk;
+    this.client = client;
+    this.context = context;
+    this.stream = stream;
+    this.ended = ended;
+    headOnly = head.method().equals(HttpMethod.HEAD);
+    oldVersion = !head.protocolVersion().isKeepAliveDefault();
+    keepAlive = !stream && HttpUtil.isKeepAlive(head);
+    since = desk.seconds;
+    client.openRequests++;
+    desk.openRequests.incrementAndGet();
+  }
+
+  void begin(HttpRequest request) {
+    boolean asksFirst = HttpUtil.is100ContinueExpected(request);
+    try {
+      checkDecoded(request);
+      Router.Route found = desk.router.route(request);
+      client.authenticated |= found.authenticated();
+      checkSize(HttpUtil.getContentLength(request, 0L), found);
+      String encoding = request.headers().get(CONTENT_ENCODING);
+      if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+        throw new Rejection(415, "Send the body without a Content-Encoding");
+      }
+      if (found.authenticated()) {
+        hold(OVERHEAD + request.uri().length());
+      }
+      route = found;
+      if (asksFirst) {
+        context.writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
+      }
+    } catch (Rejection rejection) {
+      keepAlive &= !asksFirst; // Its body may or may not follow.
+      reject(rejection);
+    }
+  }
+
+  void take(HttpContent content) {
+    received = content instanceof LastHttpContent && content.decoderResult().isSuccess();
+    try {
+      checkDecoded(content);
+      if (route != null) {
+        append(content.content(), route);
+      }
+    } catch (Rejection rejection) {
+      reject(rejection);
+    }
+    if (received && route != null) {
+      Router.Action action = route.action();
+      route = null;
+      desk.loop.guarded(() -> run(action));
+    } else if (written && (received || !keepAlive)) {
+      end();
+    }
+  }
+
+  void checkTime() {
+    if (running || desk.seconds - since <= desk.limits.transferSeconds()) {
+      return;
+    }
+    if (answered) {
+      context.close();
+    } else {
+      keepAlive = false;
+      reject(new Rejection(408, "The body took over " + desk.limits.transferSeconds() + " s"));
+    }
+  }
+
+  void disconnected() {
+    route = null;
+    keepAlive = false;
+    if (!running) { // The core still holds a running request's memory.
+      end();
+    }
+  }
+
+  private void checkDecoded(HttpObject part) throws Rejection {
+    Throwable cause = part.decoderResult().cause();
+    if (cause != null) {
+      keepAlive = false;
+      if (cause instanceof TooLongHttpLineException) {
+        throw new Rejection(414, "A line may have " + Protocols.MAX_HEAD + " bytes");
+      }
+      if (cause instanceof TooLongHttpHeaderException) {
+        throw new Rejection(431, "The headers may have " + Protocols.MAX_HEAD + " bytes");
+      }
+      throw new Rejection(400, "This is not well-formed HTTP");
+    }
+  }
+
+  private static void checkSize(long size, Router.Route route) throws Rejection {
+    if (size > route.maxBody()) {
+      throw new Rejection(413, "The body of this request may have " + route.maxBody() + " bytes");
+    }
+  }
+
+  /** Grows with what arrives, so that a slow client can't reserve what it has only announced. */
+  private void append(ByteBuf bytes, Router.Route route) throws Rejection {
+    int needed = length + bytes.readableBytes();
+    checkSize(needed, route);
+    if (needed > body.length) {
+      int capacity = received ? needed : Math.clamp(2L * length, needed, route.maxBody());
+      hold(capacity - body.length);
+      body = Arrays.copyOf(body, capacity);
+    }
+    bytes.readBytes(body, length, needed - length);
+    length = needed;
+  }
+
+  private void hold(int bytes) throws Rejection {
+    if (!desk.hasRoom(bytes, held)) {
+      throw new Rejection(429, "This node has too many requests under way");
+    }
+    account(bytes);
+  }
+
+  private void account(long bytes) {
+    held += bytes;
+    desk.account(bytes);
+  }
+
+  private void run(Router.Action action) {
+    byte[] whole = length == body.length ? body : Arrays.copyOf(body, length);
+    body = Bytes.EMPTY;
+    running = true;
+    try {
+      action.run(whole, this::answer);
+    } catch (Rejection rejection) {
+      reject(rejection);
+    }
+  }
+
+  private void reject(Rejection rejection) {
+    route = null;
+    body = Bytes.EMPTY;
+    if (!answered && !over) {
+      desk.router.rejected(rejection.answer().status());
+      answer(rejection.answer());
+    }
+  }
+
+  private void answer(Answer given) {
+    Answer answer =
+        given.body().length > LARGE_ANSWER && desk.swamped(held)
+            ? Answer.problem(503, "This node has no room for the answer")
+            : given;
+    running = false;
+    answered = true;
+    since = desk.seconds;
+    account(answer.body().length - held);
+    desk.loop.atEndOfRound(() -> write(answer));
+  }
+
+  private void write(Answer answer) {
+    keepAlive &= !desk.draining;
+    HttpHeaders headers = HEADERS.newHeaders();
+    headers.add(CONTENT_TYPE, answer.status() >= 400 ? PROBLEM : JSON);
+    headers.addInt(CONTENT_LENGTH, answer.body().length);
+    answer.headers().forEach(headers::set);
+    if (!stream && (!keepAlive || oldVersion)) {
+      headers.add(CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+    }
+    context
+        .writeAndFlush(
+            new DefaultFullHttpResponse(
+                HTTP_1_1,
+                HttpResponseStatus.valueOf(answer.status()),
+                headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(answer.body()),
+                headers,
+                EmptyHttpHeaders.INSTANCE))
+        .addListener(
+            done -> {
+              written = true;
+              keepAlive &= done.isSuccess();
+              if (received || !keepAlive) {
+                end();
+              }
+            });
+  }
+
+  private void end() {
+    if (over) {
+      return;
+    }
+    over = true;
+    account(-held);
+    client.openRequests--;
+    client.activeAt = desk.seconds;
+    desk.openRequests.decrementAndGet();
+    ended.accept(keepAlive);
+    if (keepAlive || !context.channel().isActive()) {
+      return;
+    }
+    if (received || stream) {
+      context.close();
+    } else {
+      desk.loop.after(LINGER_MILLIS, context::close);
+    }
+  }
+}

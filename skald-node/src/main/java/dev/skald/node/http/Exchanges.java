@@ -1,0 +1,136 @@
+package dev.skald.node.http;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The requests of an HTTP/1.1 connection, or the one of an HTTP/2 stream. A pipelined request
+ * begins once the answer before it has been written, and reading stops until then.
+ */
+final class Exchanges extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Exchanges.class);
+
+  /** How many requests, or parts of one, may wait for a client that has shown no token. */
+  private static final int STRANGER_LIMIT = 64;
+
+  private final Desk desk;
+  private final Desk.Client client;
+  private final boolean stream;
+  private final Queue<HttpObject> pipelined = new ArrayDeque<>(0);
+  private @Nullable Exchange current;
+  private long pipelinedBytes;
+  private boolean closing;
+
+  Exchanges(Desk desk, Desk.Client client, boolean stream) {
+    this.desk = desk;
+    this.client = client;
+    this.stream = stream;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    client.streams.add(this);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (closing || !(message instanceof HttpObject part)) {
+      ReferenceCountUtil.release(message);
+    } else if (!client.authenticated && pipelined.size() + client.openRequests > STRANGER_LIMIT) {
+      ReferenceCountUtil.release(message);
+      closing = true;
+      client.channel.close();
+    } else if (pipelined.isEmpty() && mayTake(part)) {
+      take(context, part);
+    } else {
+      pipelined.add(part);
+      context.channel().config().setAutoRead(false);
+      account(size(part));
+      if (desk.swamped(0) && pipelinedBytes > desk.limits.memory() / 64) {
+        closing = true;
+        context.close();
+      }
+    }
+  }
+
+  private boolean mayTake(HttpObject part) {
+    return current == null || !(part instanceof HttpRequest);
+  }
+
+  private void take(ChannelHandlerContext context, HttpObject part) {
+    try {
+      if (part instanceof HttpRequest head) {
+        current = new Exchange(desk, client, context, head, stream, keep -> ended(context, keep));
+        current.begin(head);
+      }
+      if (part instanceof HttpContent content && current != null) {
+        current.take(content);
+      }
+    } finally {
+      ReferenceCountUtil.release(part);
+    }
+  }
+
+  private void ended(ChannelHandlerContext context, boolean keepAlive) {
+    current = null;
+    closing |= !keepAlive;
+    if (!pipelined.isEmpty()) {
+      desk.loop.execute(() -> resume(context));
+    }
+  }
+
+  private void resume(ChannelHandlerContext context) {
+    while (!closing && !pipelined.isEmpty() && mayTake(pipelined.element())) {
+      account(-size(pipelined.element()));
+      take(context, pipelined.remove());
+    }
+    if (pipelined.isEmpty()) {
+      context.channel().config().setAutoRead(true);
+    }
+  }
+
+  void checkTime() {
+    if (current != null) {
+      current.checkTime();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closing = true;
+    client.streams.remove(this);
+    account(-pipelinedBytes);
+    pipelined.forEach(ReferenceCountUtil::release);
+    pipelined.clear();
+    if (current != null) {
+      current.disconnected();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.debug("Closing a client's connection: {}", cause.getClass().getName());
+    }
+    context.close();
+  }
+
+  private void account(long bytes) {
+    pipelinedBytes += bytes;
+    desk.account(bytes);
+  }
+
+  private static int size(HttpObject part) {
+    return part instanceof HttpContent content ? 128 + content.content().readableBytes() : 512;
+  }
+}

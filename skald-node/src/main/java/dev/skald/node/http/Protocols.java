@@ -1,0 +1,101 @@
+package dev.skald.node.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.netty.util.ReferenceCountUtil;
+import java.util.List;
+
+/** Picks HTTP/1.1 or HTTP/2 by a connection's first bytes, with or without TLS. */
+final class Protocols extends ByteToMessageDecoder {
+  static final int MAX_HEAD = 8 << 10;
+
+  private static final int MAX_STREAMS = 1024;
+  private static final int HTTP2_START = 'P' << 24 | 'R' << 16 | 'I' << 8 | ' ';
+  private static final int TLS_START = 0x1603;
+
+  private final Desk desk;
+  private final Desk.Client client;
+
+  Protocols(Desk desk, Desk.Client client) {
+    this.desk = desk;
+    this.client = client;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+    if (in.readableBytes() < Integer.BYTES) {
+      return;
+    }
+    int start = in.getInt(in.readerIndex());
+    if (start >>> 16 == TLS_START) { // Or an https client would wait for ever on a plain port.
+      context.close();
+      return;
+    }
+    if (start == HTTP2_START) {
+      http2(context);
+    } else {
+      HttpDecoderConfig sizes =
+          new HttpDecoderConfig()
+              .setMaxInitialLineLength(MAX_HEAD)
+              .setMaxHeaderSize(MAX_HEAD)
+              .setMaxChunkSize(64 << 10);
+      context
+          .pipeline()
+          .addLast(
+              new HttpRequestDecoder(sizes),
+              new HttpResponseEncoder(),
+              new Exchanges(desk, client, false));
+    }
+    context.pipeline().remove(this);
+  }
+
+  private void http2(ChannelHandlerContext context) {
+    Http2Settings settings =
+        new Http2Settings().maxConcurrentStreams(MAX_STREAMS).maxHeaderListSize(2 * MAX_HEAD);
+    ChannelInitializer<Channel> streams =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel stream) {
+            stream
+                .pipeline()
+                .addLast(
+                    new Http2StreamFrameToHttpObjectCodec(true), new Exchanges(desk, client, true));
+          }
+        };
+    context
+        .pipeline()
+        .addLast(
+            Http2FrameCodecBuilder.forServer()
+                .initialSettings(settings.initialWindowSize(1 << 20))
+                .gracefulShutdownTimeoutMillis(0)
+                .build(),
+            new Http2MultiplexHandler(streams),
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object control) {
+                ReferenceCountUtil.release(control);
+              }
+
+              @Override
+              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                context.close();
+              }
+            });
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+}

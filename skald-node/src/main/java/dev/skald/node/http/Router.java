@@ -1,0 +1,23 @@
+package dev.skald.node.http;
+
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.function.Consumer;
+
+/** Decides what to do with one loop's requests. */
+public interface Router {
+  /** Serves a request whose body has arrived, and calls {@code done} once, on the same loop. */
+  interface Action {
+    void run(byte[] body, Consumer<Answer> done) throws Rejection;
+  }
+
+  /**
+   * @param authenticated whether the client has proved itself, which earns it more room
+   */
+  record Route(int maxBody, boolean authenticated, Action action) {}
+
+  /** Called before the body is read, so that a rejected request takes no memory. */
+  Route route(HttpRequest head) throws Rejection;
+
+  /** Hears of each request that the server or the router turned down. */
+  void rejected(int status);
+}

@@ -1,0 +1,57 @@
+package dev.skald.node.loop;
+
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+
+/** The thread that runs a loop until it stops, or until the watchdog abandons it. */
+public final class LoopThread extends FastThreadLocalThread {
+  private static final long ABANDONED = -1;
+
+  final Reactor reactor;
+
+  /** Counts entries and exits, so it is odd exactly while the application's code has the thread. */
+  private final AtomicLong turn = new AtomicLong();
+
+  LoopThread(Reactor reactor, Runnable body, String name) {
+    super(body, name);
+    this.reactor = reactor;
+    setDaemon(true);
+  }
+
+  public static void enterUserCode() {
+    AtomicLong turn = ((LoopThread) currentThread()).turn;
+    turn.setRelease(turn.getPlain() + 1);
+  }
+
+  /** Either this or the watchdog wins the turn, so two threads never run one loop. */
+  public static void exitUserCode() {
+    AtomicLong turn = ((LoopThread) currentThread()).turn;
+    long entered = turn.get();
+    if (entered == ABANDONED || !turn.compareAndSet(entered, entered + 1)) {
+      // Throwing would run the core's catch and finally blocks beside the successor.
+      while (true) {
+        Thread.interrupted();
+        LockSupport.park();
+      }
+    }
+  }
+
+  /** Whether the caller is a handler that has outlived its turn. */
+  public static boolean callerIsAbandoned() {
+    return currentThread() instanceof LoopThread thread && thread.turn.get() == ABANDONED;
+  }
+
+  long turn() {
+    return turn.get();
+  }
+
+  static boolean inUserCode(long turn) {
+    return (turn & 1) == 1;
+  }
+
+  /** Fails if that turn has just ended. */
+  boolean abandon(long stuckTurn) {
+    return turn.compareAndSet(stuckTurn, ABANDONED);
+  }
+}

@@ -1,0 +1,333 @@
+package dev.skald.node.loop;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import io.netty.util.concurrent.AbstractScheduledEventExecutor;
+import io.netty.util.concurrent.DefaultPromise;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import io.netty.util.concurrent.Promise;
+import io.netty.util.internal.ThreadExecutorMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Netty event loop whose thread can be replaced, which Netty's own loops don't allow. Each round
+ * polls the sockets, runs timers and tasks, calls {@link Job#work}, and only then writes to sockets
+ * and wakes other loops.
+ */
+public final class Reactor extends AbstractScheduledEventExecutor implements IoEventLoop {
+  /** What a loop does in each round. */
+  public interface Job {
+    /** May run the application's code. Returns true to be called again without waiting. */
+    boolean work();
+
+    /** Sends what the round has produced. */
+    void flush();
+
+    /** The first call on a thread whose predecessor was abandoned in {@link #work}. */
+    void abandonTurn();
+  }
+
+  /** Tasks that keep adding tasks give way to sockets after this many. */
+  private static final int TASKS_A_ROUND = 4096;
+
+  private final int index;
+  private final Consumer<Throwable> fatal;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> closingTasks = new ArrayDeque<>();
+  private final List<Reactor> toWake = new ArrayList<>();
+  private final Promise<Void> terminated = new DefaultPromise<>(GlobalEventExecutor.INSTANCE);
+  private final Polling polling = new Polling();
+  private final AtomicLong rounds = new AtomicLong();
+  private final IoHandler io;
+  private volatile @Nullable LoopThread thread;
+  private volatile boolean stopping;
+  private final AtomicInteger abandoned = new AtomicInteger();
+  private @Nullable Job job;
+  private boolean moreWork = true;
+
+  /**
+   * @param fatal takes whatever a task or the job throws. A node halts there.
+   */
+  public Reactor(int index, Consumer<Throwable> fatal) {
+    this.index = index;
+    this.fatal = fatal;
+    io = Sockets.ioHandlers().newHandler(this);
+  }
+
+  public int index() {
+    return index;
+  }
+
+  /** How many threads this loop has lost to the watchdog. */
+  public int abandonedThreads() {
+    return abandoned.get();
+  }
+
+  public long rounds() {
+    return rounds.get();
+  }
+
+  public void start(Job job) {
+    this.job = job;
+    launch(job, io::initialize);
+  }
+
+  /** Runs a task after this round's work and flush. Call it on this loop. */
+  public void atEndOfRound(Runnable task) {
+    closingTasks.add(task);
+  }
+
+  /** Runs a task after a delay. Unlike Netty's timers, it does not swallow a failure. */
+  public Future<?> after(long delayMillis, Runnable task) {
+    return schedule(() -> guarded(task), delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Runs a task again and again. Missed runs are not made up, so runs measure waking time. */
+  public void every(long delayMillis, Runnable task) {
+    scheduleWithFixedDelay(() -> guarded(task), delayMillis, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Runs a task now, where the caller (such as a Netty pipeline) would swallow its failure. */
+  public void guarded(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable e) {
+      fatal.accept(e);
+    }
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (isTerminated()) {
+      return;
+    }
+    tasks.add(task);
+    if (Thread.currentThread() instanceof LoopThread caller
+        && !LoopThread.inUserCode(caller.turn())) {
+      if (caller.reactor != this && !caller.reactor.toWake.contains(this)) {
+        caller.reactor.toWake.add(this);
+      }
+    } else {
+      wake();
+    }
+  }
+
+  @Nullable LoopThread thread() {
+    return thread;
+  }
+
+  /** Carries on with a new thread, unless the stuck turn has just ended. */
+  boolean replace(LoopThread stuck, long turn) {
+    if (job == null || !stuck.abandon(turn)) {
+      return false;
+    }
+    abandoned.incrementAndGet();
+    stuck.setName(stuck.getName() + "-abandoned");
+    stuck.interrupt();
+    moreWork = true;
+    launch(job, job::abandonTurn);
+    return true;
+  }
+
+  private void launch(Job job, Runnable first) {
+    Runnable body =
+        () -> {
+          guarded(first);
+          while (!stopping) {
+            guarded(() -> round(job));
+          }
+          closeSockets();
+        };
+    LoopThread next =
+        new LoopThread(this, ThreadExecutorMap.apply(body, this), "skald-loop-" + index);
+    thread = next;
+    next.start();
+  }
+
+  private void round(Job job) {
+    Thread.interrupted(); // A handler may have set it, and a selector would then spin.
+    rounds.setRelease(rounds.getPlain() + 1);
+    io.run(polling);
+    long now = getCurrentTimeNanos();
+    for (Runnable timer; (timer = pollScheduledTask(now)) != null; ) {
+      timer.run();
+    }
+    runTasks();
+    moreWork = job.work();
+    // What the work left as tasks, such as replicating a batch, joins this round's writes.
+    moreWork |= runTasks();
+    job.flush();
+    wakeOthers();
+    for (Runnable task; (task = closingTasks.poll()) != null; ) {
+      task.run();
+    }
+  }
+
+  private boolean runTasks() {
+    int count = 0;
+    for (Runnable task; count < TASKS_A_ROUND && (task = tasks.poll()) != null; count++) {
+      task.run();
+    }
+    return count > 0;
+  }
+
+  private void wakeOthers() {
+    for (int i = 0; i < toWake.size(); i++) {
+      toWake.get(i).wake();
+    }
+    toWake.clear();
+  }
+
+  private void wake() {
+    io.wakeup();
+  }
+
+  private void closeSockets() {
+    try {
+      io.prepareToDestroy();
+      runTasks();
+      wakeOthers();
+      cancelScheduledTasks();
+      io.destroy();
+    } finally {
+      terminated.trySuccess(null);
+    }
+  }
+
+  private final class Polling implements IoHandlerContext {
+    @Override
+    public boolean canBlock() {
+      return !moreWork && !stopping && tasks.isEmpty() && toWake.isEmpty() && !hasScheduledTasks();
+    }
+
+    @Override
+    public long delayNanos(long now) {
+      return Reactor.this.delayNanos(now, TimeUnit.HOURS.toNanos(1));
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return nextScheduledTaskDeadlineNanos();
+    }
+  }
+
+  // The rest is what Netty asks of any event loop.
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public boolean inEventLoop(Thread candidate) {
+    return candidate == thread;
+  }
+
+  @Override
+  public Reactor next() {
+    return this;
+  }
+
+  @Override
+  public @Nullable IoEventLoopGroup parent() {
+    return null;
+  }
+
+  @Override
+  public Future<IoRegistration> register(IoHandle handle) {
+    try {
+      return newSucceededFuture(io.register(handle)); // Channels call this on their loop.
+    } catch (Exception e) {
+      return newFailedFuture(e);
+    }
+  }
+
+  @Override
+  @SuppressWarnings("deprecation")
+  public ChannelFuture register(Channel channel) {
+    return register(new DefaultChannelPromise(channel, this));
+  }
+
+  @Override
+  @SuppressWarnings("deprecation")
+  public ChannelFuture register(ChannelPromise promise) {
+    return register(promise.channel(), promise);
+  }
+
+  @Override
+  @SuppressWarnings("deprecation")
+  public ChannelFuture register(Channel channel, ChannelPromise promise) {
+    channel.unsafe().register(this, promise);
+    return promise;
+  }
+
+  @Override
+  public boolean isCompatible(Class<? extends IoHandle> type) {
+    return io.isCompatible(type);
+  }
+
+  @Override
+  public boolean isIoType(Class<? extends IoHandler> type) {
+    return io.getClass().equals(type);
+  }
+
+  @Override
+  public Future<?> shutdownGracefully(long quietPeriod, long timeout, TimeUnit unit) {
+    shutdown();
+    return terminated;
+  }
+
+  /** Closes the loop's sockets and ends its thread, after the present round. */
+  @Override
+  @SuppressWarnings("deprecation")
+  public void shutdown() {
+    if (!stopping) {
+      stopping = true;
+      if (thread == null) {
+        io.destroy();
+        terminated.trySuccess(null);
+      } else {
+        wake();
+      }
+    }
+  }
+
+  @Override
+  public Future<?> terminationFuture() {
+    return terminated;
+  }
+
+  @Override
+  public boolean isShuttingDown() {
+    return stopping;
+  }
+
+  @Override
+  public boolean isShutdown() {
+    return stopping;
+  }
+
+  @Override
+  public boolean isTerminated() {
+    return terminated.isDone();
+  }
+
+  @Override
+  public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
+    return terminated.await(timeout, unit);
+  }
+}

@@ -1,0 +1,2 @@
+/** Event loops that survive a handler that never returns. */
+package dev.skald.node.loop;

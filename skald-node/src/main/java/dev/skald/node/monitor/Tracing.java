@@ -1,0 +1,78 @@
+package dev.skald.node.monitor;
+
+import dev.skald.core.port.Observer;
+import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanContext;
+import io.opentelemetry.api.trace.TraceFlags;
+import io.opentelemetry.api.trace.TraceState;
+import io.opentelemetry.api.trace.Tracer;
+import io.opentelemetry.context.Context;
+import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
+import io.opentelemetry.sdk.resources.Resource;
+import io.opentelemetry.sdk.trace.SdkTracerProvider;
+import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** Exports the core's spans by OTLP, off the loops. Spans are dropped if the collector lags. */
+public final class Tracing implements Observer, AutoCloseable {
+  private final Observer next;
+  private final SdkTracerProvider provider;
+  private final Tracer tracer;
+
+  /** Everything but spans goes on to {@code next}. */
+  public Tracing(URI collector, String app, String node, Observer next) {
+    this.next = next;
+    URI endpoint = collector.getPath().length() <= 1 ? collector.resolve("/v1/traces") : collector;
+    var exporter = OtlpHttpSpanExporter.builder().setEndpoint(endpoint.toString()).build();
+    provider =
+        SdkTracerProvider.builder()
+            .addResource(
+                Resource.builder()
+                    .put("service.name", app)
+                    .put("service.instance.id", node)
+                    .build())
+            .addSpanProcessor(
+                BatchSpanProcessor.builder(exporter)
+                    .setMaxQueueSize(16_384)
+                    .setScheduleDelay(Duration.ofSeconds(1))
+                    .build())
+            .build();
+    tracer = provider.get("dev.skald");
+  }
+
+  @Override
+  public void span(String trace, String name, String address, String outcome, long from, long to) {
+    String[] parts = trace.split("-", -1);
+    if (parts.length != 4) {
+      return;
+    }
+    SpanContext parent =
+        SpanContext.createFromRemoteParent(
+            parts[1], parts[2], TraceFlags.getSampled(), TraceState.getDefault());
+    tracer
+        .spanBuilder(name)
+        .setParent(Context.root().with(Span.wrap(parent)))
+        .setStartTimestamp(from, TimeUnit.MILLISECONDS)
+        .setAttribute("skald.address", address)
+        .setAttribute("skald.outcome", outcome)
+        .startSpan()
+        .end(Math.max(from, to), TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void committed(int shard, int bytes, long nanos) {
+    next.committed(shard, bytes, nanos);
+  }
+
+  @Override
+  public void undone(String type, long millis) {
+    next.undone(type, millis);
+  }
+
+  @Override
+  public void close() {
+    provider.shutdown().join(2, TimeUnit.SECONDS);
+  }
+}

@@ -1,0 +1,2 @@
+/** Metrics and traces. */
+package dev.skald.node.monitor;

@@ -1,0 +1,2 @@
+/** The application's calls to the outside. */
+package dev.skald.node.outbound;

@@ -1,0 +1,115 @@
+package dev.skald.node.peer;
+
+import dev.skald.core.routing.Frames;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Takes new peer connections. Each opens with eight plain bytes: "SKLD", the version of the frames
+ * and the dialing loop's number. It moves to the loop of that number before TLS starts.
+ */
+final class Doorway {
+  private static final int MAGIC = 0x534B4C44;
+  private static final int PREFACE_BYTES = 8;
+  private static final int MAX_STRANGERS = 1024;
+  private static final int STRANGER_MILLIS = 10_000;
+
+  private final Transport transport;
+
+  /** Connections that have yet to show a certificate. */
+  private final AtomicInteger strangers = new AtomicInteger();
+
+  Doorway(Transport transport) {
+    this.transport = transport;
+  }
+
+  static ByteBuf preface(int loop) {
+    return Unpooled.buffer(PREFACE_BYTES)
+        .writeInt(MAGIC)
+        .writeShort(Frames.VERSION)
+        .writeShort(loop);
+  }
+
+  void accept(Channel channel) {
+    if (strangers.get() >= MAX_STRANGERS) {
+      transport.turnAway(channel.remoteAddress(), "too many are waiting to authenticate");
+      channel.unsafe().closeForcibly();
+      return;
+    }
+    strangers.incrementAndGet();
+    Port first = transport.port(0);
+    var known = first.loop.<Void>newPromise();
+    var deadline = first.loop.after(STRANGER_MILLIS, channel::close);
+    known.addListener(
+        done -> {
+          strangers.decrementAndGet();
+          deadline.cancel(false);
+        });
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.pipeline().addLast(new PrefaceReader(() -> known.trySuccess(null)));
+    first.loop.register(channel);
+    channel.closeFuture().addListener(done -> known.trySuccess(null));
+  }
+
+  private final class PrefaceReader extends ChannelInboundHandlerAdapter {
+    private final ByteBuf received = Unpooled.buffer();
+    private final Runnable authenticated;
+    private boolean decided;
+
+    PrefaceReader(Runnable authenticated) {
+      this.authenticated = authenticated;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      received.writeBytes((ByteBuf) message);
+      ((ByteBuf) message).release();
+      if (decided || received.readableBytes() < PREFACE_BYTES) {
+        return;
+      }
+      decided = true;
+      Channel channel = context.channel();
+      int magic = received.readInt();
+      int version = received.readUnsignedShort();
+      if (magic != MAGIC || version != Frames.VERSION) {
+        transport.turnAway(
+            channel.remoteAddress(),
+            magic != MAGIC
+                ? "it is not a Skald node (clients use the HTTP port)"
+                : "it speaks version " + version + ", and this node " + Frames.VERSION);
+        channel.close();
+        return;
+      }
+      Port port = transport.port(received.readUnsignedShort() % transport.ports.size());
+      channel.config().setAutoRead(false);
+      channel
+          .deregister()
+          .addListener(
+              gone -> {
+                if (channel.isOpen()) {
+                  port.loop.execute(() -> adopt(port, channel));
+                }
+              });
+    }
+
+    private void adopt(Port port, Channel channel) {
+      if (port.loop.register(channel).isSuccess()) {
+        SslHandler tls = transport.tls.accepting().newHandler(channel.alloc());
+        channel.pipeline().remove(this).addLast(tls, new Inbound(port, authenticated));
+        channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
+        channel.config().setAutoRead(true);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package dev.skald.node.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's way to one peer. A frame is given to one connection at most.
+ *
+ * <p>A connection that falls silent is not closed, since its peer may only be busy or paused. New
+ * ones are dialed beside it, and whichever is heard from first is kept.
+ */
+@SuppressWarnings("ReferenceEquality") // Connections are compared by identity.
+final class Link {
+  private static final int CHUNK_BYTES = 32 << 10;
+
+  // In ticks of Transport.TICK_MILLIS.
+  private static final int SILENT = 5;
+  private static final int QUICK_DIAL = 5;
+  private static final int PATIENT_DIAL = 100;
+  private static final int STALE = 20;
+  static final int UNUSED = 600;
+
+  final Port port;
+  final int node;
+
+  private final List<ByteBuf> pending = new ArrayList<>();
+  private @Nullable Outbound current;
+
+  /**
+   * Waits out a slow handshake, while {@link #quick} keeps trying for a network that has healed.
+   */
+  private @Nullable Outbound patient;
+
+  private @Nullable Outbound quick;
+  private long queued;
+  private int pendingFrames;
+  private int pendingTicks;
+  private int unusedTicks;
+  private int silentTicks;
+  private boolean awaitingAnswer;
+  private boolean flushDue;
+  private boolean refused;
+
+  Link(Port port, int node) {
+    this.port = port;
+    this.node = node;
+  }
+
+  long queued() {
+    return queued;
+  }
+
+  /** Returns true if the caller must now arrange a {@link #flush}. */
+  boolean add(byte[] frame) {
+    int size = Integer.BYTES + frame.length;
+    if (pending.isEmpty() || pending.getLast().writableBytes() < size) {
+      pending.add(ByteBufAllocator.DEFAULT.directBuffer(Math.max(size, CHUNK_BYTES)));
+    }
+    pending.getLast().writeInt(frame.length).writeBytes(frame);
+    pendingFrames++;
+    account(size);
+    boolean first = !flushDue;
+    flushDue = true;
+    return first;
+  }
+
+  void flush() {
+    flushDue = false;
+    unusedTicks = 0;
+    if (current == null) {
+      if (patient == null && quick == null && !refused) {
+        patient = Outbound.dial(this);
+      }
+    } else if (!pending.isEmpty()) {
+      int bytes = pendingBytes();
+      List<ByteBuf> chunks = List.copyOf(pending);
+      clearPending();
+      awaitingAnswer = true;
+      port.transport.counters.bytesSent().add(bytes);
+      port.transport.counters.writes().increment();
+      current.write(chunks).addListener(done -> account(-bytes));
+    }
+  }
+
+  /** Returns false once the link is unused, and closed. */
+  boolean tick() {
+    refused = false;
+    if (!pending.isEmpty() && current == null && ++pendingTicks > STALE) {
+      dropPending();
+    }
+    if (++unusedTicks > UNUSED && !flushDue) {
+      stopDialing();
+      current = closed(current);
+      dropPending();
+      return false;
+    }
+    patient = patient != null && patient.age++ >= PATIENT_DIAL ? closed(patient) : patient;
+    quick = quick != null && quick.age++ >= QUICK_DIAL ? closed(quick) : quick;
+    boolean wanted =
+        current == null ? !pending.isEmpty() : awaitingAnswer && ++silentTicks >= SILENT;
+    if (wanted && patient == null) {
+      patient = Outbound.dial(this);
+    } else if (wanted && quick == null && patient != null && patient.age >= QUICK_DIAL) {
+      quick = Outbound.dial(this);
+      if (patient.age > STALE) {
+        warn("it does not answer");
+      }
+    }
+    return true;
+  }
+
+  /** The peer has accepted this connection, or has read more of it. */
+  void heard(Outbound from) {
+    awaitingAnswer = false;
+    silentTicks = 0;
+    boolean recovered = patient != null || quick != null;
+    if (from != current) {
+      patient = from == patient ? null : patient;
+      quick = from == quick ? null : quick;
+      closed(current);
+      current = from;
+      flush();
+    }
+    if (recovered) {
+      stopDialing();
+      port.transport.reached(node);
+    }
+  }
+
+  void broke(Outbound which, String reason) {
+    current = which == current ? null : current;
+    patient = which == patient ? null : patient;
+    quick = which == quick ? null : quick;
+    if (current == null && !port.loop.isShuttingDown()) {
+      refused = true;
+      dropPending();
+      warn(reason);
+      port.loop.guarded(() -> port.transport.sink.suspect(node));
+    }
+  }
+
+  private void warn(String reason) {
+    var member = port.transport.config.nodes().get(node);
+    port.transport.warn(
+        node, "Can't reach " + member.name() + " at " + member.peer() + ": " + reason);
+  }
+
+  private void stopDialing() {
+    patient = closed(patient);
+    quick = closed(quick);
+  }
+
+  private static @Nullable Outbound closed(@Nullable Outbound connection) {
+    if (connection != null) {
+      connection.close();
+    }
+    return null;
+  }
+
+  private void dropPending() {
+    port.transport.counters.framesDropped().add(pendingFrames);
+    account(-pendingBytes());
+    pending.forEach(ByteBuf::release);
+    clearPending();
+  }
+
+  private void clearPending() {
+    pending.clear();
+    pendingFrames = 0;
+    pendingTicks = 0;
+  }
+
+  private int pendingBytes() {
+    int bytes = 0;
+    for (ByteBuf chunk : pending) {
+      bytes += chunk.readableBytes();
+    }
+    return bytes;
+  }
+
+  private void account(long bytes) {
+    queued += bytes;
+    port.queued += bytes;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.skald.node.peer;
+
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.loop.Reactor;
+import dev.skald.node.loop.Sockets;
+import dev.skald.node.security.Tls;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's connections to its peers. Each carries frames one way, from the loop that dialed it to
+ * the loop of the same number on the far node.
+ */
+public final class Transport {
+  /** Totals since the start. */
+  public record Counters(
+      LongAdder bytesSent, LongAdder writes, LongAdder framesDropped, LongAdder turnedAway) {}
+
+  static final int TICK_MILLIS = 100;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+
+  /** Beyond this many outgoing connections, loops share them. */
+  private static final int CONNECTION_BUDGET = 1024;
+
+  final NodeConfig config;
+  final Tls.Peers tls;
+  final FrameSink sink;
+  final List<Port> ports;
+  final Counters counters =
+      new Counters(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
+
+  private final int lanes;
+  private final Map<Integer, Long> lastWarning = new ConcurrentHashMap<>();
+
+  public Transport(NodeConfig config, Tls.Peers tls, List<Reactor> loops, FrameSink sink) {
+    this(config, tls, loops, sink, CONNECTION_BUDGET);
+  }
+
+  Transport(NodeConfig config, Tls.Peers tls, List<Reactor> loops, FrameSink sink, int budget) {
+    this.config = config;
+    this.tls = tls;
+    this.sink = sink;
+    lanes = Math.clamp(budget / config.nodes().size(), 1, loops.size());
+    ports = loops.stream().map(loop -> new Port(this, loop, loops.size())).toList();
+  }
+
+  public Port port(int loop) {
+    return ports.get(loop);
+  }
+
+  public Counters counters() {
+    return counters;
+  }
+
+  /** Starts accepting peers, until the loops stop. */
+  public void listen() throws IOException {
+    Doorway doorway = new Doorway(this);
+    Sockets.listen(ports.getFirst().loop, config.peer().listen().resolve(), doorway::accept);
+  }
+
+  /** The loop whose connection carries this loop's frames to a peer. */
+  int carrier(int loop, int peer) {
+    return lanes == ports.size() ? loop : (peer + loop % lanes) % ports.size();
+  }
+
+  void turnAway(Object address, String reason) {
+    counters.turnedAway.increment();
+    warn(-1, "Turned away a peer connection from " + address + ": " + reason);
+  }
+
+  /** Logs one warning in ten seconds about each node, or about strangers (-1). */
+  void warn(int node, String message) {
+    long now = System.nanoTime();
+    Long last = lastWarning.get(node);
+    if (last == null || now - last > TimeUnit.SECONDS.toNanos(10)) {
+      lastWarning.put(node, now);
+      LOG.warn("{}", message.replaceAll("\\p{Cntrl}+", " "));
+    }
+  }
+
+  void reached(int node) {
+    if (lastWarning.remove(node) != null) {
+      LOG.info("Reached {}", config.nodes().get(node).name());
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Carries frames between the loops of all nodes. */
+package dev.skald.node.peer;

@@ -1,0 +1,44 @@
+package dev.skald.node.security;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes secrets, and keeps their files private. */
+public final class Secrets {
+  private static final Logger LOG = LoggerFactory.getLogger(Secrets.class);
+
+  private Secrets() {}
+
+  public static String randomHex(int bytes) {
+    byte[] random = new byte[bytes];
+    new SecureRandom().nextBytes(random);
+    return HexFormat.of().formatHex(random);
+  }
+
+  /** Replaces a file atomically with one that only its owner can read. */
+  public static void write(Path file, String text) throws IOException {
+    Path fresh = Files.createTempFile(file.toAbsolutePath().getParent(), "new", null);
+    Files.writeString(fresh, text, WRITE, SYNC);
+    Files.move(fresh, file, ATOMIC_MOVE);
+  }
+
+  static void warnIfPublic(Path file) {
+    try {
+      if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
+        LOG.warn("Every user of this machine can read the secret {}; chmod 600 it", file);
+      }
+    } catch (IOException | UnsupportedOperationException e) {
+      LOG.debug("Can't check who may read {}: {}", file, e.toString());
+    }
+  }
+}

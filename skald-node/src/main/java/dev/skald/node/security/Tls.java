@@ -1,0 +1,106 @@
+package dev.skald.node.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.config.NodeConfig.Identity;
+import dev.skald.node.config.TextFiles;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import javax.net.ssl.SSLException;
+
+/** TLS from a node's files. Netty uses BoringSSL where its library loads, and else the JDK's. */
+public final class Tls {
+  /** Mutual TLS within one cluster, and when this node's certificate runs out. */
+  public record Peers(NodeName self, SslContext dialing, SslContext accepting, Instant expires) {}
+
+  private Tls() {}
+
+  /** Throws {@link ConfigException} unless the files are this very node's, and in date. */
+  public static Peers peers(NodeConfig config) {
+    Identity identity = config.peer().identity();
+    X509Certificate authority = certificate(config.peer().authority());
+    X509Certificate own = certificate(identity.certificate());
+    NodeName self = NodeName.of(config);
+    Secrets.warnIfPublic(identity.key());
+    try {
+      own.verify(authority.getPublicKey());
+      own.checkValidity();
+      if (!NodeName.of(own).equals(self)) {
+        throw new CertificateException(
+            "it was issued to %s, but the configuration describes %s. The cluster's id, its number of shards and the order of its nodes can't change"
+                .formatted(NodeName.of(own), self));
+      }
+      return new Peers(
+          self,
+          SslContextBuilder.forClient()
+              .keyManager(pem(identity.certificate()), pem(identity.key()))
+              .trustManager(authority)
+              .endpointIdentificationAlgorithm(null) // The link checks the NodeName instead.
+              .protocols("TLSv1.3")
+              .build(),
+          server(identity)
+              .trustManager(authority)
+              .clientAuth(ClientAuth.REQUIRE)
+              .protocols("TLSv1.3")
+              .build(),
+          own.getNotAfter().toInstant());
+    } catch (GeneralSecurityException | SSLException | IllegalArgumentException e) {
+      throw unusable(identity, e);
+    }
+  }
+
+  /** For the HTTP API. */
+  public static SslContext clients(Identity identity) {
+    try {
+      return server(identity)
+          .protocols("TLSv1.3", "TLSv1.2")
+          .applicationProtocolConfig(
+              new ApplicationProtocolConfig(
+                  ApplicationProtocolConfig.Protocol.ALPN,
+                  ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                  ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                  ApplicationProtocolNames.HTTP_2,
+                  ApplicationProtocolNames.HTTP_1_1))
+          .build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw unusable(identity, e);
+    }
+  }
+
+  public static X509Certificate certificate(Path file) {
+    try {
+      return (X509Certificate)
+          CertificateFactory.getInstance("X.509").generateCertificate(pem(file));
+    } catch (CertificateException e) {
+      throw new ConfigException(file + " is not a PEM certificate: " + e.getMessage(), e);
+    }
+  }
+
+  private static SslContextBuilder server(Identity identity) {
+    return SslContextBuilder.forServer(pem(identity.certificate()), pem(identity.key()));
+  }
+
+  private static InputStream pem(Path file) {
+    return new ByteArrayInputStream(TextFiles.read(file).getBytes(UTF_8));
+  }
+
+  private static ConfigException unusable(Identity identity, Exception e) {
+    return new ConfigException(
+        "Can't use the certificate %s with the key %s: %s"
+            .formatted(identity.certificate(), identity.key(), e.getMessage()),
+        e);
+  }
+}

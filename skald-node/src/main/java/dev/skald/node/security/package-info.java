@@ -1,0 +1,2 @@
+/** Tokens, certificates and TLS. */
+package dev.skald.node.security;

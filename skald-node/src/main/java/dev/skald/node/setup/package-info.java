@@ -1,0 +1,2 @@
+/** Makes a new cluster's folders, credentials and configuration. */
+package dev.skald.node.setup;
