@@ -1,9 +1,21 @@
 package dev.skald.testkit.storage;
 
+import dev.skald.core.log.LogLimits;
+import dev.skald.core.log.WriteAheadLog;
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.Position;
 import dev.skald.core.port.Storage;
+import dev.skald.core.port.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One node's simulated disk, which outlives its process. */
 public final class SimStorage {
@@ -13,50 +25,180 @@ public final class SimStorage {
   }
 
   /** A copy of a disk. */
-  public static final class Image {}
+  public static final class Image {
+    private final MemoryDisk log;
+    private final Map<Integer, StoreContents> stores = new TreeMap<>();
 
-  /** Makes an empty disk. */
-  public SimStorage(Scheduler scheduler, RandomGenerator random) {}
+    private Image(MemoryDisk log) {
+      this.log = log;
+    }
+
+    private Image copy() {
+      Image copy = new Image(log.copy());
+      stores.forEach((shard, contents) -> copy.stores.put(shard, contents.copy()));
+      return copy;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final LogLimits limits;
+  private Image disk = new Image(new MemoryDisk());
+  private @Nullable SimProcess process;
+  private int slowdown = 1;
+
+  /** Makes an empty disk, whose log retains from 8 to 128 KiB as the seed has it. */
+  public SimStorage(Scheduler scheduler, RandomGenerator random) {
+    this(scheduler, random, 8192 << random.nextInt(5));
+  }
+
+  /** Makes an empty disk, whose log retains about this much for peers that lag. */
+  public SimStorage(Scheduler scheduler, RandomGenerator random, int retainedLogBytes) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.limits = new LogLimits(1024, Math.max(1024, retainedLogBytes / 4), retainedLogBytes);
+  }
 
   /** Founds the replicas of a new cluster. */
-  public void format(List<Integer> shards) {}
+  public void format(List<Integer> shards) {
+    try {
+      WriteAheadLog.format(disk.log, shards, random);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   /** Recovers the disk for a new process. With the only copy, damage throws DamagedException. */
   public Storage start(boolean onlyCopy) {
-    throw new UnsupportedOperationException();
+    crash();
+    SimProcess started = new SimProcess(scheduler, random, () -> slowdown);
+    process = started;
+    boolean full = disk.log.full;
+    try {
+      // Recovery needs no new room.
+      disk.log.full = false;
+      return new Running(new WriteAheadLog(disk.log, limits, started, random, onlyCopy), started);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      disk.log.full = full;
+    }
   }
 
   /** Ends the process. What it had written survives, until a power loss. */
-  public void crash() {}
+  public void crash() {
+    if (process != null) {
+      process.end();
+      process = null;
+    }
+  }
 
   /** Ends the process, if any, and drops, tears or reorders what was not synced. */
-  public void powerLoss() {}
+  public void powerLoss() {
+    crash();
+    disk.log.losePower(random);
+  }
 
   /** Copies the disk as it is, at any time. */
   public Image copy() {
-    throw new UnsupportedOperationException();
+    return disk.copy();
   }
 
   /** Ends the process, if any, and puts back a copy. */
-  public void restore(Image image) {}
+  public void restore(Image image) {
+    crash();
+    disk = image.copy();
+  }
 
   /** Ends the process, if any, and empties the disk. */
-  public void wipe() {}
+  public void wipe() {
+    restore(new Image(new MemoryDisk()));
+  }
 
   /** Flips a bit in the log. Like an old disk, this can lose what the node acknowledged. */
-  public void damageLog() {}
+  public void damageLog() {
+    disk.log.flipBit(random);
+  }
 
   /** Damages one row of a store, which is found when it is next read or exported. */
-  public void damageStore(int shard) {}
+  public void damageStore(int shard) {
+    StoreContents contents = contents(shard);
+    if (!contents.rows.isEmpty()) {
+      List<byte[]> keys = List.copyOf(contents.rows.keySet());
+      contents.damagedKey = keys.get(random.nextInt(keys.size()));
+    }
+  }
 
-  /** While the disk is full, nothing becomes durable. */
-  public void setFull(boolean full) {}
+  /** While the disk is full, nothing becomes durable. A wiped or restored disk is not full. */
+  public void setFull(boolean full) {
+    disk.log.full = full;
+  }
 
   /** Multiplies every latency; 1 is normal. */
-  public void setSlowdown(int factor) {}
+  public void setSlowdown(int factor) {
+    slowdown = factor;
+  }
 
   /** A store's durable rows. */
   public NavigableMap<byte[], byte[]> rows(int shard) {
-    throw new UnsupportedOperationException();
+    return Collections.unmodifiableNavigableMap(contents(shard).rows);
+  }
+
+  /** How far into the log a store's durable rows go. */
+  public Position position(int shard) {
+    return contents(shard).position;
+  }
+
+  MemoryDisk logDisk() {
+    return disk.log;
+  }
+
+  private StoreContents contents(int shard) {
+    return disk.stores.computeIfAbsent(shard, unused -> new StoreContents());
+  }
+
+  private final class Running implements Storage {
+    private final WriteAheadLog log;
+    private final SimProcess owner;
+    private final Map<Integer, Store> stores = new TreeMap<>();
+
+    Running(WriteAheadLog log, SimProcess owner) {
+      this.log = log;
+      this.owner = owner;
+    }
+
+    @Override
+    public Log openLog(int shard, Loop loop) {
+      return log.open(shard, loop);
+    }
+
+    @Override
+    public Store openStore(int shard, Loop loop) {
+      return stores.computeIfAbsent(
+          shard, unused -> new MemoryStore(new ShardHome(shard), loop, owner, random));
+    }
+  }
+
+  private final class ShardHome implements MemoryStore.Home {
+    private final int shard;
+
+    ShardHome(int shard) {
+      this.shard = shard;
+    }
+
+    @Override
+    public StoreContents contents() {
+      return SimStorage.this.contents(shard);
+    }
+
+    @Override
+    public void replace(StoreContents contents) {
+      disk.stores.put(shard, contents);
+    }
+
+    @Override
+    public boolean full() {
+      return disk.log.full;
+    }
   }
 }

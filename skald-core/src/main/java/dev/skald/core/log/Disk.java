@@ -1,0 +1,45 @@
+package dev.skald.core.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The folder that holds the log. Calls may block, and come from several threads. */
+public interface Disk {
+  /** An open file. */
+  interface File {
+    /** Writes all that remains of a buffer from {@link Disk#allocate}. */
+    void write(long offset, ByteBuffer bytes) throws IOException;
+
+    /** Gives the bytes, or fewer at the end of the file. */
+    byte[] read(long offset, int length) throws IOException;
+
+    /** Makes earlier writes durable. After a failure they may be lost, whatever later calls say. */
+    void sync() throws IOException;
+
+    /** Writes zeros up to {@code size}, so that later syncs have no metadata to save. */
+    void fill(long size) throws IOException;
+
+    long size() throws IOException;
+
+    void close();
+  }
+
+  /** Writes start and end at multiples of this. It is at least 32, and part of the format. */
+  int blockSize();
+
+  List<String> list() throws IOException;
+
+  /** Opens a file, and creates it if need be. */
+  File open(String name) throws IOException;
+
+  /** Renames a closed file, atomically and durably. */
+  void rename(String from, String to) throws IOException;
+
+  /** Deletes a closed file, durably. */
+  void delete(String name) throws IOException;
+
+  long freeBytes() throws IOException;
+
+  ByteBuffer allocate(int capacity);
+}

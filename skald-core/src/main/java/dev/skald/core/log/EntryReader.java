@@ -1,0 +1,78 @@
+package dev.skald.core.log;
+
+import dev.skald.core.port.Log;
+import dev.skald.core.wire.Bytes;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads one replica's entries back from the disk. */
+final class EntryReader {
+  private static final Logger LOG = LoggerFactory.getLogger(EntryReader.class);
+
+  /** Reading through this much of other replicas' entries is cheaper than another call. */
+  private static final int LARGEST_GAP = 64 << 10;
+
+  private static final int LARGEST_SPAN = 1 << 20;
+
+  private EntryReader() {}
+
+  /** Gives the entries at {@code places}, the first being {@code from}, up to any damage. */
+  static List<Log.Entry> read(
+      Catalog catalog, ShardIndex shard, long from, List<ShardIndex.Place> places) {
+    List<Log.Entry> entries = new ArrayList<>(places.size());
+    byte[] span = Bytes.EMPTY;
+    int spanStart = 0;
+    int lastInSpan = -1;
+    for (int i = 0; i < places.size(); i++) {
+      ShardIndex.Place place = places.get(i);
+      Segment segment = place.segment();
+      if (i > lastInSpan) {
+        lastInSpan = lastNear(places, i);
+        spanStart = place.offset();
+        span = bytes(segment, spanStart, end(places.get(lastInSpan)));
+      }
+      Write write =
+          LogFormat.record(
+              span, place.offset() - spanStart, span.length, segment.salt, place.offset());
+      if (write == null) {
+        if (catalog.unreadable(shard, from + i, segment)) {
+          LOG.error("The log's segment {} is damaged at byte {}", segment.name(), place.offset());
+        }
+        break;
+      }
+      entries.add(new Log.Entry(write.index(), write.term(), write.detail(), write.payload()));
+    }
+    return entries;
+  }
+
+  private static int lastNear(List<ShardIndex.Place> places, int first) {
+    ShardIndex.Place start = places.get(first);
+    int last = first;
+    while (last + 1 < places.size()) {
+      ShardIndex.Place next = places.get(last + 1);
+      if (next.segment() != start.segment()
+          || next.offset() - end(places.get(last)) > LARGEST_GAP
+          || end(next) - start.offset() > LARGEST_SPAN) {
+        break;
+      }
+      last++;
+    }
+    return last;
+  }
+
+  private static int end(ShardIndex.Place place) {
+    return place.offset() + place.size();
+  }
+
+  private static byte[] bytes(Segment segment, int from, int to) {
+    try {
+      return segment.file.read(from, to - from);
+    } catch (IOException e) {
+      LOG.debug("The log's segment {} can't be read", segment.name(), e);
+      return Bytes.EMPTY;
+    }
+  }
+}

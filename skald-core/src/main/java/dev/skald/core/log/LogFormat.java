@@ -1,0 +1,148 @@
+package dev.skald.core.log;
+
+import dev.skald.core.wire.Bytes;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes of a segment: a header block, then frames of records. Each frame starts on a block and
+ * is synced before the next is written. Checksums cover the segment's random salt and the offset,
+ * so nothing left from a file's earlier use can pass for new.
+ */
+final class LogFormat {
+  static final int SEGMENT_HEADER = 32;
+  static final int FRAME_HEADER = 16;
+  static final int RECORD_HEADER = 37;
+
+  private static final int MAGIC = 0x534B4C47; // "SKLG"
+  private static final int VERSION = 1;
+  private static final Write.Kind[] KINDS = Write.Kind.values();
+
+  record Header(long sequence, long salt, int capacity) {}
+
+  private LogFormat() {}
+
+  static int roundUp(int bytes, int block) {
+    return Math.ceilDiv(bytes, block) * block;
+  }
+
+  static void putHeader(ByteBuffer out, Header header, int block) {
+    out.clear().putInt(MAGIC).putInt(VERSION);
+    out.putLong(header.sequence()).putLong(header.salt()).putInt(header.capacity());
+    out.putInt(checksum(0, 0, out.slice(0, SEGMENT_HEADER - 4)));
+    finish(out, block);
+  }
+
+  /** Gives null for a damaged header. */
+  static @Nullable Header header(byte[] bytes) {
+    int covered = SEGMENT_HEADER - 4;
+    if (bytes.length < SEGMENT_HEADER
+        || Bytes.getInt(bytes, 0) != MAGIC
+        || Bytes.getInt(bytes, covered) != checksum(0, 0, ByteBuffer.wrap(bytes, 0, covered))) {
+      return null;
+    }
+    int version = Bytes.getInt(bytes, 4);
+    if (version != VERSION) {
+      throw new IllegalStateException(
+          "the log has format " + version + ", and this release reads format " + VERSION);
+    }
+    return new Header(Bytes.getLong(bytes, 8), Bytes.getLong(bytes, 16), Bytes.getInt(bytes, 24));
+  }
+
+  static int frameSize(List<Write> writes, int block) {
+    int size = FRAME_HEADER;
+    for (Write write : writes) {
+      size += write.size();
+    }
+    return roundUp(size, block);
+  }
+
+  /** Leaves {@code out} holding a frame for this offset, ready to be written. */
+  static void putFrame(ByteBuffer out, long salt, int offset, List<Write> writes, int block) {
+    out.clear().position(FRAME_HEADER);
+    for (Write write : writes) {
+      int at = out.position();
+      out.putInt(0).putInt(write.payload().length).put((byte) write.kind().ordinal());
+      out.putInt(write.shard()).putInt(write.term()).putInt(write.detail());
+      out.putLong(write.index()).putLong(write.committed()).put(write.payload());
+      out.putInt(at, checksum(salt, offset + at, out.slice(at + 4, write.size() - 4)));
+    }
+    out.putLong(0, salt).putInt(8, out.position());
+    out.putInt(12, checksum(salt, offset, out.slice(0, 12)));
+    finish(out, block);
+  }
+
+  /** The unpadded length of the frame whose header is at {@code at}, or -1 if none is. */
+  static int frameLength(byte[] bytes, int at, long salt, int offset) {
+    if (bytes.length - at < FRAME_HEADER
+        || Bytes.getLong(bytes, at) != salt
+        || Bytes.getInt(bytes, at + 12) != checksum(salt, offset, ByteBuffer.wrap(bytes, at, 12))) {
+      return -1;
+    }
+    int length = Bytes.getInt(bytes, at + 8);
+    return length < FRAME_HEADER ? -1 : length;
+  }
+
+  /** The records of the frame at {@code at}, or null unless all of it is sound. */
+  static @Nullable List<Write> frame(byte[] bytes, int at, long salt, int offset) {
+    int length = frameLength(bytes, at, salt, offset);
+    if (length < 0 || length > bytes.length - at) {
+      return null;
+    }
+    List<Write> writes = new ArrayList<>();
+    for (int done = FRAME_HEADER; done < length; ) {
+      Write write = record(bytes, at + done, at + length, salt, offset + done);
+      if (write == null) {
+        return null;
+      }
+      writes.add(write);
+      done += write.size();
+    }
+    return writes;
+  }
+
+  /** The record at {@code at}, or null unless it is sound and ends by {@code end}. */
+  static @Nullable Write record(byte[] bytes, int at, int end, long salt, int offset) {
+    if (end - at < RECORD_HEADER) {
+      return null;
+    }
+    int length = Bytes.getInt(bytes, at + 4);
+    int kind = bytes[at + 8] & 0xFF;
+    if (length < 0 || length > end - at - RECORD_HEADER || kind >= KINDS.length) {
+      return null;
+    }
+    ByteBuffer covered = ByteBuffer.wrap(bytes, at + 4, RECORD_HEADER - 4 + length);
+    if (Bytes.getInt(bytes, at) != checksum(salt, offset, covered)) {
+      return null;
+    }
+    return new Write(
+        KINDS[kind],
+        Bytes.getInt(bytes, at + 9),
+        Bytes.getInt(bytes, at + 13),
+        Bytes.getInt(bytes, at + 17),
+        Bytes.getLong(bytes, at + 21),
+        Bytes.getLong(bytes, at + 29),
+        Arrays.copyOfRange(bytes, at + RECORD_HEADER, at + RECORD_HEADER + length));
+  }
+
+  private static void finish(ByteBuffer out, int block) {
+    int padded = roundUp(out.position(), block);
+    while (padded - out.position() >= 8) {
+      out.putLong(0);
+    }
+    while (out.position() < padded) {
+      out.put((byte) 0);
+    }
+    out.flip();
+  }
+
+  private static int checksum(long salt, int offset, ByteBuffer bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) Bytes.mix(Bytes.mix(salt + offset) ^ crc.getValue());
+  }
+}

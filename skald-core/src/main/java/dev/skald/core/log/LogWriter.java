@@ -1,0 +1,192 @@
+package dev.skald.core.log;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Group commit: puts all that is waiting in one frame, syncs it, and goes round again. */
+final class LogWriter {
+  static final long RETRY_MILLIS = 200;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
+  private static final int FULL_FRAME = 2 << 20;
+  private static final long SEAL_MILLIS = 500;
+
+  private final Disk disk;
+  private final LogThreads threads;
+  private final Catalog catalog;
+  private final SegmentPool pool;
+  private final Runnable onSynced;
+  private final Runnable nextFrame = this::nextFrame;
+  private final Runnable syncFrame = this::syncFrame;
+
+  private final ArrayDeque<Write> waiting = new ArrayDeque<>();
+  private boolean running;
+  private boolean sealDue;
+  private boolean sealScheduled;
+  private long frames;
+  private volatile @Nullable String trouble;
+
+  // These belong to the one step that runs at a time. A new process starts a new segment, so that
+  // no offset is ever given two different frames under one salt.
+  private final List<Write> batch = new ArrayList<>();
+  private List<Write> frame = List.of();
+  private @Nullable Segment segment;
+  private ByteBuffer buffer;
+
+  LogWriter(Disk disk, LogThreads threads, Catalog catalog, SegmentPool pool, Runnable onSynced) {
+    this.disk = disk;
+    this.threads = threads;
+    this.catalog = catalog;
+    this.pool = pool;
+    this.onSynced = onSynced;
+    this.buffer = disk.allocate(disk.blockSize());
+  }
+
+  void submit(Write write) {
+    synchronized (this) {
+      waiting.add(write);
+      if (running) {
+        return;
+      }
+      running = true;
+    }
+    threads.write(nextFrame);
+  }
+
+  @Nullable String trouble() {
+    String failure = trouble;
+    return failure != null ? failure : pool.trouble();
+  }
+
+  /** Seals the log if it is at rest. The threads must have stopped. */
+  synchronized void close() {
+    if (segment == null) {
+      return;
+    }
+    if (!running) {
+      try {
+        encode(segment, List.of());
+        segment.file.write(segment.end, buffer);
+        segment.file.sync();
+      } catch (IOException e) {
+        LOG.debug("The log was not sealed, which loses nothing", e);
+      }
+    }
+    segment.file.close();
+  }
+
+  private void nextFrame() {
+    if (batch.isEmpty() && !takeBatch()) {
+      return;
+    }
+    if (segment != null && fits(segment)) {
+      encode(segment, batch);
+    } else {
+      Segment next = pool.take(nextFrame);
+      if (next == null) {
+        return;
+      }
+      segment = next;
+      encode(next, List.of(catalog.opening(next)));
+    }
+    writeFrame();
+  }
+
+  /** Whether the batch goes in this segment, as it always does straight after the opening. */
+  private boolean fits(Segment current) {
+    return (!frame.isEmpty() && frame.getFirst().kind() == Write.Kind.OPENING)
+        || current.end + LogFormat.frameSize(batch, disk.blockSize()) <= current.capacity;
+  }
+
+  /** Says whether there is a frame to write, which for a seal is an empty one. */
+  private synchronized boolean takeBatch() {
+    for (int bytes = 0; bytes < FULL_FRAME && !waiting.isEmpty(); ) {
+      batch.add(waiting.removeFirst());
+      bytes += batch.getLast().size();
+    }
+    running = sealDue || !batch.isEmpty();
+    sealDue = false;
+    if (!batch.isEmpty()) {
+      frames++;
+      scheduleSeal();
+    }
+    return running;
+  }
+
+  private void encode(Segment target, List<Write> writes) {
+    int size = LogFormat.frameSize(writes, disk.blockSize());
+    if (size > buffer.capacity()) {
+      buffer = disk.allocate(2 * Integer.highestOneBit(size));
+    }
+    frame = List.copyOf(writes);
+    LogFormat.putFrame(buffer, target.salt, target.end, frame, disk.blockSize());
+  }
+
+  private void writeFrame() {
+    Segment target = requireNonNull(segment);
+    try {
+      target.file.write(target.end, buffer.duplicate());
+      threads.write(syncFrame);
+    } catch (IOException e) {
+      retry(e);
+    }
+  }
+
+  private void syncFrame() {
+    Segment target = requireNonNull(segment);
+    try {
+      target.file.sync();
+    } catch (IOException e) {
+      retry(e);
+      return;
+    }
+    if (trouble != null) {
+      trouble = null;
+      LOG.info("The log can be written again");
+    }
+    catalog.apply(target, frame, target.end + buffer.limit());
+    if (!frame.isEmpty() && frame.getFirst().kind() != Write.Kind.OPENING) {
+      batch.clear();
+      onSynced.run();
+    }
+    nextFrame();
+  }
+
+  /** A failed sync may have dropped the data, so a retry always writes the frame again. */
+  private void retry(IOException failure) {
+    if (trouble == null) {
+      LOG.error("The log can't be written, so commits wait: {}", failure.getMessage());
+    }
+    trouble = "the log can't be written: " + failure.getMessage();
+    pool.wake();
+    threads.later(RETRY_MILLIS, () -> threads.write(this::writeFrame));
+  }
+
+  private void scheduleSeal() {
+    if (!sealScheduled) {
+      sealScheduled = true;
+      long framesThen = frames;
+      threads.later(SEAL_MILLIS, () -> sealIfQuiet(framesThen));
+    }
+  }
+
+  /** Damage to the last frame looks like a torn write, so a quiet log gets an empty last frame. */
+  private synchronized void sealIfQuiet(long framesThen) {
+    sealScheduled = false;
+    if (running || frames != framesThen) {
+      scheduleSeal();
+    } else {
+      sealDue = true;
+      running = true;
+      threads.write(nextFrame);
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package dev.skald.core.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Trims the log and gets segments ready in the background, so that the writer never creates,
+ * renames or grows a file unless it has outrun this.
+ */
+final class SegmentPool {
+  private static final String FREE = ".free";
+  private static final String NEW = "new" + FREE;
+  private static final int READY = 2;
+  private static final int MOST_FREE = 8;
+
+  private final Disk disk;
+  private final LogLimits limits;
+  private final LogThreads threads;
+  private final RandomGenerator random;
+  private final Catalog catalog;
+
+  // These belong to the one round of housekeeping that runs at a time.
+  private final ArrayDeque<String> trimmed = new ArrayDeque<>();
+  private long nextSequence;
+
+  private final ArrayDeque<Segment> ready = new ArrayDeque<>();
+  private @Nullable Runnable waiter;
+  private boolean running;
+  private boolean again;
+  private volatile @Nullable String trouble;
+
+  SegmentPool(
+      Disk disk, LogLimits limits, LogThreads threads, RandomGenerator random, Catalog catalog) {
+    this.disk = disk;
+    this.limits = limits;
+    this.threads = threads;
+    this.random = random;
+    this.catalog = catalog;
+    Segment newest = catalog.newest();
+    this.nextSequence = newest == null ? 1 : newest.sequence + 1;
+  }
+
+  /** Takes a closed segment out of the log, keeping its blocks for another. */
+  static void retire(Disk disk, String name) throws IOException {
+    disk.rename(name, name + FREE);
+  }
+
+  /** Starts a new log with a segment that takes no more room than is written to it. */
+  static Segment createFirst(Disk disk, long salt) throws IOException {
+    return create(disk, NEW, new LogFormat.Header(1, salt, 0), false);
+  }
+
+  /** Gives a file its header, and only then its place in the log. */
+  private static Segment create(Disk disk, String from, LogFormat.Header header, boolean fill)
+      throws IOException {
+    Disk.File file = disk.open(from);
+    try {
+      if (fill) {
+        file.fill(header.capacity());
+      }
+      ByteBuffer block = disk.allocate(disk.blockSize());
+      LogFormat.putHeader(block, header, disk.blockSize());
+      file.write(0, block);
+      file.sync();
+    } finally {
+      file.close();
+    }
+    String name = Segment.name(header.sequence());
+    disk.rename(from, name);
+    return new Segment(disk.open(name), header, disk.blockSize());
+  }
+
+  /** Gives the next segment, or null and runs {@code whenReady} later. */
+  @Nullable Segment take(Runnable whenReady) {
+    Segment next;
+    synchronized (this) {
+      next = ready.poll();
+      waiter = next == null ? whenReady : null;
+    }
+    wake();
+    return next;
+  }
+
+  /** Why the writer is waiting for a segment, if that is because of a failure. */
+  @Nullable String trouble() {
+    return trouble != null && starved() ? trouble : null;
+  }
+
+  void wake() {
+    synchronized (this) {
+      again = true;
+      if (running) {
+        return;
+      }
+      running = true;
+    }
+    threads.background(this::keepHouse);
+  }
+
+  synchronized void close() {
+    ready.forEach(segment -> segment.file.close());
+  }
+
+  private void keepHouse() {
+    try {
+      while (takeRequest()) {
+        trim();
+        if (readyCount() < READY) {
+          offer(prepare());
+        }
+        trouble = null;
+      }
+    } catch (IOException e) {
+      trouble = "the log can't start a new segment: " + e.getMessage();
+      synchronized (this) {
+        again = true;
+      }
+      threads.later(LogWriter.RETRY_MILLIS, this::keepHouse);
+    }
+  }
+
+  private synchronized boolean takeRequest() {
+    running = again;
+    again = false;
+    return running;
+  }
+
+  private void trim() throws IOException {
+    for (Segment segment : catalog.trim(disk.freeBytes())) {
+      segment.file.close();
+      trimmed.add(segment.name());
+    }
+    while (!trimmed.isEmpty()) {
+      String name = trimmed.getFirst();
+      // An attempt that failed may still have taken effect.
+      if (disk.list().contains(name)) {
+        if (free().size() < (disk.freeBytes() > limits.retained() ? MOST_FREE : 1)) {
+          retire(disk, name);
+        } else {
+          disk.delete(name);
+        }
+      }
+      trimmed.removeFirst();
+    }
+  }
+
+  private Segment prepare() throws IOException {
+    List<String> free = free();
+    String from = free.isEmpty() ? NEW : free.getFirst();
+    long grown = Long.highestOneBit(catalog.usedBytes());
+    int capacity = Math.clamp(grown, limits.smallestSegment(), limits.largestSegment());
+    LogFormat.Header next = new LogFormat.Header(nextSequence, random.nextLong(), capacity);
+    Segment segment = create(disk, from, next, !starved());
+    nextSequence++;
+    return segment;
+  }
+
+  private List<String> free() throws IOException {
+    return disk.list().stream().filter(name -> name.endsWith(FREE)).sorted().toList();
+  }
+
+  private void offer(Segment segment) {
+    Runnable waiting;
+    synchronized (this) {
+      ready.add(segment);
+      again = true;
+      waiting = waiter;
+      waiter = null;
+    }
+    if (waiting != null) {
+      threads.write(waiting);
+    }
+  }
+
+  private synchronized int readyCount() {
+    return ready.size();
+  }
+
+  private synchronized boolean starved() {
+    return waiter != null;
+  }
+}

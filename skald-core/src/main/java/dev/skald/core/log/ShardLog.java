@@ -1,0 +1,198 @@
+package dev.skald.core.log;
+
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's view of the log, which runs ahead of what is durable. It belongs to one loop. */
+final class ShardLog implements Log {
+  /** The parts that all replicas share. */
+  record Shared(Catalog catalog, LogWriter writer, SegmentPool pool, LogThreads threads) {}
+
+  /** A read in progress, and the last entry it may give: later ones have been replaced. */
+  private static final class Read {
+    long limit = Long.MAX_VALUE;
+  }
+
+  private final int shard;
+  private final Loop loop;
+  private final Shared shared;
+  private final ShardIndex durable;
+  private final List<Read> reads = new ArrayList<>();
+
+  /** For each write that is not yet synced, the last entry that it leaves as it was. */
+  private final ArrayDeque<Long> unsynced = new ArrayDeque<>();
+
+  private Runnable listener = () -> {};
+  private int term;
+  private int vote;
+  private long first;
+  private long last;
+  private long committed;
+  private long written;
+  private long synced;
+
+  /** The mark of the latest write that replaced every entry. */
+  private long restarted;
+
+  ShardLog(int shard, Loop loop, Shared shared) {
+    this.shard = shard;
+    this.loop = loop;
+    this.shared = shared;
+    durable = shared.catalog().shard(shard);
+    term = durable.term;
+    vote = durable.vote;
+    first = durable.first;
+    last = durable.last;
+    committed = durable.committed;
+    written = durable.syncedWrites;
+    synced = written;
+  }
+
+  @Override
+  public int term() {
+    return term;
+  }
+
+  @Override
+  public int vote() {
+    return vote;
+  }
+
+  @Override
+  public void saveTerm(int term, int vote) {
+    this.term = term;
+    this.vote = vote;
+    submit(Write.term(shard, term, vote), Long.MAX_VALUE);
+  }
+
+  @Override
+  public long firstIndex() {
+    return restarted > synced ? first : Math.min(Math.max(first, durable.first), last + 1);
+  }
+
+  @Override
+  public long lastIndex() {
+    return last;
+  }
+
+  @Override
+  public long committedIndex() {
+    return Math.min(committed, last);
+  }
+
+  @Override
+  public void append(Entry entry, long committed) {
+    long index = entry.index();
+    if (index < 1 || entry.payload().length > MAX_PAYLOAD) {
+      throw new IllegalArgumentException(
+          "entry " + index + " of " + entry.payload().length + " bytes can't be logged");
+    }
+    boolean replacesAll = index <= firstIndex() || index > last + 1;
+    if (replacesAll) {
+      restartAt(index);
+    }
+    last = index;
+    this.committed = Math.max(this.committed, committed);
+    submit(Write.entry(shard, entry, committed), replacesAll ? 0 : index - 1);
+  }
+
+  @Override
+  public void clear() {
+    restartAt(1);
+    // The store may be starting again too, so what it held before no longer counts.
+    release(0, 0);
+    submit(Write.clear(shard), 0);
+  }
+
+  @Override
+  public long written() {
+    return written;
+  }
+
+  @Override
+  public long synced() {
+    return synced;
+  }
+
+  @Override
+  public void onSynced(Runnable listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public void read(long from, int maxBytes, Consumer<List<Entry>> done) {
+    long to = last;
+    for (long intact : unsynced) {
+      to = Math.min(to, intact);
+    }
+    List<ShardIndex.Place> places = shared.catalog().places(durable, from, to, maxBytes);
+    Read read = new Read();
+    reads.add(read);
+    shared
+        .threads()
+        .background(
+            () -> {
+              List<Entry> entries = EntryReader.read(shared.catalog(), durable, from, places);
+              loop.execute(() -> finish(read, entries, done));
+            });
+  }
+
+  @Override
+  public void release(long checkpointed, long wanted) {
+    if (shared.catalog().release(durable, checkpointed, wanted)) {
+      shared.pool().wake();
+    }
+  }
+
+  @Override
+  public boolean wantsCheckpoint() {
+    return durable.holdsBackTrimming;
+  }
+
+  @Override
+  public @Nullable String trouble() {
+    return shared.writer().trouble();
+  }
+
+  /** How many of this replica's writes are durable. Any thread may ask. */
+  long durableMark() {
+    return durable.syncedWrites;
+  }
+
+  /** Tells the replica of writes that have become durable. */
+  void catchUp() {
+    long mark = durableMark();
+    if (mark > synced) {
+      for (; synced < mark; synced++) {
+        unsynced.removeFirst();
+      }
+      listener.run();
+    }
+  }
+
+  private void finish(Read read, List<Entry> entries, Consumer<List<Entry>> done) {
+    reads.remove(read);
+    entries.removeIf(entry -> entry.index() > read.limit);
+    done.accept(entries);
+  }
+
+  private void restartAt(long index) {
+    first = index;
+    last = index - 1;
+    restarted = written + 1;
+  }
+
+  private void submit(Write write, long intact) {
+    for (Read read : reads) {
+      read.limit = Math.min(read.limit, intact);
+    }
+    unsynced.add(intact);
+    written++;
+    shared.writer().submit(write);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.skald.core.log;
+
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Loop;
+import dev.skald.core.wire.Bytes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's one log, in which the writes of all its replicas share each sync. */
+public final class WriteAheadLog {
+  private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
+
+  private final ShardLog.Shared shared;
+  private final @Nullable String damage;
+  private final Map<Integer, ShardLog> logs = new HashMap<>();
+  private final List<SyncNotifier> notifiers = new CopyOnWriteArrayList<>();
+
+  /**
+   * Recovers the log on a disk, which may be empty. After damage it keeps what came before, unless
+   * this is the only copy: then it changes nothing and throws {@code DamagedException}.
+   *
+   * @param random gives segments their salts, and must differ between runs of a process
+   */
+  public WriteAheadLog(
+      Disk disk, LogLimits limits, LogThreads threads, RandomGenerator random, boolean onlyCopy)
+      throws IOException {
+    Catalog catalog = new Catalog(limits.retained());
+    damage = new Recovery(disk, onlyCopy).recoverInto(catalog);
+    if (damage != null) {
+      LOG.error("DAMAGE: {}. What came after is set aside, and peers will supply it", damage);
+    }
+    SegmentPool pool = new SegmentPool(disk, limits, threads, random, catalog);
+    Runnable onSynced = () -> notifiers.forEach(SyncNotifier::synced);
+    LogWriter writer = new LogWriter(disk, threads, catalog, pool, onSynced);
+    shared = new ShardLog.Shared(catalog, writer, pool, threads);
+    pool.wake();
+  }
+
+  /** Founds the given replicas on an empty disk. */
+  public static void format(Disk disk, List<Integer> shards, RandomGenerator random)
+      throws IOException {
+    List<Write> founding = new ArrayList<>();
+    for (int shard : shards) {
+      founding.add(Write.term(shard, 1, Log.NO_VOTE));
+      founding.add(Write.entry(shard, new Log.Entry(1, 1, 0, Bytes.EMPTY), 0));
+    }
+    int block = disk.blockSize();
+    Segment segment = SegmentPool.createFirst(disk, random.nextLong());
+    try {
+      for (List<Write> frame : List.of(List.of(new Catalog(0).opening(segment)), founding)) {
+        ByteBuffer buffer = disk.allocate(LogFormat.frameSize(frame, block));
+        LogFormat.putFrame(buffer, segment.salt, segment.end, frame, block);
+        segment.file.write(segment.end, buffer);
+        segment.file.sync();
+        segment.end += buffer.limit();
+      }
+    } finally {
+      segment.file.close();
+    }
+  }
+
+  /** Gives a replica's share, which stays with the loop that first asked for it. */
+  public synchronized Log open(int shard, Loop loop) {
+    ShardLog log = logs.get(shard);
+    if (log == null) {
+      log = new ShardLog(shard, loop, shared);
+      logs.put(shard, log);
+      notifierFor(loop).add(log);
+    }
+    return log;
+  }
+
+  /** Describes the damage that cut the log short at start-up, if any did. */
+  public @Nullable String damage() {
+    return damage;
+  }
+
+  /** Closes the files, once the threads have stopped. Writes not yet synced may be lost. */
+  public void close() {
+    shared.writer().close();
+    shared.pool().close();
+    shared.catalog().segments().forEach(segment -> segment.file.close());
+  }
+
+  private SyncNotifier notifierFor(Loop loop) {
+    for (SyncNotifier notifier : notifiers) {
+      if (notifier.serves(loop)) {
+        return notifier;
+      }
+    }
+    notifiers.add(new SyncNotifier(loop));
+    return notifiers.getLast();
+  }
+}

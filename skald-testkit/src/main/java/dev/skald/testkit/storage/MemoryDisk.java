@@ -1,0 +1,171 @@
+package dev.skald.testkit.storage;
+
+import dev.skald.core.log.Disk;
+import dev.skald.core.wire.Bytes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** Files in memory that know which of their blocks are not yet durable. */
+final class MemoryDisk implements Disk {
+  private static final int BLOCK = 64;
+
+  /** What a write that is not yet synced replaced. */
+  private record Overwritten(int offset, byte[] before) {}
+
+  private final Map<String, MemoryFile> files = new TreeMap<>();
+  boolean full;
+
+  /** Runs before each change to the disk, so that a test can strike between any two. */
+  Runnable beforeChange = () -> {};
+
+  @Override
+  public int blockSize() {
+    return BLOCK;
+  }
+
+  @Override
+  public List<String> list() {
+    return new ArrayList<>(files.keySet());
+  }
+
+  @Override
+  public File open(String name) {
+    return files.computeIfAbsent(name, unused -> new MemoryFile());
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    beforeChange.run();
+    MemoryFile file = files.remove(from);
+    if (file == null) {
+      throw new IOException("No such file: " + from);
+    }
+    files.put(to, file);
+  }
+
+  @Override
+  public void delete(String name) {
+    beforeChange.run();
+    files.remove(name);
+  }
+
+  @Override
+  public long freeBytes() {
+    return full ? 0 : 1L << 40;
+  }
+
+  @Override
+  public ByteBuffer allocate(int capacity) {
+    return ByteBuffer.allocate(capacity);
+  }
+
+  /** Keeps all, none or any mixture of the unsynced blocks, some of them only in part. */
+  void losePower(RandomGenerator random) {
+    for (MemoryFile file : files.values()) {
+      for (Overwritten write : file.unsynced.reversed()) {
+        int lossPercent = 50 * random.nextInt(3);
+        for (int at = 0; at < write.before().length; at += BLOCK) {
+          if (random.nextInt(100) < lossPercent) {
+            int from = at + (random.nextInt(4) == 0 ? random.nextInt(BLOCK) : 0);
+            System.arraycopy(
+                write.before(), from, file.bytes, write.offset() + from, at + BLOCK - from);
+          }
+        }
+      }
+      file.unsynced.clear();
+    }
+  }
+
+  /** Flips one bit of some file, in a part that has been written to. */
+  void flipBit(RandomGenerator random) {
+    int total = files.values().stream().mapToInt(file -> file.written).sum();
+    if (total == 0) {
+      return;
+    }
+    int at = random.nextInt(total);
+    for (MemoryFile file : files.values()) {
+      if (at < file.written) {
+        file.bytes[at] = (byte) (file.bytes[at] ^ (1 << random.nextInt(8)));
+        return;
+      }
+      at -= file.written;
+    }
+  }
+
+  MemoryDisk copy() {
+    MemoryDisk copy = new MemoryDisk();
+    files.forEach(
+        (name, file) -> {
+          MemoryFile twin = copy.new MemoryFile();
+          twin.bytes = Arrays.copyOf(file.bytes, file.size);
+          twin.size = file.size;
+          twin.written = file.written;
+          copy.files.put(name, twin);
+        });
+    return copy;
+  }
+
+  private final class MemoryFile implements File {
+    final List<Overwritten> unsynced = new ArrayList<>();
+    byte[] bytes = Bytes.EMPTY;
+    int size;
+    int written;
+
+    @Override
+    public void write(long offset, ByteBuffer source) throws IOException {
+      int from = (int) offset;
+      int to = from + source.remaining();
+      fill(to);
+      unsynced.add(new Overwritten(from, Arrays.copyOfRange(bytes, from, to)));
+      source.get(bytes, from, to - from);
+      written = Math.max(written, to);
+    }
+
+    @Override
+    public byte[] read(long offset, int length) {
+      return offset >= size
+          ? Bytes.EMPTY
+          : Arrays.copyOfRange(bytes, (int) offset, (int) Math.min(size, offset + length));
+    }
+
+    @Override
+    public void sync() throws IOException {
+      beforeChange.run();
+      if (full && !unsynced.isEmpty()) {
+        // As on Linux, a failed sync forgets the data, and the next one reports success.
+        for (Overwritten write : unsynced.reversed()) {
+          System.arraycopy(write.before(), 0, bytes, write.offset(), write.before().length);
+        }
+        unsynced.clear();
+        throw new IOException("No space left on device");
+      }
+      unsynced.clear();
+    }
+
+    @Override
+    public void fill(long wanted) throws IOException {
+      beforeChange.run();
+      if (full) {
+        throw new IOException("No space left on device");
+      }
+      if (wanted > bytes.length) {
+        bytes = Arrays.copyOf(bytes, Math.max((int) wanted, 2 * bytes.length));
+      }
+      size = Math.max(size, (int) wanted);
+    }
+
+    @Override
+    public long size() {
+      return size;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,283 @@
+package dev.skald.testkit.storage;
+
+import dev.skald.core.port.DamagedException;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
+import dev.skald.core.wire.Output;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A simulated store. Each job takes effect at one instant and is reported at a later one, so a
+ * crash can come before it, or between the two.
+ */
+final class MemoryStore implements Store {
+  private static final long RETRY_MILLIS = 200;
+
+  /** The disk that holds a store. */
+  interface Home {
+    StoreContents contents();
+
+    void replace(StoreContents contents);
+
+    boolean full();
+  }
+
+  private final Home home;
+  private final Loop loop;
+  private final SimProcess process;
+  private final RandomGenerator random;
+
+  /** Each job says whether it is finished, or must be tried again. */
+  private final ArrayDeque<BooleanSupplier> jobs = new ArrayDeque<>();
+
+  /** Checkpoints that met damage, and end when the contents are replaced. */
+  private final List<Runnable> parked = new ArrayList<>();
+
+  private Position position;
+  private boolean damaged;
+  private boolean stalled;
+
+  MemoryStore(Home home, Loop loop, SimProcess process, RandomGenerator random) {
+    this.home = home;
+    this.loop = loop;
+    this.process = process;
+    this.random = random;
+    this.position = home.contents().position;
+  }
+
+  @Override
+  public Position position() {
+    return position;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    check(key);
+    byte[] value = home.contents().rows.get(key);
+    return value == null ? null : value.clone();
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, RowVisitor visitor) {
+    if (Arrays.compareUnsigned(from, to) >= 0) {
+      return;
+    }
+    for (Map.Entry<byte[], byte[]> row : home.contents().rows.subMap(from, to).entrySet()) {
+      check(row.getKey());
+      if (!visitor.visit(row.getKey().clone(), row.getValue().clone())) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void checkpoint(Changes changes, Position to, long time, Runnable done) {
+    submit(
+        () -> {
+          StoreContents contents = home.contents();
+          // Compaction comes across damage sooner or later.
+          damaged |= contents.damagedKey != null && random.nextInt(4) == 0;
+          if (damaged) {
+            parked.add(done);
+            return true;
+          }
+          if (home.full()) {
+            return false;
+          }
+          if (contents.position.index() <= to.index()) {
+            contents.expire(time, random);
+            contents.apply(changes, to);
+          }
+          report(done);
+          return true;
+        });
+  }
+
+  @Override
+  public void export(Consumer<@Nullable Export> done) {
+    once(
+        () -> {
+          StoreContents contents = home.contents();
+          damaged |= contents.damagedKey != null;
+          Export export = damaged || home.full() ? null : new MemoryExport(contents);
+          report(() -> done.accept(export));
+        });
+  }
+
+  @Override
+  public Import beginImport(List<Part> parts) {
+    return new MemoryImport(parts);
+  }
+
+  @Override
+  public void discard(Runnable done) {
+    submit(
+        () -> {
+          if (home.full()) {
+            return false;
+          }
+          replace(new StoreContents());
+          report(done);
+          return true;
+        });
+  }
+
+  @Override
+  public boolean damaged() {
+    return damaged;
+  }
+
+  @Override
+  public @Nullable String trouble() {
+    return stalled ? "the store can't be written: No space left on device" : null;
+  }
+
+  private void check(byte[] key) {
+    if (Arrays.equals(key, home.contents().damagedKey)) {
+      damaged = true;
+      throw new DamagedException("a row of the store fails its checksum", null);
+    }
+  }
+
+  private void replace(StoreContents contents) {
+    home.replace(contents);
+    damaged = false;
+    parked.forEach(loop::execute);
+    parked.clear();
+  }
+
+  private void report(Runnable done) {
+    Position reached = home.contents().position;
+    loop.execute(
+        () -> {
+          position = reached;
+          done.run();
+        });
+  }
+
+  private void once(Runnable job) {
+    submit(
+        () -> {
+          job.run();
+          return true;
+        });
+  }
+
+  private void submit(BooleanSupplier job) {
+    jobs.add(job);
+    if (jobs.size() == 1) {
+      process.after(3000, this::work);
+    }
+  }
+
+  private void work() {
+    stalled = !jobs.getFirst().getAsBoolean();
+    if (stalled) {
+      process.later(RETRY_MILLIS, this::work);
+      return;
+    }
+    jobs.removeFirst();
+    if (!jobs.isEmpty()) {
+      process.after(3000, this::work);
+    }
+  }
+
+  private final class MemoryExport implements Export {
+    private final Position at;
+    private final List<byte[]> files;
+    private boolean closed;
+
+    MemoryExport(StoreContents contents) {
+      at = contents.position;
+      byte[] all = contents.encode();
+      int split = 1 + random.nextInt(all.length - 1);
+      files = List.of(Arrays.copyOf(all, split), Arrays.copyOfRange(all, split, all.length));
+    }
+
+    @Override
+    public Position position() {
+      return at;
+    }
+
+    @Override
+    public List<Part> parts() {
+      return List.of(new Part("head", files.get(0).length), new Part("tail", files.get(1).length));
+    }
+
+    @Override
+    public void read(int part, long offset, int length, Consumer<byte @Nullable []> done) {
+      byte[] bytes = closed ? null : slice(part, offset, length);
+      once(() -> loop.execute(() -> done.accept(bytes)));
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+
+    private byte @Nullable [] slice(int part, long offset, int length) {
+      if (part < 0 || part >= files.size() || offset < 0 || length < 0) {
+        return null;
+      }
+      byte[] file = files.get(part);
+      return offset > file.length
+          ? null
+          : Arrays.copyOfRange(file, (int) offset, (int) Math.min(file.length, offset + length));
+    }
+  }
+
+  private final class MemoryImport implements Import {
+    private final List<Part> parts;
+    private final List<Output> files = new ArrayList<>();
+    private boolean failed;
+
+    MemoryImport(List<Part> parts) {
+      this.parts = List.copyOf(parts);
+      parts.forEach(unused -> files.add(new Output(256)));
+    }
+
+    @Override
+    public void append(int part, byte[] bytes, Consumer<Boolean> done) {
+      once(
+          () -> {
+            failed |=
+                home.full()
+                    || part < 0
+                    || part >= parts.size()
+                    || files.get(part).raw(bytes).size() > parts.get(part).size();
+            boolean well = !failed;
+            loop.execute(() -> done.accept(well));
+          });
+    }
+
+    @Override
+    public void install(Consumer<Boolean> done) {
+      once(
+          () -> {
+            Output all = new Output(1024);
+            files.forEach(file -> all.raw(file.array(), 0, file.size()));
+            StoreContents contents =
+                failed || home.full() ? null : StoreContents.decode(all.toBytes());
+            failed = true;
+            if (contents != null) {
+              replace(contents);
+            }
+            report(() -> done.accept(contents != null));
+          });
+    }
+
+    @Override
+    public void abandon() {
+      once(() -> failed = true);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.skald.testkit.storage;
+
+import dev.skald.core.log.LogThreads;
+import java.util.function.IntSupplier;
+import java.util.random.RandomGenerator;
+
+/** The disk work of one run of a process, on virtual time. It all stops when the process ends. */
+final class SimProcess implements LogThreads {
+  private final SimStorage.Scheduler scheduler;
+  private final RandomGenerator random;
+  private final IntSupplier slowdown;
+  private boolean ended;
+
+  SimProcess(SimStorage.Scheduler scheduler, RandomGenerator random, IntSupplier slowdown) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.slowdown = slowdown;
+  }
+
+  @Override
+  public void write(Runnable task) {
+    after(300, task);
+  }
+
+  @Override
+  public void background(Runnable task) {
+    after(1000, task);
+  }
+
+  @Override
+  public void later(long delayMillis, Runnable task) {
+    schedule(delayMillis * 1000, task);
+  }
+
+  /** Runs a task after about this long, and now and then after far longer. */
+  void after(int typicalMicros, Runnable task) {
+    long micros = 1 + random.nextInt(2 * typicalMicros);
+    schedule(micros * (random.nextInt(64) == 0 ? 20 : 1) * slowdown.getAsInt(), task);
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  private void schedule(long delayMicros, Runnable task) {
+    scheduler.schedule(
+        delayMicros,
+        () -> {
+          if (!ended) {
+            task.run();
+          }
+        });
+  }
+}

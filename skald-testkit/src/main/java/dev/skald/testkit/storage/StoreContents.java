@@ -1,0 +1,78 @@
+package dev.skald.testkit.storage;
+
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** What one simulated store durably holds. */
+final class StoreContents {
+  private static final byte[] FIRST_EXPIRING = {Store.JOURNAL_TABLE};
+  private static final byte[] FIRST_LASTING = {Store.LAST_EXPIRING_TABLE + 1};
+
+  final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  Position position = Position.NONE;
+
+  /** The key of a row that fails its checksum. */
+  byte @Nullable [] damagedKey;
+
+  StoreContents copy() {
+    StoreContents copy = new StoreContents();
+    copy.rows.putAll(rows);
+    copy.position = position;
+    copy.damagedKey = damagedKey;
+    return copy;
+  }
+
+  void apply(Store.Changes changes, Position to) {
+    byte[][] previous = {Bytes.EMPTY};
+    changes.forEachInKeyOrder(
+        (bytes, keyAt, keyLength, valueAt, valueLength) -> {
+          byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
+          if (Arrays.compareUnsigned(previous[0], key) >= 0) {
+            throw new IllegalArgumentException("a checkpoint's keys must be distinct and in order");
+          }
+          previous[0] = key;
+          if (valueLength < 0) {
+            rows.remove(key);
+          } else {
+            rows.put(key, Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength));
+          }
+        });
+    position = to;
+  }
+
+  /** Drops most expired rows but not all, because replicas don't drop them in step. */
+  void expire(long time, RandomGenerator random) {
+    rows.subMap(FIRST_EXPIRING, FIRST_LASTING)
+        .values()
+        .removeIf(value -> Bytes.getLong(value, 0) < time && random.nextInt(4) != 0);
+  }
+
+  byte[] encode() {
+    Output out = new Output(1024).i32(position.term()).i64(position.index()).varint(rows.size());
+    rows.forEach((key, value) -> out.bytes(key).bytes(value));
+    return out.i64(Bytes.hash(out.array(), 0, out.size())).toBytes();
+  }
+
+  /** Gives null unless these are the bytes that {@link #encode} gave. */
+  static @Nullable StoreContents decode(byte[] bytes) {
+    int length = bytes.length - 8;
+    if (length < 0 || Bytes.getLong(bytes, length) != Bytes.hash(bytes, 0, length)) {
+      return null;
+    }
+    Input in = new Input(bytes);
+    StoreContents contents = new StoreContents();
+    contents.position = new Position(in.i32(), in.i64());
+    for (int left = in.count(); left > 0; left--) {
+      contents.rows.put(in.bytes(), in.bytes());
+    }
+    return contents;
+  }
+}
