@@ -1,25 +1,70 @@
 package dev.skald.node.storage;
 
+import dev.skald.core.log.LogLimits;
+import dev.skald.core.log.WriteAheadLog;
+import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.rocksdb.RocksDBException;
 
-/** A node's data folder. */
+/** A node's data folder. Whatever can't be used throws {@link StorageException}. */
 public final class NodeStorage implements Storage, AutoCloseable {
   public static final long DEFAULT_MEMORY_BYTES = 1L << 30;
   public static final long DEFAULT_RETAINED_LOG_BYTES = 2L << 30;
 
-  private NodeStorage() {}
+  private final DataFolder folder;
+  private final StorageThreads threads;
+  private final WriteAheadLog log;
+  private final RocksSettings settings;
+  private final boolean onlyCopy;
+  private final Map<Integer, RocksStore> stores = new ConcurrentHashMap<>();
+  private boolean closed;
 
-  /** Founds the replicas of a new cluster. Throws {@link StorageException} if it can't. */
-  public static void format(Path dataDir, String clusterId, int node, List<Integer> shards) {
-    throw new UnsupportedOperationException();
+  private NodeStorage(DataFolder folder, boolean onlyCopy, long memoryBytes, long retainedLogBytes)
+      throws IOException {
+    this.folder = folder;
+    this.onlyCopy = onlyCopy;
+    RocksLibrary.load(folder.scratch());
+    threads = new StorageThreads();
+    log =
+        new WriteAheadLog(
+            new FileDisk(folder.log()),
+            LogLimits.retaining(retainedLogBytes),
+            threads,
+            new SecureRandom(),
+            onlyCopy);
+    settings = new RocksSettings(memoryBytes);
   }
 
-  /** Locks the folder and recovers its log. Throws {@link StorageException} if it can't. */
+  /** Founds the replicas of a new cluster, in a folder that holds no data. */
+  public static void format(Path dataDir, String clusterId, int node, List<Integer> shards) {
+    try (DataFolder folder = DataFolder.lock(dataDir)) {
+      if (!folder.isEmpty()) {
+        throw new StorageException(
+            "The data folder " + dataDir + " already holds a node's data. Choose another.");
+      }
+      folder.claim(clusterId, node);
+      WriteAheadLog.format(new FileDisk(folder.log()), shards, new SecureRandom());
+    } catch (IOException e) {
+      throw unusable(dataDir, e);
+    }
+  }
+
+  /**
+   * Locks the folder and recovers its log. An empty folder opens as a lost disk.
+   *
+   * @param onlyCopy whether there are no peers, so that damage can't be repaired
+   * @param memoryBytes the size of the cache that the stores share
+   * @param retainedLogBytes how much of the log to keep for peers that lag
+   */
   public static NodeStorage open(
       Path dataDir,
       String clusterId,
@@ -27,20 +72,67 @@ public final class NodeStorage implements Storage, AutoCloseable {
       boolean onlyCopy,
       long memoryBytes,
       long retainedLogBytes) {
-    throw new UnsupportedOperationException();
+    try {
+      DataFolder folder = DataFolder.lock(dataDir);
+      try {
+        folder.claim(clusterId, node);
+        return new NodeStorage(folder, onlyCopy, memoryBytes, retainedLogBytes);
+      } catch (IOException | RuntimeException e) {
+        folder.close();
+        throw e;
+      }
+    } catch (DamagedException e) {
+      throw beyondRepair(dataDir, e);
+    } catch (IOException | IllegalStateException e) {
+      throw unusable(dataDir, e);
+    }
   }
 
   @Override
   public Log openLog(int shard, Loop loop) {
-    throw new UnsupportedOperationException();
+    return log.open(shard, loop);
   }
 
   @Override
   public Store openStore(int shard, Loop loop) {
-    throw new UnsupportedOperationException();
+    return stores.computeIfAbsent(shard, unused -> newStore(shard, loop));
   }
 
-  /** Call it after the loops have stopped. */
+  /** Call it after the loops have stopped. Work that was not reported done may be dropped. */
   @Override
-  public void close() {}
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    threads.stop();
+    log.close();
+    stores.values().forEach(RocksStore::close);
+    settings.close();
+    try {
+      folder.close();
+    } catch (IOException e) {
+      throw new StorageException("The data folder could not be unlocked: " + e, e);
+    }
+  }
+
+  private RocksStore newStore(int shard, Loop loop) {
+    StoreFolder home = new StoreFolder(folder, shard);
+    try {
+      return new RocksStore(home, settings, threads, loop::execute, onlyCopy);
+    } catch (IOException | RocksDBException e) {
+      throw Database.isDamage(e) ? beyondRepair(home.path, e) : unusable(home.path, e);
+    }
+  }
+
+  private static StorageException unusable(Path path, Exception cause) {
+    return new StorageException("The folder " + path + " can't be used: " + cause, cause);
+  }
+
+  private static StorageException beyondRepair(Path path, Exception cause) {
+    return new StorageException(
+        "There is damage in %s (%s), and no peer to repair it from. Restore the data folder from a backup."
+            .formatted(path, cause.getMessage()),
+        cause);
+  }
 }

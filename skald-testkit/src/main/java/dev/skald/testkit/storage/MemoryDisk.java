@@ -46,6 +46,7 @@ final class MemoryDisk implements Disk {
     if (file == null) {
       throw new IOException("No such file: " + from);
     }
+    file.flipped = false;
     files.put(to, file);
   }
 
@@ -92,10 +93,20 @@ final class MemoryDisk implements Disk {
     for (MemoryFile file : files.values()) {
       if (at < file.written) {
         file.bytes[at] = (byte) (file.bytes[at] ^ (1 << random.nextInt(8)));
+        file.flipped = true;
         return;
       }
       at -= file.written;
     }
+  }
+
+  /** Whether a bit has been flipped, in a file still in use, since {@link #forgetFlips}. */
+  boolean holdsFlips() {
+    return files.values().stream().anyMatch(file -> file.flipped);
+  }
+
+  void forgetFlips() {
+    files.values().forEach(file -> file.flipped = false);
   }
 
   MemoryDisk copy() {
@@ -106,6 +117,7 @@ final class MemoryDisk implements Disk {
           twin.bytes = Arrays.copyOf(file.bytes, file.size);
           twin.size = file.size;
           twin.written = file.written;
+          twin.flipped = file.flipped;
           copy.files.put(name, twin);
         });
     return copy;
@@ -116,6 +128,7 @@ final class MemoryDisk implements Disk {
     byte[] bytes = Bytes.EMPTY;
     int size;
     int written;
+    boolean flipped;
 
     @Override
     public void write(long offset, ByteBuffer source) throws IOException {

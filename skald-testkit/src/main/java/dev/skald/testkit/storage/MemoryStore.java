@@ -81,6 +81,7 @@ final class MemoryStore implements Store {
 
   @Override
   public void checkpoint(Changes changes, Position to, long time, Runnable done) {
+    process.checkpoints++;
     submit(
         () -> {
           StoreContents contents = home.contents();
@@ -88,6 +89,7 @@ final class MemoryStore implements Store {
           damaged |= contents.damagedKey != null && random.nextInt(4) == 0;
           if (damaged) {
             parked.add(done);
+            process.checkpoints--;
             return true;
           }
           if (home.full()) {
@@ -97,6 +99,7 @@ final class MemoryStore implements Store {
             contents.expire(time, random);
             contents.apply(changes, to);
           }
+          process.checkpoints--;
           report(done);
           return true;
         });
@@ -164,10 +167,13 @@ final class MemoryStore implements Store {
         });
   }
 
+  /** Queues a step of a snapshot, which is never tried again. */
   private void once(Runnable job) {
+    process.snapshotSteps++;
     submit(
         () -> {
           job.run();
+          process.snapshotSteps--;
           return true;
         });
   }

@@ -11,6 +11,11 @@ final class SimProcess implements LogThreads {
   private final IntSupplier slowdown;
   private boolean ended;
 
+  /** How many checkpoints, and how many steps of snapshots, are under way. */
+  int checkpoints;
+
+  int snapshotSteps;
+
   SimProcess(SimStorage.Scheduler scheduler, RandomGenerator random, IntSupplier slowdown) {
     this.scheduler = scheduler;
     this.random = random;

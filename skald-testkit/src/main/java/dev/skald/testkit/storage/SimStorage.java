@@ -77,7 +77,9 @@ public final class SimStorage {
     try {
       // Recovery needs no new room.
       disk.log.full = false;
-      return new Running(new WriteAheadLog(disk.log, limits, started, random, onlyCopy), started);
+      WriteAheadLog log = new WriteAheadLog(disk.log, limits, started, random, onlyCopy);
+      disk.log.forgetFlips();
+      return new Running(log, started);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
@@ -127,6 +129,20 @@ public final class SimStorage {
       List<byte[]> keys = List.copyOf(contents.rows.keySet());
       contents.damagedKey = keys.get(random.nextInt(keys.size()));
     }
+  }
+
+  /** Whether damage that has not yet cost anything still could. */
+  public boolean holdsDamage() {
+    return disk.log.holdsFlips()
+        || disk.stores.values().stream().anyMatch(contents -> contents.damagedKey != null);
+  }
+
+  public boolean busyWithCheckpoint() {
+    return process != null && process.checkpoints > 0;
+  }
+
+  public boolean busyWithSnapshot() {
+    return process != null && process.snapshotSteps > 0;
   }
 
   /** While the disk is full, nothing becomes durable. A wiped or restored disk is not full. */

@@ -1,0 +1,155 @@
+package dev.skald.node.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The layout of a data folder, whose it is, and the lock that keeps a second process out. */
+final class DataFolder implements AutoCloseable {
+  private static final int FORMAT = 1;
+  private static final String IDENTITY = "identity.properties";
+
+  /** Closing any channel on a file frees the process's lock on it, so never open one twice. */
+  private static final Set<Path> IN_USE = ConcurrentHashMap.newKeySet();
+
+  private final Path root;
+  private final FileChannel lock;
+
+  private DataFolder(Path root, FileChannel lock) {
+    this.root = root;
+    this.lock = lock;
+  }
+
+  /** Locks a folder, and creates it if need be. */
+  static DataFolder lock(Path path) throws IOException {
+    Path root = Files.isDirectory(path) ? path : Files.createDirectories(path);
+    root = root.toRealPath();
+    if (!IN_USE.add(root)) {
+      throw inUse(root);
+    }
+    try {
+      FileChannel lock = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+      if (lock.tryLock() == null) {
+        lock.close();
+        throw inUse(root);
+      }
+      return new DataFolder(root, lock);
+    } catch (IOException | RuntimeException e) {
+      IN_USE.remove(root);
+      throw e;
+    }
+  }
+
+  Path log() {
+    return root.resolve("log");
+  }
+
+  Path stores() {
+    return root.resolve("stores");
+  }
+
+  /** Holds work in progress, and is emptied at each start. */
+  Path scratch() {
+    return root.resolve("scratch");
+  }
+
+  boolean isEmpty() throws IOException {
+    return !Files.exists(root.resolve(IDENTITY)) && isEmpty(log()) && isEmpty(stores());
+  }
+
+  /** Makes an empty folder this node's, or checks that it already is. */
+  void claim(String clusterId, int node) throws IOException {
+    if (isEmpty()) {
+      writeIdentity(clusterId, node);
+    } else {
+      checkIdentity(clusterId, node);
+    }
+    for (Path folder : List.of(log(), stores(), scratch())) {
+      if (!Files.isDirectory(folder)) {
+        Files.createDirectories(folder);
+      }
+    }
+    for (String name : Folders.names(scratch())) {
+      Folders.delete(scratch().resolve(name));
+    }
+    Folders.sync(root);
+    Folders.sync(root.resolve(".."));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      lock.close();
+    } finally {
+      IN_USE.remove(root);
+    }
+  }
+
+  private void writeIdentity(String clusterId, int node) throws IOException {
+    Properties identity = new Properties();
+    identity.setProperty("format", Integer.toString(FORMAT));
+    identity.setProperty("cluster", clusterId);
+    identity.setProperty("node", Integer.toString(node));
+    StringWriter text = new StringWriter();
+    identity.store(text, "Says whose data this is. Do not edit.");
+    Path draft = root.resolve(IDENTITY + ".new");
+    Files.writeString(draft, text.toString());
+    Folders.sync(draft);
+    Folders.move(draft, root.resolve(IDENTITY));
+  }
+
+  private void checkIdentity(String clusterId, int node) throws IOException {
+    Path file = root.resolve(IDENTITY);
+    if (!Files.exists(file)) {
+      throw refusal("has data but no " + IDENTITY + ". Restore the whole folder, or empty it");
+    }
+    Properties identity = new Properties();
+    int format;
+    try {
+      String text = new String(Files.readAllBytes(file), UTF_8).replace("\uFEFF", "");
+      identity.load(new StringReader(text));
+      format = Integer.parseInt(identity.getProperty("format", "").strip());
+    } catch (IllegalArgumentException e) {
+      throw refusal("has a damaged " + IDENTITY + ". Restore the whole folder, or empty it");
+    }
+    if (format != FORMAT) {
+      throw refusal(
+          "has format %d, and this release reads format %d. Run the release that wrote it"
+              .formatted(format, FORMAT));
+    }
+    String owner = identity.getProperty("cluster", "").strip();
+    if (!owner.equals(clusterId)) {
+      throw refusal(
+          "belongs to another cluster (%s, not %s). Check dataDir".formatted(owner, clusterId));
+    }
+    String ownerNode = identity.getProperty("node", "").strip();
+    if (!ownerNode.equals(Integer.toString(node))) {
+      throw refusal(
+          "belongs to another node (number %s, not %d). Check dataDir".formatted(ownerNode, node));
+    }
+  }
+
+  private StorageException refusal(String reason) {
+    return new StorageException("The data folder " + root + " " + reason + ".");
+  }
+
+  private static StorageException inUse(Path root) {
+    return new StorageException(
+        "The data folder " + root + " is in use by another process or node. Stop that one first.");
+  }
+
+  private static boolean isEmpty(Path folder) throws IOException {
+    return !Files.exists(folder) || Folders.names(folder).isEmpty();
+  }
+}

@@ -1,0 +1,41 @@
+package dev.skald.node.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.Env;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Priority;
+import org.rocksdb.RocksDB;
+
+/** Loads RocksDB's native code, which by itself leaves a 17 MB file behind at each crash. */
+final class RocksLibrary {
+  private static boolean loaded;
+
+  private RocksLibrary() {}
+
+  static synchronized void load(Path scratch) throws IOException {
+    if (loaded) {
+      return;
+    }
+    try {
+      unpackAndLoad(Files.createTempDirectory(scratch, "rocksdb"));
+    } catch (IOException | UnsatisfiedLinkError e) {
+      // The data folder is full, or its file system doesn't allow programs.
+      unpackAndLoad(Files.createTempDirectory("skald-rocksdb"));
+    }
+    RocksDB.loadLibrary();
+    int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
+    Env.getDefault().setBackgroundThreads(threads, Priority.LOW);
+    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+    loaded = true;
+  }
+
+  private static void unpackAndLoad(Path folder) throws IOException {
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+    } finally {
+      Folders.deleteScratch(folder);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.skald.node.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+
+/** The options and the cache that a node's stores share. journal/store-layout.md has the reasons. */
+final class RocksSettings implements AutoCloseable {
+  final DBOptions database;
+  final ColumnFamilyOptions rows;
+  final ColumnFamilyOptions journal;
+  final Options rowFiles;
+  final Options journalFiles;
+  final EnvOptions fileWriting;
+  final IngestExternalFileOptions ingestion;
+
+  private final List<AbstractNativeReference> owned = new ArrayList<>();
+
+  RocksSettings(long memoryBytes) {
+    Cache cache = own(new HyperClockCache(Math.max(memoryBytes, 8 << 20), 0, -1, false));
+    database =
+        own(new DBOptions())
+            .setCreateMissingColumnFamilies(false)
+            .setMaxOpenFiles(512)
+            .setTableCacheNumshardbits(2)
+            .setMaxFileOpeningThreads(1)
+            .setMaxBackgroundJobs(3)
+            .setBytesPerSync(1 << 20)
+            .setAllowFAllocate(false)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setMaxManifestFileSize(16 << 20)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setMaxLogFileSize(1 << 20)
+            .setKeepLogFileNum(2);
+    CompactionOptionsUniversal tiers =
+        own(new CompactionOptionsUniversal())
+            .setMinMergeWidth(6)
+            .setSizeRatio(50)
+            .setMaxSizeAmplificationPercent(150);
+    rows =
+        family(
+                table(cache)
+                    .setFilterPolicy(own(new BloomFilter(12)))
+                    .setPartitionFilters(true)
+                    .setIndexType(IndexType.kTwoLevelIndexSearch)
+                    .setPinL0FilterAndIndexBlocksInCache(true))
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            .setCompactionOptionsUniversal(tiers)
+            .setNumLevels(20)
+            .setLevel0FileNumCompactionTrigger(16)
+            .setTargetFileSizeBase(256 << 20);
+    journal =
+        family(table(cache).setBlockSize(32 << 10))
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setLevelCompactionDynamicLevelBytes(false)
+            .setDisableAutoCompactions(true);
+    rowFiles =
+        own(new Options(database, rows))
+            .setBottommostCompressionType(CompressionType.NO_COMPRESSION);
+    journalFiles = own(new Options(database, journal));
+    fileWriting = own(new EnvOptions(database));
+    ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
+  }
+
+  @Override
+  public void close() {
+    owned.reversed().forEach(AbstractNativeReference::close);
+  }
+
+  private ColumnFamilyOptions family(BlockBasedTableConfig table) {
+    // Rows arrive as whole files, so memtables stay empty and RocksDB's own stalls never apply.
+    ColumnFamilyOptions family = own(new ColumnFamilyOptions());
+    family.setPeriodicCompactionSeconds(0);
+    family.setTtl(0);
+    return family
+        .setTableFormatConfig(table)
+        .setWriteBufferSize(1 << 20)
+        .setLevel0SlowdownWritesTrigger(1000)
+        .setLevel0StopWritesTrigger(1000)
+        .setSoftPendingCompactionBytesLimit(0)
+        .setHardPendingCompactionBytesLimit(0);
+  }
+
+  private static BlockBasedTableConfig table(Cache cache) {
+    return new BlockBasedTableConfig()
+        .setBlockCache(cache)
+        .setFormatVersion(6)
+        .setCacheIndexAndFilterBlocks(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true);
+  }
+
+  private <T extends AbstractNativeReference> T own(T reference) {
+    owned.add(reference);
+    return reference;
+  }
+}

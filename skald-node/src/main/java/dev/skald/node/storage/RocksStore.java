@@ -1,0 +1,265 @@
+package dev.skald.node.storage;
+
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica's store. Reads run on its loop, and all else in order on a thread of its own. */
+final class RocksStore implements Store {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+  private static final long FIRST_RETRY_MILLIS = 100;
+  private static final long LONGEST_RETRY_MILLIS = 2000;
+  private static final long COMPACTION_POLL_MILLIS = 20;
+  private static final int MOST_COMPACTION_POLLS = 250;
+
+  private interface Work {
+    void run() throws IOException, RocksDBException;
+  }
+
+  private final StoreFolder folder;
+  private final RocksSettings settings;
+  private final StorageThreads threads;
+  private final Executor loop;
+  private final Executor worker;
+  private final LiveDatabase live;
+  private final Checkpointer checkpointer;
+  private final SnapshotExport.Source exportSource;
+
+  /** Checkpoints that met damage. They end when the contents are replaced. */
+  private final List<Runnable> parked = new ArrayList<>();
+
+  private Position saved;
+  private volatile Position reported;
+  private volatile @Nullable String trouble;
+
+  RocksStore(
+      StoreFolder folder,
+      RocksSettings settings,
+      StorageThreads threads,
+      Executor loop,
+      boolean onlyCopy)
+      throws IOException, RocksDBException {
+    this.folder = folder;
+    this.settings = settings;
+    this.threads = threads;
+    this.loop = loop;
+    worker = threads.pool("store", 1);
+    live = new LiveDatabase(folder, settings);
+    checkpointer = new Checkpointer(settings, threads.builders);
+    exportSource =
+        new SnapshotExport.Source(settings, threads.pool("export", 1), loop, this::exportFailed);
+    try {
+      saved = live.start(onlyCopy);
+    } catch (IOException | RocksDBException | RuntimeException e) {
+      live.stop();
+      throw e;
+    }
+    reported = saved;
+  }
+
+  @Override
+  public Position position() {
+    return reported;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return live.get(key);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, RowVisitor visitor) {
+    live.scan(from, to, visitor);
+  }
+
+  @Override
+  public void checkpoint(Changes changes, Position position, long time, Runnable done) {
+    worker.execute(
+        () -> {
+          if (!live.damaged() && persist(() -> save(changes, position, time))) {
+            report(done);
+          } else {
+            parked.add(done);
+          }
+        });
+  }
+
+  @Override
+  public void export(Consumer<@Nullable Export> done) {
+    worker.execute(
+        () -> {
+          Export export = live.damaged() ? null : tryExport();
+          loop.execute(() -> done.accept(export));
+        });
+  }
+
+  @Override
+  public Import beginImport(List<Part> parts) {
+    return new Arriving(new SnapshotImport(folder.newScratchPath(), parts));
+  }
+
+  @Override
+  public void discard(Runnable done) {
+    worker.execute(
+        () -> {
+          if (persist(live::discard)) {
+            saved = Position.NONE;
+            releaseParked();
+            report(done);
+          }
+        });
+  }
+
+  @Override
+  public boolean damaged() {
+    return live.damaged();
+  }
+
+  @Override
+  public @Nullable String trouble() {
+    return trouble;
+  }
+
+  void close() {
+    live.stop();
+  }
+
+  private void save(Changes changes, Position position, long time)
+      throws IOException, RocksDBException {
+    if (saved.index() > position.index()) {
+      return;
+    }
+    Database database = live.forWriting();
+    // Holding checkpoints back slows the shard, which leaves compaction the CPU that it needs.
+    for (int polls = 0; polls < MOST_COMPACTION_POLLS && database.isFarBehind(); polls++) {
+      threads.pause(COMPACTION_POLL_MILLIS);
+    }
+    checkpointer.save(database, folder.newScratchPath(), changes, position, time);
+    saved = position;
+  }
+
+  /** Tries until the work succeeds, and gives up only for damage or at shutdown. */
+  private boolean persist(Work work) {
+    for (long wait = FIRST_RETRY_MILLIS; ; wait = Math.min(2 * wait, LONGEST_RETRY_MILLIS)) {
+      try {
+        work.run();
+        if (trouble != null) {
+          LOG.info("{} can be written again", folder.path);
+        }
+        trouble = null;
+        return true;
+      } catch (IOException | RocksDBException | RuntimeException e) {
+        if (live.noteDamage(e)) {
+          trouble = null;
+          return false;
+        }
+        if (trouble == null) {
+          LOG.error("{} can't be written, so checkpoints wait", folder.path, e);
+        }
+        trouble = "the store can't be written: " + e.getMessage();
+        live.reopenIfStuck();
+        if (!threads.pause(wait)) {
+          return false;
+        }
+      }
+    }
+  }
+
+  private @Nullable Export tryExport() {
+    Path path = folder.newScratchPath();
+    try {
+      return new SnapshotExport(live.forWriting(), path, exportSource);
+    } catch (IOException | RocksDBException e) {
+      exportFailed(e);
+      Folders.deleteScratch(path);
+      return null;
+    }
+  }
+
+  private void exportFailed(Exception failure) {
+    if (!live.noteDamage(failure)) {
+      LOG.warn("{} can't give a snapshot now: {}", folder.path, failure.toString());
+    }
+  }
+
+  private void releaseParked() {
+    parked.forEach(loop::execute);
+    parked.clear();
+  }
+
+  private void report(Runnable done) {
+    Position reached = saved;
+    loop.execute(
+        () -> {
+          reported = reached;
+          done.run();
+        });
+  }
+
+  private final class Arriving implements Import {
+    private final SnapshotImport files;
+
+    Arriving(SnapshotImport files) {
+      this.files = files;
+    }
+
+    @Override
+    public void append(int part, byte[] bytes, Consumer<Boolean> done) {
+      worker.execute(
+          () -> {
+            boolean well = attempt(() -> files.append(part, bytes));
+            loop.execute(() -> done.accept(well));
+          });
+    }
+
+    @Override
+    public void install(Consumer<Boolean> done) {
+      worker.execute(
+          () -> {
+            boolean installed = attempt(this::stage) || folder.isStaged();
+            if (installed) {
+              // There is no way back now. New contents that prove damaged show up as such.
+              persist(this::switchOver);
+              releaseParked();
+            }
+            files.end();
+            report(() -> done.accept(installed));
+          });
+    }
+
+    @Override
+    public void abandon() {
+      worker.execute(files::end);
+    }
+
+    private void stage() throws IOException, RocksDBException {
+      files.verify(settings);
+      folder.stage(files.folder);
+    }
+
+    private void switchOver() throws IOException, RocksDBException {
+      live.replace();
+      saved = live.position();
+    }
+
+    private boolean attempt(Work work) {
+      try {
+        work.run();
+        return true;
+      } catch (IOException | RocksDBException | StorageException e) {
+        LOG.warn("A snapshot for {} was not taken in: {}", folder.path, e.toString());
+        files.end();
+        return false;
+      }
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.skald.node.storage;
+
+import dev.skald.core.log.LogThreads;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** The threads of a node's storage. None is ever interrupted, as that would close its file. */
+final class StorageThreads implements LogThreads {
+  /** Taken while a checkpoint's files are built, so that few compete with the loops at once. */
+  final Semaphore builders =
+      new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2), true);
+
+  private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
+  private final CountDownLatch stopped = new CountDownLatch(1);
+  private final Executor writer = pool("log-writer", 1);
+  private final Executor readers = pool("log-reader", 4);
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(1, named("log-timer"), new ThreadPoolExecutor.DiscardPolicy());
+
+  StorageThreads() {
+    timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    executors.add(timer);
+  }
+
+  @Override
+  public void write(Runnable task) {
+    writer.execute(task);
+  }
+
+  @Override
+  public void background(Runnable task) {
+    readers.execute(task);
+  }
+
+  @Override
+  public void later(long delayMillis, Runnable task) {
+    timer.schedule(() -> background(task), delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Gives an executor whose threads exist only while it has work. One thread keeps order. */
+  Executor pool(String name, int threads) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            60,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            named(name),
+            new ThreadPoolExecutor.DiscardPolicy());
+    pool.allowCoreThreadTimeOut(true);
+    executors.add(pool);
+    return task -> pool.execute(() -> runUnlessStopped(task));
+  }
+
+  /** Waits a while, and says whether to carry on. */
+  boolean pause(long millis) {
+    try {
+      return !stopped.await(millis, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  /** Drops the tasks that are waiting, and waits for those that have started. */
+  void stop() {
+    stopped.countDown();
+    executors.forEach(ExecutorService::shutdown);
+    // ExecutorService.close would pass an interrupt on to the threads.
+    boolean interrupted = Thread.interrupted();
+    executors.forEach(ExecutorService::close);
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runUnlessStopped(Runnable task) {
+    try {
+      if (stopped.getCount() > 0) {
+        task.run();
+      }
+    } catch (RejectedExecutionException ignored) {
+      // The loop that wanted the result has stopped.
+    }
+  }
+
+  private static ThreadFactory named(String name) {
+    return Thread.ofPlatform().name("skald-" + name).daemon().factory();
+  }
+}

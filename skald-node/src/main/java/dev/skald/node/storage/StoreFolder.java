@@ -1,0 +1,72 @@
+package dev.skald.node.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.rocksdb.RocksDBException;
+
+/** Where one replica's store lives, and how its contents are replaced atomically. */
+final class StoreFolder {
+  final Path path;
+  private final Path scratch;
+  private final String name;
+  private final AtomicLong scratchNames = new AtomicLong();
+
+  StoreFolder(DataFolder data, int shard) {
+    name = Integer.toUnsignedString(shard);
+    path = data.stores().resolve(name);
+    scratch = data.scratch();
+  }
+
+  /** A path for temporary work, on the same file system. */
+  Path newScratchPath() {
+    return scratch.resolve(name + "-" + scratchNames.incrementAndGet());
+  }
+
+  /** Commits to a complete, synced folder as the next contents. A crash can't undo this. */
+  void stage(Path contents) throws IOException {
+    Folders.move(contents, next());
+  }
+
+  void stageEmpty(RocksSettings settings) throws IOException, RocksDBException {
+    Path empty = newScratchPath();
+    try {
+      new Database(empty, settings, Database.Mode.CREATE).close();
+      stage(empty);
+    } finally {
+      Folders.deleteScratch(empty);
+    }
+  }
+
+  boolean hasRoom() {
+    return scratch.toFile().getUsableSpace() > (4 << 20);
+  }
+
+  boolean isStaged() {
+    return Files.exists(next());
+  }
+
+  /** Puts staged contents in place of a closed store's, and gives a path to delete. */
+  Path switchToStaged() throws IOException {
+    Path old = newScratchPath();
+    if (Files.exists(path)) {
+      Folders.move(path, old);
+    }
+    Folders.move(next(), path);
+    return old;
+  }
+
+  /** Moves a closed store out of the way, in place of any set aside before. */
+  void setAside() throws IOException {
+    if (Files.exists(path)) {
+      Path aside = path.resolveSibling(name + ".damaged");
+      Folders.delete(aside);
+      Folders.move(path, aside);
+    }
+  }
+
+  private Path next() {
+    return path.resolveSibling(name + ".next");
+  }
+}
