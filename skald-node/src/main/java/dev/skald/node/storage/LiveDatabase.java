@@ -46,7 +46,7 @@ final class LiveDatabase {
       reopen();
       return position();
     } catch (IOException | RocksDBException e) {
-      if (!Database.isDamage(e)) {
+      if (empty || !Database.isDamage(e)) {
         if (database == null && !empty) {
           throw e;
         }
@@ -55,7 +55,10 @@ final class LiveDatabase {
       if (onlyCopy) {
         throw e;
       }
-      LOG.error("DAMAGE in {}: {}. It is set aside, and peers will supply it", folder.path, e.getMessage());
+      LOG.error(
+          "DAMAGE in {}: {}. It is set aside, and peers will supply it",
+          folder.path,
+          e.getMessage());
       close();
       folder.setAside();
       return start(false);

@@ -18,7 +18,9 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 
-/** The options and the cache that a node's stores share. journal/store-layout.md has the reasons. */
+/**
+ * The options and the cache that a node's stores share. journal/store-layout.md has the reasons.
+ */
 final class RocksSettings implements AutoCloseable {
   final DBOptions database;
   final ColumnFamilyOptions rows;

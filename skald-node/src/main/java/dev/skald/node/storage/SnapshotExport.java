@@ -23,7 +23,8 @@ final class SnapshotExport implements Store.Export {
    *
    * @param failed hears why a read gave nothing
    */
-  record Source(RocksSettings settings, Executor reader, Executor loop, Consumer<Exception> failed) {}
+  record Source(
+      RocksSettings settings, Executor reader, Executor loop, Consumer<Exception> failed) {}
 
   private final Source source;
   private final Path folder;

@@ -25,7 +25,8 @@ final class StorageThreads implements LogThreads {
   private final Executor writer = pool("log-writer", 1);
   private final Executor readers = pool("log-reader", 4);
   private final ScheduledThreadPoolExecutor timer =
-      new ScheduledThreadPoolExecutor(1, named("log-timer"), new ThreadPoolExecutor.DiscardPolicy());
+      new ScheduledThreadPoolExecutor(
+          1, named("log-timer"), new ThreadPoolExecutor.DiscardPolicy());
 
   StorageThreads() {
     timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);

@@ -39,7 +39,7 @@ final class SimProcess implements LogThreads {
 
   /** Runs a task after about this long, and now and then after far longer. */
   void after(int typicalMicros, Runnable task) {
-    long micros = 1 + random.nextInt(2 * typicalMicros);
+    long micros = 1L + random.nextInt(2 * typicalMicros);
     schedule(micros * (random.nextInt(64) == 0 ? 20 : 1) * slowdown.getAsInt(), task);
   }
 
