@@ -1,0 +1,61 @@
+package dev.skald.testkit;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.testkit.cluster.Cluster;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
+
+/** A client that repeats each request, on any node, until its outcome is known. */
+final class Caller {
+  private static final long PATIENCE_MICROS = Duration.ofMinutes(10).toNanos() / 1000;
+
+  private final Cluster cluster;
+  private final RandomGenerator random;
+
+  Caller(Cluster cluster) {
+    this.cluster = cluster;
+    random = cluster.newRandom();
+  }
+
+  /** The first answer other than 429 or 503. */
+  Response ask(Request request) {
+    long start = cluster.time().micros();
+    while (true) {
+      Response response =
+          cluster.ask(cluster.node(random.nextInt(cluster.nodes().size())), request);
+      if (response.status() != 429 && response.status() != 503) {
+        return response;
+      }
+      if (cluster.time().micros() - start > PATIENCE_MICROS) {
+        throw failure(request, response);
+      }
+      cluster.time().runFor(random.nextInt(20, 200));
+    }
+  }
+
+  /** The body of a successful answer. Any other fails the test. */
+  JsonNode expectSuccess(Request request) {
+    Response response = ask(request);
+    if (response.status() >= 300) {
+      throw failure(request, response);
+    }
+    return Json.tree(response.body());
+  }
+
+  static String detail(Response response) {
+    return Json.tree(response.body()).path("detail").asString();
+  }
+
+  static AssertionError failure(Request request, Response response) {
+    return new AssertionError(
+        "%s %s was answered %d: %s"
+            .formatted(
+                request.address(),
+                request.name().isEmpty() ? request.op() : request.name(),
+                response.status(),
+                detail(response)));
+  }
+}

@@ -1,0 +1,8 @@
+package dev.skald.testkit;
+
+import dev.skald.api.Http;
+
+/** Stands in for an HTTP service. Throwing breaks the connection, which leaves the call unknown. */
+public interface FakeService {
+  Http.Response answer(FakeRequest request) throws Exception;
+}

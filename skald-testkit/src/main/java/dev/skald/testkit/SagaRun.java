@@ -1,0 +1,81 @@
+package dev.skald.testkit;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import java.util.Locale;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** One saga in a {@link Sim}. Each method asks the cluster afresh. */
+public final class SagaRun<O> {
+  /** Where a saga stands. The last two are final. */
+  public enum Status {
+    RUNNING,
+    COMPENSATING,
+    COMPLETED,
+    COMPENSATED
+  }
+
+  private final Sim sim;
+  private final Caller caller;
+  private final String type;
+  private final String id;
+
+  SagaRun(Sim sim, Caller caller, String type, String id) {
+    this.sim = sim;
+    this.caller = caller;
+    this.type = type;
+    this.id = id;
+  }
+
+  public Status status() {
+    return Status.valueOf(report().path("status").asString().toUpperCase(Locale.ROOT));
+  }
+
+  /** Lets time pass until the saga ends. Fails the test, with the reason, if it stays stalled. */
+  public Status await() {
+    sim.await(
+        () -> status().compareTo(Status.COMPLETED) >= 0, "Saga " + type + "/" + id + " to end");
+    return status();
+  }
+
+  /** Waits for the end, and gives the result. Fails the test if the saga was undone. */
+  public O result(Class<O> resultType) {
+    if (await() != Status.COMPLETED) {
+      throw new AssertionError("Saga " + type + "/" + id + " was undone: " + reason());
+    }
+    return Json.read(Json.write(report().path("result")), resultType);
+  }
+
+  /** Why the saga is being undone or was undone; empty otherwise. */
+  public String reason() {
+    return report().path("reason").asString("");
+  }
+
+  /** Why the saga can't go on for now, if it can't. */
+  public Optional<String> stalled() {
+    return report()
+        .optional("stalled")
+        .map(why -> why.isString() ? why.asString() : why.toString());
+  }
+
+  /** Sends the signal that a step of that name waits for. */
+  public void signal(String name, Object value) {
+    caller.expectSuccess(Request.of(Request.Op.SIGNAL, type, id).with(name, Json.write(value), 0));
+  }
+
+  /** Undoes the saga. Returns false if it is too late, because it will complete. */
+  public boolean cancel() {
+    Request request = Request.of(Request.Op.CANCEL, type, id);
+    Response response = caller.ask(request);
+    if (response.status() >= 300 && response.status() != 409) {
+      throw Caller.failure(request, response);
+    }
+    return response.status() != 409;
+  }
+
+  private JsonNode report() {
+    return caller.expectSuccess(Request.of(Request.Op.SAGA, type, id));
+  }
+}

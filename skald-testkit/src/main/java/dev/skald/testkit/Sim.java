@@ -1,0 +1,275 @@
+package dev.skald.testkit;
+
+import dev.skald.api.App;
+import dev.skald.api.Command;
+import dev.skald.api.Event;
+import dev.skald.api.Message;
+import dev.skald.api.Named;
+import dev.skald.api.ObjectType;
+import dev.skald.api.Query;
+import dev.skald.api.Refusal;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.core.json.Json;
+import dev.skald.core.port.Settings;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Fault;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Nemesis;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Pace;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * An application on the real runtime, in the test's own thread. Time is virtual, and passes only
+ * inside these methods. A test acts as a client, so it can send only {@link Exposed} messages.
+ */
+public final class Sim {
+  /** What a test does to its application. It fails by throwing. */
+  public interface Scenario {
+    void run(Sim sim) throws Exception;
+  }
+
+  private static final Duration PATIENCE = Duration.ofDays(366);
+  private static final long MEAN_FAULT_GAP_MILLIS = 150;
+
+  /** Small, so that a short scenario also meets checkpoints and snapshots. */
+  private static final Settings CRAMPED = new Settings(Settings.DEFAULT.retention(), 8 << 10, 64);
+
+  private final Cluster cluster;
+  private final Caller caller;
+  private final Pace pace;
+  private final Nemesis nemesis;
+  private final RandomGenerator random;
+  private final Map<String, Runnable> invariants = new LinkedHashMap<>();
+  private long calls;
+
+  private Sim(Cluster cluster, Set<Fault> faults) {
+    this.cluster = cluster;
+    caller = new Caller(cluster);
+    pace = new Pace(cluster);
+    random = cluster.newRandom();
+    nemesis = new Nemesis(cluster, faults, MEAN_FAULT_GAP_MILLIS);
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    nemesis.start();
+  }
+
+  /** Starts the application on one node, with no faults. */
+  public static Sim of(App app) {
+    return new Sim(new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), 0, null), Set.of());
+  }
+
+  /**
+   * Runs {@code scenario} once for each seed from 1 to {@code seeds}, on three nodes that crash,
+   * pause and are cut off, while messages and calls to services are lost, delayed and repeated.
+   * Each run ends with {@link #settle}. A failure names its seed, for {@link #replay}.
+   *
+   * @param app makes the application afresh for each run, so that no fake keeps its state
+   */
+  public static void explore(int seeds, Supplier<App> app, Scenario scenario) {
+    if (seeds < 1) {
+      throw new IllegalArgumentException("Explore at least one seed, not " + seeds);
+    }
+    for (long seed = 1; seed <= seeds; seed++) {
+      run(seed, app.get(), scenario, null);
+    }
+  }
+
+  /**
+   * Repeats one run of {@link #explore} exactly, and prints each fault, answer and outside call.
+   */
+  public static void replay(long seed, Supplier<App> app, Scenario scenario) {
+    run(seed, app.get(), scenario, System.out::println);
+  }
+
+  private static void run(
+      long seed, App app, Scenario scenario, @Nullable Consumer<String> reader) {
+    Cluster cluster = new Cluster(app, new Layout(3, 1, 3, CRAMPED), seed, reader);
+    try {
+      // A wrong clock may rightly delay a deadline by a day, which few scenarios would expect.
+      Sim sim = new Sim(cluster, EnumSet.complementOf(EnumSet.of(Fault.CLOCK_STEP)));
+      scenario.run(sim);
+      sim.settle();
+    } catch (Exception | AssertionError e) {
+      throw new AssertionError(
+          "Seed %d failed; Sim.replay(%d, ...) repeats it with a trace. %s"
+              .formatted(seed, seed, e),
+          e);
+    }
+  }
+
+  /** Answers the application's HTTP requests to {@code host}, such as {@code "pay.example"}. */
+  public Sim serve(String host, FakeService service) {
+    cluster
+        .outside()
+        .serve(
+            host,
+            request -> {
+              try {
+                return CompletableFuture.completedFuture(service.answer(new FakeRequest(request)));
+              } catch (Exception e) {
+                return CompletableFuture.failedFuture(e);
+              }
+            });
+    return this;
+  }
+
+  /** The application's service instance of that class, such as a fake that it was built with. */
+  public <T> T service(Class<T> type) {
+    return cluster.app().services().stream()
+        .map(Service::instance)
+        .filter(type::isInstance)
+        .map(type::cast)
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("No service is a " + type.getName()));
+  }
+
+  /**
+   * Adds a check for {@link #settle} to run whenever nothing is under way. It fails by throwing.
+   */
+  public Sim invariant(String name, Runnable check) {
+    invariants.put(name, check);
+    return this;
+  }
+
+  /** Sends an event to the object with that key, and waits until it is durable. */
+  public void send(Event<?> event, String key) throws Refusal {
+    handle(event, key);
+  }
+
+  /** Runs a command on the object with that key. */
+  public <R> R call(Command<?, R> command, String key) throws Refusal {
+    return Json.mapper()
+        .readValue(handle(command, key), Json.typeArgument(command.getClass(), Command.class, 1));
+  }
+
+  /** Runs a query on the object with that key. */
+  public <R> R call(Query<?, R> query, String key) throws Refusal {
+    return Json.mapper()
+        .readValue(handle(query, key), Json.typeArgument(query.getClass(), Query.class, 1));
+  }
+
+  /** The state of the object with that key. */
+  public <S> S state(Class<S> stateType, String key) {
+    JsonNode answer = caller.expectSuccess(Request.of(Request.Op.READ, typeName(stateType), key));
+    return Json.read(Json.write(answer.path("state")), stateType);
+  }
+
+  /** Starts a saga, and waits until its start is durable. */
+  public <I, O> SagaRun<O> start(Saga<I, O> saga, String id, I input) {
+    caller.expectSuccess(Request.start(saga.name(), id, Json.write(input), 0));
+    return saga(saga, id);
+  }
+
+  /** A saga that was started elsewhere, such as by a handler. */
+  public <O> SagaRun<O> saga(Saga<?, O> saga, String id) {
+    return new SagaRun<>(this, caller, saga.name(), id);
+  }
+
+  /** The virtual time, which starts at 2030-01-01T00:00:00Z. */
+  public Instant now() {
+    return Instant.ofEpochMilli(cluster.time().trueMillis());
+  }
+
+  /** Choices that differ between the runs of {@link #explore}, and repeat in a replay. */
+  public RandomGenerator random() {
+    return random;
+  }
+
+  /** Lets time pass, with all that falls due in it. Time in which nothing happens costs nothing. */
+  public void advance(Duration duration) {
+    if (duration.isNegative()) {
+      throw new IllegalArgumentException("Time can't go back: " + duration);
+    }
+    pace.advance(duration);
+  }
+
+  /**
+   * Suspends the faults, lets time pass until every message is handled and every call and saga has
+   * ended, and checks the invariants.
+   */
+  public void settle() {
+    nemesis.heal();
+    if (!pace.settle(PATIENCE)) {
+      throw stuck("all work to end");
+    }
+    invariants.forEach(
+        (name, check) -> {
+          try {
+            check.run();
+          } catch (RuntimeException | AssertionError e) {
+            throw new AssertionError("Invariant \"" + name + "\" is broken: " + e.getMessage(), e);
+          }
+        });
+    nemesis.start();
+  }
+
+  /** Cuts the power of every node, and starts them again. */
+  public void restart() {
+    cluster.nodes().forEach(Node::losePower);
+    cluster.nodes().forEach(Node::start);
+  }
+
+  void await(BooleanSupplier condition, String what) {
+    if (!pace.until(condition, PATIENCE)) {
+      throw stuck(what);
+    }
+  }
+
+  private AssertionError stuck(String what) {
+    List<JsonNode> stalled = new ArrayList<>();
+    for (ShardSpec shard : cluster.topology().shards()) {
+      Request list = Request.of(Request.Op.STALLED, "", Integer.toString(shard.id()));
+      caller.expectSuccess(list.with("", new byte[0], 10)).path("stalled").forEach(stalled::add);
+    }
+    return new AssertionError("Gave up waiting for " + what + ". Stalled: " + stalled);
+  }
+
+  private byte[] handle(Message<?> message, String key) throws Refusal {
+    Named named = message.getClass().getAnnotation(Named.class);
+    String simple = message.getClass().getSimpleName();
+    String name =
+        named != null
+            ? named.value()
+            : Character.toLowerCase(simple.charAt(0)) + simple.substring(1);
+    Request request =
+        Request.call(
+            typeName(Json.typeArgument(message.getClass(), Message.class, 0).getRawClass()),
+            key,
+            name,
+            Json.write(message),
+            "call-" + ++calls);
+    Response response = caller.ask(request);
+    return switch (response.status()) {
+      case 200 -> response.body();
+      case 422 -> throw new Refusal(Caller.detail(response));
+      default -> throw Caller.failure(request, response);
+    };
+  }
+
+  private String typeName(Class<?> stateType) {
+    return cluster.app().objects().stream()
+        .filter(type -> type.initial().getClass().equals(stateType))
+        .map(ObjectType::name)
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("No object type has the state " + stateType));
+  }
+}

@@ -1,0 +1,154 @@
+package dev.skald.testkit.cluster;
+
+import dev.skald.api.App;
+import dev.skald.core.host.ShardStatus;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Nodes that run one application, and all that surrounds them. Nothing moves until time does. */
+public final class Cluster {
+  private final App app;
+  private final Layout layout;
+  private final Topology topology;
+  private final SplittableRandom random;
+  private final Timeline time = new Timeline();
+  private final Trace trace;
+  private final Network network;
+  private final Outside outside;
+  private final List<Node> nodes = new ArrayList<>();
+
+  /**
+   * Formats the disks and starts every node.
+   *
+   * @param reader takes a line for each fault, answer and outside call
+   */
+  public Cluster(App app, Layout layout, long seed, @Nullable Consumer<String> reader) {
+    this.app = app;
+    this.layout = layout;
+    topology = Topology.even(layout.nodes(), layout.shards());
+    random = new SplittableRandom(seed);
+    trace = new Trace(time, reader);
+    network = new Network(this, random.split());
+    outside = new Outside(this, random.split());
+    for (int i = 0; i < layout.nodes(); i++) {
+      nodes.add(new Node(this, i, random.split()));
+    }
+    nodes.forEach(Node::start);
+  }
+
+  public App app() {
+    return app;
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  public Timeline time() {
+    return time;
+  }
+
+  public Trace trace() {
+    return trace;
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  public Outside outside() {
+    return outside;
+  }
+
+  public List<Node> nodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
+  public Node node(int index) {
+    return nodes.get(index);
+  }
+
+  /** A further source of choices that follow from the seed. */
+  public SplittableRandom newRandom() {
+    return random.split();
+  }
+
+  public boolean healthy() {
+    return nodes.stream().allMatch(Node::healthy);
+  }
+
+  /** Throws {@code failure} out of the timeline next, where the core can't swallow it. */
+  public void fail(RuntimeException failure) {
+    time.afterMicros(
+        0,
+        () -> {
+          throw failure;
+        });
+  }
+
+  /** Sends one request to {@code node}, and lets time pass until the answer comes. */
+  public Response ask(Node node, Request request) {
+    List<Response> answers = new ArrayList<>();
+    node.submit(List.of(request), answers::addAll);
+    time.runUntil(() -> !answers.isEmpty(), Integer.MAX_VALUE);
+    return answers.getFirst();
+  }
+
+  /** A running node's replicas, or none if it does not say within a few milliseconds. */
+  public List<ShardStatus> status(Node node) {
+    if (!node.up()) {
+      return List.of();
+    }
+    CompletableFuture<List<ShardStatus>> status = node.host().status();
+    return time.runUntil(status::isDone, 5) ? status.join() : List.of();
+  }
+
+  /** The replicas that think that they lead, by shard. Of two, it is the one in the later term. */
+  public Map<Integer, ShardStatus> leaders() {
+    Map<Integer, ShardStatus> leaders = new TreeMap<>();
+    for (Node node : nodes) {
+      for (ShardStatus replica : status(node)) {
+        if (replica.leader() == node.index()) {
+          leaders.merge(replica.shard(), replica, (a, b) -> a.term() > b.term() ? a : b);
+        }
+      }
+    }
+    return leaders;
+  }
+
+  /** Every replica's status, a line each. */
+  public String describe() {
+    StringBuilder text = new StringBuilder();
+    for (Node node : nodes) {
+      for (ShardStatus replica : status(node)) {
+        text.append(
+            "%n  %s shard %d: leader %d, term %d, applied %d, checkpointed %d, %s %s %s"
+                .formatted(
+                    node,
+                    replica.shard(),
+                    replica.leader(),
+                    replica.term(),
+                    replica.applied(),
+                    replica.checkpointed(),
+                    replica.activity(),
+                    replica.trouble(),
+                    new TreeMap<>(replica.gauges())));
+      }
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,47 @@
+package dev.skald.testkit.cluster;
+
+/** What a {@link Nemesis} can do. */
+public enum Fault {
+  /** Frames are lost, repeated and long delayed. */
+  BAD_NETWORK,
+  /** Some nodes are cut off from the rest. */
+  PARTITION,
+  /** Some nodes can send but not hear, or hear but not send, or one link fails. */
+  ONE_WAY_PARTITION,
+  /** A process freezes. */
+  PAUSE,
+  /** A process is killed. */
+  CRASH,
+  /** A process is killed as it saves a checkpoint or moves a snapshot. */
+  CRASH_WHILE_SAVING,
+  /** A process hands over what it leads, and restarts. */
+  GRACEFUL_RESTART,
+  /** A machine loses power. */
+  POWER_LOSS,
+  /** Every machine loses power at once. */
+  BLACKOUT,
+  /** A node returns with an empty disk. */
+  EMPTY_DISK,
+  /** A node returns with an earlier copy of its disk, which may be from the same run. */
+  OLD_DISK,
+  /** A bit flips in a log or a store. */
+  FLIPPED_BIT,
+  /** A disk fills up for a while. */
+  FULL_DISK,
+  /** A disk slows down for a while. */
+  SLOW_DISK,
+  /** A clock steps forward or back, by up to a day. */
+  CLOCK_STEP,
+  /** A node is told that a live peer's connection broke. */
+  FALSE_ALARM,
+  /** Calls to services are lost, come late, or lose their answers. */
+  BAD_SERVICES;
+
+  /** Whether the promises hold through it with a single node. */
+  boolean survivableAlone() {
+    return switch (this) {
+      case EMPTY_DISK, OLD_DISK, FLIPPED_BIT, CLOCK_STEP -> false;
+      default -> true;
+    };
+  }
+}

@@ -1,0 +1,332 @@
+package dev.skald.testkit.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.testkit.storage.SimStorage;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Injects faults at random, within what the promises allow: of a shard's replicas, at most one has
+ * a lost, old or damaged disk, and at most one has a wrong clock. All else may overlap freely.
+ */
+public final class Nemesis {
+  private static final long DAY_MILLIS = 86_400_000;
+
+  private final Cluster cluster;
+  private final Timeline time;
+  private final Network network;
+  private final SplittableRandom random;
+  private final List<Fault> faults;
+  private final long meanGapMillis;
+  private final Map<Fault, Integer> injected = new EnumMap<>(Fault.class);
+  private final Set<Runnable> repairs = new LinkedHashSet<>();
+  private final Set<Node> badDisks = new LinkedHashSet<>();
+  private final Map<Node, SimStorage.Image> copies = new HashMap<>();
+
+  /** Until when each node's wrong time may still be on its way to a peer. */
+  private final long[] clockWrongUntilMicros;
+
+  private int round;
+
+  /** Does nothing until {@link #start}. */
+  public Nemesis(Cluster cluster, Set<Fault> faults, long meanGapMillis) {
+    this.cluster = cluster;
+    this.meanGapMillis = meanGapMillis;
+    time = cluster.time();
+    network = cluster.network();
+    random = cluster.newRandom();
+    boolean alone = cluster.nodes().size() == 1;
+    this.faults =
+        faults.stream().filter(fault -> !alone || fault.survivableAlone()).sorted().toList();
+    clockWrongUntilMicros = new long[cluster.nodes().size()];
+  }
+
+  /** How often each fault has struck. */
+  public Map<Fault, Integer> injected() {
+    return Collections.unmodifiableMap(injected);
+  }
+
+  public void start() {
+    if (!faults.isEmpty()) {
+      strikeLater(++round);
+    }
+  }
+
+  /** Stops injecting, and ends every fault that is under way. */
+  public void heal() {
+    round++;
+    cluster.trace().note(() -> "healing");
+    List.copyOf(repairs).forEach(this::repair);
+  }
+
+  private void strikeLater(int ownRound) {
+    time.afterMicros(
+        (long) (random.nextExponential() * meanGapMillis * 1000),
+        () -> {
+          if (round == ownRound) {
+            Fault fault = faults.get(random.nextInt(faults.size()));
+            if (inject(fault, anyNode())) {
+              injected.merge(fault, 1, Integer::sum);
+            }
+            strikeLater(ownRound);
+          }
+        });
+  }
+
+  private boolean inject(Fault fault, Node node) {
+    return switch (fault) {
+      case BAD_NETWORK -> spoilNetwork();
+      case PARTITION -> forAWhile(network.isolate(sideOf(node)));
+      case ONE_WAY_PARTITION -> cutOneWay(node);
+      case PAUSE -> pause(node);
+      case CRASH -> node.up() && stop(node, Node::crash);
+      case CRASH_WHILE_SAVING -> crashWhileSaving();
+      case GRACEFUL_RESTART -> retire(node);
+      case POWER_LOSS -> stop(node, Node::losePower);
+      case BLACKOUT -> cluster.nodes().stream().allMatch(each -> stop(each, Node::losePower));
+      case EMPTY_DISK -> spoilDisk(node, "is emptied", SimStorage::wipe);
+      case OLD_DISK -> rollBack(node);
+      case FLIPPED_BIT -> flipBit(node);
+      case FULL_DISK -> fillDisk(node);
+      case SLOW_DISK -> slowDisk(node);
+      case CLOCK_STEP -> stepClock(node);
+      case FALSE_ALARM -> raiseAlarm(node);
+      case BAD_SERVICES -> spoilServices();
+    };
+  }
+
+  private boolean spoilNetwork() {
+    long delay = Math.min(Network.LONGEST_DELAY_MILLIS, 2L << random.nextInt(13));
+    network.setWeather(new Network.Weather(chance(0.3), chance(0.5), chance(0.4), delay));
+    return forAWhile(() -> network.setWeather(Network.Weather.CALM));
+  }
+
+  private boolean spoilServices() {
+    cluster.outside().setMishapChance(random.nextDouble(0.3));
+    return forAWhile(() -> cluster.outside().setMishapChance(0));
+  }
+
+  private boolean cutOneWay(Node node) {
+    List<Integer> side = sideOf(node);
+    List<Integer> rest = random.nextBoolean() ? network.others(side) : sideOf(anyNode());
+    return forAWhile(random.nextBoolean() ? network.cut(side, rest) : network.cut(rest, side));
+  }
+
+  private boolean pause(Node node) {
+    node.pause();
+    return forAWhile(node::resume);
+  }
+
+  private boolean stop(Node node, Consumer<Node> how) {
+    forgetRepairedDisks();
+    how.accept(node);
+    if (random.nextBoolean()) {
+      raiseAlarm(node);
+    }
+    return forAWhile(node::start);
+  }
+
+  private boolean raiseAlarm(Node about) {
+    for (Node peer : cluster.nodes()) {
+      if (random.nextInt(4) > 0) {
+        time.afterMicros(random.nextInt(5000), () -> peer.suspect(about.index()));
+      }
+    }
+    return true;
+  }
+
+  private boolean retire(Node node) {
+    if (!node.up()) {
+      return false;
+    }
+    cluster.trace().note(() -> node + " retires");
+    node.host().retire();
+    int run = node.starts();
+    later(
+        random.nextInt(300),
+        () -> {
+          if (node.up() && node.starts() == run) {
+            stop(node, Node::crash);
+          }
+        });
+    return true;
+  }
+
+  private boolean crashWhileSaving() {
+    lieInWait(round, random.nextBoolean(), 500);
+    return false;
+  }
+
+  /**
+   * Looks every millisecond for a node that is saving, and counts the fault only if it finds one.
+   */
+  private void lieInWait(int ownRound, boolean snapshotsOnly, int looks) {
+    if (round != ownRound || looks == 0) {
+      return;
+    }
+    for (Node node : cluster.nodes()) {
+      SimStorage disk = node.disk();
+      if (node.up() && (snapshotsOnly ? disk.busyWithSnapshot() : disk.busyWithCheckpoint())) {
+        stop(node, random.nextBoolean() ? Node::crash : Node::losePower);
+        injected.merge(Fault.CRASH_WHILE_SAVING, 1, Integer::sum);
+        return;
+      }
+    }
+    time.afterMillis(1, () -> lieInWait(ownRound, snapshotsOnly, looks - 1));
+  }
+
+  /** Copies the disk now. Some time later, puts back that copy or an earlier one. */
+  private boolean rollBack(Node node) {
+    if (!mayLoseDisk(node) || node.disk().holdsDamage()) {
+      return false;
+    }
+    if (!copies.containsKey(node) || random.nextBoolean()) {
+      cluster.trace().note(() -> node + " has its disk copied");
+      copies.put(node, node.disk().copy());
+    }
+    SimStorage.Image copy = requireNonNull(copies.get(node));
+    int ownRound = round;
+    time.afterMillis(
+        duration() / 2,
+        () -> {
+          if (round == ownRound && spoilDisk(node, "is rolled back", disk -> disk.restore(copy))) {
+            injected.merge(Fault.OLD_DISK, 1, Integer::sum);
+          }
+        });
+    return false;
+  }
+
+  private boolean flipBit(Node node) {
+    List<ShardSpec> shards = cluster.topology().shardsOn(node.index());
+    if (shards.isEmpty() || !mayLoseDisk(node)) {
+      return false;
+    }
+    int shard = shards.get(random.nextInt(shards.size())).id();
+    Consumer<SimStorage> flip =
+        random.nextBoolean() ? SimStorage::damageLog : disk -> disk.damageStore(shard);
+    if (random.nextBoolean()) {
+      return spoilDisk(node, "has a bit flipped", flip);
+    }
+    cluster.trace().note(() -> node + "'s disk has a bit flipped while it runs");
+    flip.accept(node.disk());
+    badDisks.add(node);
+    return true;
+  }
+
+  private boolean spoilDisk(Node node, String what, Consumer<SimStorage> spoil) {
+    if (!mayLoseDisk(node)) {
+      return false;
+    }
+    stop(node, random.nextBoolean() ? Node::crash : Node::losePower);
+    cluster.trace().note(() -> node + "'s disk " + what);
+    spoil.accept(node.disk());
+    badDisks.add(node);
+    return true;
+  }
+
+  private boolean mayLoseDisk(Node node) {
+    forgetRepairedDisks();
+    return badDisks.stream().noneMatch(other -> arePeers(node, other));
+  }
+
+  private void forgetRepairedDisks() {
+    badDisks.removeIf(node -> node.healthy() && !node.disk().holdsDamage());
+  }
+
+  private boolean fillDisk(Node node) {
+    cluster.trace().note(() -> node + "'s disk is full");
+    node.disk().setFull(true);
+    return forAWhile(
+        () -> {
+          cluster.trace().note(() -> node + "'s disk has room");
+          node.disk().setFull(false);
+        });
+  }
+
+  private boolean slowDisk(Node node) {
+    int factor = 2 << random.nextInt(9);
+    cluster.trace().note(() -> node + "'s disk is " + factor + " times slower");
+    node.disk().setSlowdown(factor);
+    return forAWhile(() -> node.disk().setSlowdown(1));
+  }
+
+  private boolean stepClock(Node node) {
+    for (Node other : cluster.nodes()) {
+      if (arePeers(node, other) && clockWrongUntilMicros[other.index()] > time.micros()) {
+        return false;
+      }
+    }
+    long[] sizes = {500, 20_000, 600_000, DAY_MILLIS};
+    long size = sizes[random.nextInt(sizes.length)];
+    boolean alreadyWrong = node.clockError() != 0;
+    node.setClockError(random.nextBoolean() ? size : -size);
+    clockWrongUntilMicros[node.index()] = Long.MAX_VALUE;
+    if (!alreadyWrong) {
+      later(
+          4 * duration(),
+          () -> {
+            node.setClockError(0);
+            clockWrongUntilMicros[node.index()] =
+                time.micros() + Network.LONGEST_DELAY_MILLIS * 1000;
+          });
+    }
+    return true;
+  }
+
+  private boolean arePeers(Node one, Node other) {
+    return one.index() != other.index()
+        && cluster.topology().shardsOn(one.index()).stream()
+            .anyMatch(shard -> shard.nodes().contains(other.index()));
+  }
+
+  /** Mostly one node, and in a large cluster sometimes up to half of them. */
+  private List<Integer> sideOf(Node node) {
+    Set<Integer> side = new TreeSet<>(List.of(node.index()));
+    int more = random.nextBoolean() ? 0 : random.nextInt(Math.max(1, cluster.nodes().size() / 2));
+    for (int i = 0; i < more; i++) {
+      side.add(anyNode().index());
+    }
+    return List.copyOf(side);
+  }
+
+  private Node anyNode() {
+    return cluster.node(random.nextInt(cluster.nodes().size()));
+  }
+
+  private double chance(double most) {
+    return random.nextBoolean() ? 0 : random.nextDouble(most);
+  }
+
+  /** From 10 ms to 4 s, with as many short as long, so that some outlast an election. */
+  private long duration() {
+    return random.nextBoolean() ? random.nextLong(10, 300) : random.nextLong(300, 4000);
+  }
+
+  private boolean forAWhile(Runnable repair) {
+    later(duration(), repair);
+    return true;
+  }
+
+  /** Runs {@code repair} after a delay, or on healing if that comes first. */
+  private void later(long millis, Runnable repair) {
+    Runnable once = repair::run;
+    repairs.add(once);
+    time.afterMillis(millis, () -> repair(once));
+  }
+
+  private void repair(Runnable repair) {
+    if (repairs.remove(repair)) {
+      repair.run();
+    }
+  }
+}

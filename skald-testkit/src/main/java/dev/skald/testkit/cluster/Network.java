@@ -1,0 +1,171 @@
+package dev.skald.testkit.cluster;
+
+import dev.skald.core.routing.Frames;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The links between nodes. What a node sends to itself arrives once, and in order. */
+public final class Network {
+  /** The longest that {@link Weather} holds a frame. */
+  public static final long LONGEST_DELAY_MILLIS = 8000;
+
+  /** The chance that a frame is lost, is repeated, or is held for up to {@code delayMillis}. */
+  public record Weather(double loss, double repeat, double delay, long delayMillis) {
+    public static final Weather CALM = new Weather(0, 0, 0, 0);
+  }
+
+  /** A frame on its way. */
+  public record Frame(int from, int to, Frames.Kind kind, byte[] bytes) {
+    /** The shard or the loop that it is for. */
+    public int target() {
+      return Bytes.getInt(bytes, 1);
+    }
+  }
+
+  /** Catches the frames that match, a node's own included, until it is opened. */
+  public final class Trap {
+    private final Predicate<Frame> matches;
+    private final List<Frame> caught = new ArrayList<>();
+
+    private Trap(Predicate<Frame> matches) {
+      this.matches = matches;
+    }
+
+    public List<Frame> caught() {
+      return List.copyOf(caught);
+    }
+
+    /** Stops catching. What was caught stays lost, unless it is given to {@link #deliver}. */
+    public void open() {
+      traps.remove(this);
+    }
+  }
+
+  private final Cluster cluster;
+  private final RandomGenerator random;
+  private final int[][] cuts;
+  private final int latencyMicros;
+  private final List<Trap> traps = new ArrayList<>();
+  private Weather weather = Weather.CALM;
+  private Consumer<Frame> watcher = frame -> {};
+
+  Network(Cluster cluster, RandomGenerator random) {
+    this.cluster = cluster;
+    this.random = random;
+    cuts = new int[cluster.layout().nodes()][cluster.layout().nodes()];
+    latencyMicros = random.nextInt(50, 1000);
+  }
+
+  public void setWeather(Weather weather) {
+    cluster.trace().note(() -> "network: " + weather);
+    this.weather = weather;
+  }
+
+  public Trap trap(Predicate<Frame> matches) {
+    Trap trap = new Trap(matches);
+    traps.add(trap);
+    return trap;
+  }
+
+  /** Shows {@code watcher} every frame as it is sent. It must not disturb the sender. */
+  public void watch(Consumer<Frame> watcher) {
+    this.watcher = watcher;
+  }
+
+  /** Loses what {@code senders} send to {@code receivers}, until the result is run. */
+  public Runnable cut(List<Integer> senders, List<Integer> receivers) {
+    change(senders, receivers, 1);
+    return () -> change(senders, receivers, -1);
+  }
+
+  /** Cuts both ways between {@code side} and all other nodes, until the result is run. */
+  public Runnable isolate(List<Integer> side) {
+    Runnable out = cut(side, others(side));
+    Runnable in = cut(others(side), side);
+    return () -> {
+      out.run();
+      in.run();
+    };
+  }
+
+  List<Integer> others(List<Integer> side) {
+    return IntStream.range(0, cuts.length).boxed().filter(node -> !side.contains(node)).toList();
+  }
+
+  private void change(List<Integer> senders, List<Integer> receivers, int by) {
+    cluster
+        .trace()
+        .note(() -> "network: " + (by > 0 ? "cut " : "mended ") + senders + " -> " + receivers);
+    for (int from : senders) {
+      for (int to : receivers) {
+        cuts[from][to] += by;
+      }
+    }
+  }
+
+  /** Hands a frame to its node soon, whatever stands in the way. */
+  public void deliver(Frame frame) {
+    deliverAfter(0, frame);
+  }
+
+  void send(int from, int to, byte[] bytes) {
+    Frame frame = new Frame(from, to, Frames.kind(new Input(bytes)), bytes);
+    cluster.trace().mix(from * 64L + to, bytes);
+    if (bytes.length > Frames.MAX_BYTES) {
+      cluster.fail(new IllegalStateException("A frame has " + bytes.length + " bytes"));
+    }
+    watcher.accept(frame);
+    for (Trap trap : traps) {
+      if (trap.matches.test(frame)) {
+        trap.caught.add(frame);
+        return;
+      }
+    }
+    if (from == to) {
+      sendToSelf(frame);
+      return;
+    }
+    if (cuts[from][to] > 0 || happens(weather.loss)) {
+      return;
+    }
+    deliverAfter(delayMicros(), frame);
+    if (happens(weather.repeat) && Frames.mayRepeat(bytes)) {
+      deliverAfter(delayMicros(), frame);
+    }
+  }
+
+  private void sendToSelf(Frame frame) {
+    Node node = cluster.node(frame.to);
+    int run = node.starts();
+    cluster
+        .time()
+        .afterMicros(
+            10,
+            () -> {
+              if (node.starts() == run) {
+                node.receive(frame.from, frame.bytes);
+              }
+            });
+  }
+
+  private void deliverAfter(long micros, Frame frame) {
+    cluster
+        .time()
+        .arriveAfterMicros(micros, () -> cluster.node(frame.to).receive(frame.from, frame.bytes));
+  }
+
+  private long delayMicros() {
+    long usual = latencyMicros + random.nextInt(latencyMicros);
+    return happens(weather.delay) ? usual + random.nextLong(weather.delayMillis * 1000) : usual;
+  }
+
+  private boolean happens(double chance) {
+    return chance > 0 && random.nextDouble() < chance;
+  }
+}

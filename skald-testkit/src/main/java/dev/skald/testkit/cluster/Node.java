@@ -1,0 +1,282 @@
+package dev.skald.testkit.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.core.host.Host;
+import dev.skald.core.port.Observer;
+import dev.skald.core.port.Storage;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.testkit.storage.SimStorage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: a disk and a clock, and the process that runs on it when it is up. */
+public final class Node {
+  /** What {@code Worker.submit} promises beyond a request's own wait, and a margin for its tick. */
+  private static final long ANSWER_MILLIS = 5500;
+
+  private final Cluster cluster;
+  private final int index;
+  private final SplittableRandom random;
+  private final SimStorage disk;
+  private final Set<Exchange> unanswered = new LinkedHashSet<>();
+  private List<SimLoop> loops = List.of();
+  private @Nullable Host host;
+  private boolean paused;
+  private long stoodStillUntilMicros = -1;
+  private long clockError;
+  private int starts;
+
+  Node(Cluster cluster, int index, SplittableRandom random) {
+    this.cluster = cluster;
+    this.index = index;
+    this.random = random;
+    disk = new SimStorage(cluster.time()::afterMicros, random.split());
+    disk.format(cluster.topology().shardsOn(index).stream().map(ShardSpec::id).toList());
+  }
+
+  public int index() {
+    return index;
+  }
+
+  /** Stop the node before emptying or restoring it. */
+  public SimStorage disk() {
+    return disk;
+  }
+
+  /** The running process's core. */
+  public Host host() {
+    return requireNonNull(host, "the node is down");
+  }
+
+  public boolean up() {
+    return host != null;
+  }
+
+  public boolean paused() {
+    return paused;
+  }
+
+  public boolean healthy() {
+    return host != null && !paused && host.healthy();
+  }
+
+  /** How many times the process has started. */
+  public int starts() {
+    return starts;
+  }
+
+  /** Starts the process, unless it is running. */
+  public void start() {
+    if (host != null) {
+      return;
+    }
+    note("starts");
+    starts++;
+    Layout layout = cluster.layout();
+    Storage storage = disk.start(layout.nodes() == 1);
+    loops = new ArrayList<>();
+    for (int i = 0; i < layout.loops(); i++) {
+      loops.add(new SimLoop(cluster, this, random.split()));
+    }
+    host =
+        new Host(
+            cluster.app(),
+            cluster.topology(),
+            index,
+            layout.settings(),
+            storage,
+            loops,
+            Observer.NONE);
+    for (int i = 0; i < loops.size(); i++) {
+      loops.get(i).start(host.worker(i));
+    }
+  }
+
+  /** Kills the process. What it wrote stays in the operating system's cache. */
+  public void crash() {
+    note("crashes");
+    stop();
+    disk.crash();
+  }
+
+  /** Kills the process, and drops or tears what was not synced. */
+  public void losePower() {
+    note("loses power");
+    stop();
+    disk.powerLoss();
+  }
+
+  private void stop() {
+    host = null;
+    paused = false;
+    loops.forEach(SimLoop::kill);
+    List.copyOf(unanswered).forEach(Exchange::breakOff);
+  }
+
+  /** Freezes the process. Its clocks, its disk and what was sent to it carry on. */
+  public void pause() {
+    note("pauses");
+    paused = host != null;
+  }
+
+  public void resume() {
+    if (paused) {
+      note("resumes");
+      paused = false;
+      noteStandstill(0);
+      loops.forEach(SimLoop::resume);
+    }
+  }
+
+  /** How far ahead of the true time this machine's clock is. */
+  public long clockError() {
+    return clockError;
+  }
+
+  public void setClockError(long millis) {
+    cluster.trace().note(() -> this + " has its clock set " + millis + " ms off");
+    clockError = millis;
+  }
+
+  /** Reports a broken connection to {@code peer}. */
+  public void suspect(int peer) {
+    if (host != null && peer != index) {
+      host.suspect(peer);
+    }
+  }
+
+  /**
+   * Sends a client's requests. If the node is down, dies or stands still, each gets a 503, as from
+   * a broken connection.
+   */
+  public void submit(List<Request> requests, Consumer<List<Response>> done) {
+    Exchange exchange = new Exchange(requests, done);
+    Host current = host;
+    if (current == null) {
+      exchange.breakOff();
+      return;
+    }
+    unanswered.add(exchange);
+    int loop = random.nextInt(loops.size());
+    SimLoop chosen = loops.get(loop);
+    cluster
+        .time()
+        .afterMicros(
+            random.nextInt(20, 200),
+            () -> chosen.take(() -> current.worker(loop).submit(requests, exchange::answer)));
+    long wait = 0;
+    for (Request request : requests) {
+      wait = Math.max(wait, request.op() == Request.Op.JOURNAL ? 0 : request.number());
+    }
+    cluster.time().afterMillis(wait + ANSWER_MILLIS, exchange::timeOut);
+  }
+
+  void receive(int from, byte[] frame) {
+    Host current = host;
+    if (current != null) {
+      int loop = current.workerFor(frame);
+      loops.get(loop).take(() -> current.worker(loop).receive(from, frame));
+    }
+  }
+
+  void noteStandstill(long millis) {
+    stoodStillUntilMicros =
+        Math.max(stoodStillUntilMicros, cluster.time().micros() + millis * 1000);
+  }
+
+  private void note(String what) {
+    cluster.trace().note(() -> this + " " + what);
+  }
+
+  @Override
+  public String toString() {
+    return "n" + index;
+  }
+
+  /** One client's requests, and the way back to it. */
+  private final class Exchange {
+    private final List<Request> requests;
+    private final Consumer<List<Response>> done;
+    private final long sentMicros = cluster.time().micros();
+    private boolean answered;
+    private boolean over;
+
+    Exchange(List<Request> requests, Consumer<List<Response>> done) {
+      this.requests = requests;
+      this.done = done;
+    }
+
+    void answer(List<Response> responses) {
+      if (answered || responses.size() != requests.size()) {
+        cluster.fail(new IllegalStateException("Not exactly one answer for each request"));
+      }
+      answered = true;
+      finish(List.copyOf(responses));
+    }
+
+    void timeOut() {
+      if (!over && !paused && stoodStillUntilMicros < sentMicros) {
+        cluster.fail(
+            new IllegalStateException(
+                Node.this + " gave no answer in time to " + describe(requests.getFirst())));
+      }
+      breakOff();
+    }
+
+    void breakOff() {
+      if (!over) {
+        finish(Collections.nCopies(requests.size(), Response.problem(503, "connection broken")));
+      }
+    }
+
+    private void finish(List<Response> responses) {
+      if (over) {
+        return;
+      }
+      over = true;
+      unanswered.remove(this);
+      for (int i = 0; i < responses.size(); i++) {
+        Request request = requests.get(i);
+        Response response = responses.get(i);
+        cluster.trace().mix(response.status(), response.body());
+        cluster
+            .trace()
+            .note(
+                () ->
+                    "%s answers %s (sent %.6f): %d %s"
+                        .formatted(
+                            Node.this,
+                            describe(request),
+                            sentMicros / 1e6,
+                            response.status(),
+                            shorten(response.body())));
+      }
+      cluster.time().afterMicros(random.nextInt(20, 200), () -> done.accept(responses));
+    }
+  }
+
+  private static String describe(Request request) {
+    return String.join(
+            " ",
+            request.op().name(),
+            request.address().toString(),
+            request.name(),
+            request.idempotencyKey(),
+            shorten(request.body()))
+        .strip();
+  }
+
+  private static String shorten(byte[] json) {
+    return new String(json, 0, Math.min(json.length, 240), UTF_8);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.skald.testkit.cluster;
+
+import dev.skald.api.Http;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.random.RandomGenerator;
+
+/** The HTTP services that a simulated cluster can call, and the way to them. */
+public final class Outside {
+  /** Takes a request, and answers when it likes, or never. */
+  public interface Server {
+    CompletionStage<Http.Response> take(Http.Request request);
+  }
+
+  private final Cluster cluster;
+  private final RandomGenerator random;
+  private final Map<String, Server> servers = new HashMap<>();
+  private double mishapChance;
+
+  Outside(Cluster cluster, RandomGenerator random) {
+    this.cluster = cluster;
+    this.random = random;
+  }
+
+  /** Answers the requests to {@code host}. Any other host refuses connections. */
+  public void serve(String host, Server server) {
+    servers.put(host.toLowerCase(Locale.ROOT), server);
+  }
+
+  /** Sets the chance of each of these: a request is lost, it comes late, its answer is lost. */
+  public void setMishapChance(double chance) {
+    mishapChance = chance;
+  }
+
+  CompletionStage<Http.Response> send(Http.Request request) {
+    CompletableFuture<Http.Response> answer = new CompletableFuture<>();
+    String host = String.valueOf(request.uri().getHost());
+    Server server = servers.get(host.toLowerCase(Locale.ROOT));
+    if (server == null || mishap()) {
+      String why = server == null ? "no fake service answers for " + host : "connection reset";
+      travel(0, () -> answer.completeExceptionally(new IOException(why)));
+      return answer;
+    }
+    boolean answerLost = mishap();
+    travel(
+        mishap() ? random.nextLong(Network.LONGEST_DELAY_MILLIS) : 0,
+        () ->
+            server
+                .take(request)
+                .whenComplete(
+                    (response, failure) -> {
+                      cluster
+                          .trace()
+                          .note(
+                              () ->
+                                  "%s %s %s: %s%s"
+                                      .formatted(
+                                          request.uri(),
+                                          request.headers(),
+                                          request.body(),
+                                          failure == null ? response.status() : failure,
+                                          answerLost ? ", lost" : ""));
+                      if (failure != null || answerLost) {
+                        Throwable cause =
+                            failure != null ? failure : new IOException("connection reset");
+                        travel(0, () -> answer.completeExceptionally(cause));
+                      } else {
+                        travel(0, () -> answer.complete(response));
+                      }
+                    }));
+    return answer;
+  }
+
+  private void travel(long extraMillis, Runnable arrival) {
+    cluster.time().arriveAfterMicros(extraMillis * 1000 + random.nextInt(200, 2000), arrival);
+  }
+
+  private boolean mishap() {
+    return mishapChance > 0 && random.nextDouble() < mishapChance;
+  }
+}

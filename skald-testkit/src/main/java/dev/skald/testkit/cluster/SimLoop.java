@@ -1,0 +1,208 @@
+package dev.skald.testkit.cluster;
+
+import dev.skald.api.Http;
+import dev.skald.core.host.Worker;
+import dev.skald.core.port.Loop;
+import java.util.ArrayDeque;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeoutException;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop of one run of a node's process. */
+final class SimLoop implements Loop {
+  /** What a round costs when the worker asks for another, so that time moves while it spins. */
+  private static final long BUSY_MICROS = 50;
+
+  private static final long WATCHDOG_MILLIS = 1000;
+
+  private final Cluster cluster;
+  private final Node node;
+  private final Timeline time;
+  private final RandomGenerator random;
+  private final long originNanos;
+  private final int wakeMicros;
+  private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
+  private final Runnable round = this::round;
+  private @Nullable Worker worker;
+  private boolean roundDue;
+  private boolean hung;
+  private boolean inUserCode;
+
+  SimLoop(Cluster cluster, Node node, RandomGenerator random) {
+    this.cluster = cluster;
+    this.node = node;
+    this.time = cluster.time();
+    this.random = random;
+    originNanos = random.nextLong(-1L << 60, 1L << 60);
+    // Some loops take each event alone, and others find several waiting when they wake.
+    wakeMicros = random.nextBoolean() ? 0 : random.nextInt(400);
+  }
+
+  void start(Worker worker) {
+    this.worker = worker;
+    execute(worker::start);
+  }
+
+  void kill() {
+    worker = null;
+    inbox.clear();
+  }
+
+  /** Runs what piled up during a pause. */
+  void resume() {
+    wake(0);
+  }
+
+  /** Takes an event that has arrived from outside the loop. */
+  void take(Runnable event) {
+    if (worker != null) {
+      inbox.add(event);
+      if (wakeMicros == 0 && !roundDue) {
+        round();
+      } else {
+        wake(wakeMicros);
+      }
+    }
+  }
+
+  private void wake(long delayMicros) {
+    if (!roundDue) {
+      roundDue = true;
+      time.afterMicros(delayMicros, round);
+    }
+  }
+
+  private void round() {
+    Worker current = worker;
+    if (current == null || hung || node.paused()) {
+      roundDue = false;
+      return;
+    }
+    roundDue = true;
+    for (int waiting = inbox.size(); waiting > 0 && worker != null; waiting--) {
+      inbox.remove().run();
+    }
+    boolean more = worker != null && work(current);
+    roundDue = false;
+    if (more || !inbox.isEmpty()) {
+      wake(more ? BUSY_MICROS : 1);
+    }
+  }
+
+  private boolean work(Worker current) {
+    try {
+      return current.work();
+    } catch (Hang e) {
+      hung = true;
+      node.noteStandstill(WATCHDOG_MILLIS);
+      cluster.trace().note(() -> node + " hangs in a handler");
+      time.afterMillis(
+          WATCHDOG_MILLIS,
+          () -> {
+            hung = false;
+            if (worker != null) {
+              inbox.addFirst(current::abandonTurn);
+              wake(0);
+            }
+          });
+      return false;
+    }
+  }
+
+  @Override
+  public long nanos() {
+    return originNanos + time.micros() * 1000;
+  }
+
+  @Override
+  public long wallMillis() {
+    return time.trueMillis() + node.clockError();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    inbox.add(task);
+    wake(wakeMicros);
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    time.afterMicros(Math.clamp(delayMillis, 0, Integer.MAX_VALUE) * 1000L + 1, () -> take(task));
+  }
+
+  @Override
+  public void send(int to, byte[] frame) {
+    cluster.network().send(node.index(), to, frame);
+  }
+
+  @Override
+  public void enterUserCode() {
+    if (inUserCode) {
+      cluster.fail(new IllegalStateException("enterUserCode() was nested"));
+    }
+    inUserCode = true;
+  }
+
+  @Override
+  public void exitUserCode() {
+    inUserCode = false;
+    Hang.throwIfWanted();
+  }
+
+  @Override
+  public CompletionStage<Http.Response> http(Http.Request request, long timeoutMillis) {
+    CompletableFuture<Http.Response> answer = limited(timeoutMillis);
+    cluster
+        .outside()
+        .send(request)
+        .whenComplete((response, failure) -> execute(() -> settle(answer, response, failure)));
+    return answer;
+  }
+
+  @Override
+  public <T> CompletionStage<T> blocking(Callable<T> work, long timeoutMillis) {
+    CompletableFuture<T> answer = limited(timeoutMillis);
+    time.afterMicros(
+        random.nextInt(100, 1000),
+        () -> {
+          if (worker != null) {
+            try {
+              T result = work.call();
+              execute(() -> answer.complete(result));
+            } catch (Exception e) {
+              execute(() -> answer.completeExceptionally(e));
+            }
+          }
+        });
+    return answer;
+  }
+
+  private <T> CompletableFuture<T> limited(long timeoutMillis) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    time.afterMillis(
+        timeoutMillis,
+        () -> {
+          if (!answer.isDone()) {
+            take(() -> answer.completeExceptionally(new TimeoutException("no answer in time")));
+          }
+        });
+    return answer;
+  }
+
+  private static <T> void settle(
+      CompletableFuture<T> answer, T value, @Nullable Throwable failure) {
+    if (failure == null) {
+      answer.complete(value);
+    } else {
+      answer.completeExceptionally(failure);
+    }
+  }
+}
