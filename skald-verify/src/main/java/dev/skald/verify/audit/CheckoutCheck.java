@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** One client's checkouts, against their sagas, orders and charges. */
 final class CheckoutCheck {
@@ -126,11 +127,11 @@ final class CheckoutCheck {
           caused || !timed || took >= DEADLINE_MICROS,
           () -> describe(checkout) + " was undone after only " + took / 1000 + " ms");
     }
-    if (checkout.shipped() != null) {
+    if (checkout.shipment() != null) {
       findings.check(
           Promise.LINEARIZABLE,
-          checkout.shipped() == completed,
-          () -> describe(checkout) + " had ended, but its order didn't show that yet");
+          matches(JsonMapper.shared().readTree(checkout.shipment()), checkout, completed, book),
+          () -> describe(checkout) + " had ended, but shipped " + checkout.shipment());
     }
     checkCharges(checkout, completed, book);
     if (number % options.oneIn() == 0) {
@@ -139,9 +140,7 @@ final class CheckoutCheck {
           order ->
               findings.check(
                   Promise.CONSERVED,
-                  completed
-                      ? matches(order.path("shipment"), checkout, book)
-                      : order.path("shipment").isNull(),
+                  matches(order.path("shipment"), checkout, completed, book),
                   () -> describe(checkout) + " is " + last + ", and its order is " + order));
     }
     return completed || caused;
@@ -165,7 +164,11 @@ final class CheckoutCheck {
     findings.check(Promise.CONSERVED, kept == owed, evidence);
   }
 
-  private boolean matches(JsonNode shipment, Checkout checkout, Ledger.Book book) {
+  private boolean matches(
+      JsonNode shipment, Checkout checkout, boolean completed, Ledger.Book book) {
+    if (!completed) {
+      return shipment.isNull();
+    }
     Cart cart = checkout.cart();
     JsonNode lines = shipment.path("lines");
     boolean same =

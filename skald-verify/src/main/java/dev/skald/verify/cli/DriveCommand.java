@@ -47,6 +47,12 @@ final class DriveCommand extends Checking {
       description = "Sends the standard benchmark's checkouts, in place of the mixed load.")
   private boolean checkoutsOnly;
 
+  @Option(
+      names = "--shared-clock",
+      description =
+          "The nodes run on this machine, so its clock can catch a reminder that fires early.")
+  private boolean sharedClock;
+
   @Option(names = "--seed", description = "Seeds the load (default: a fresh one).")
   private long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
 
@@ -60,7 +66,7 @@ final class DriveCommand extends Checking {
         Jobs.supply(engine, Checkouts.CUSTOMERS, Checkouts.ITEMS);
         engine.atRate(rate, Checkouts.standard(Checkouts.CUSTOMERS, Checkouts.ITEMS));
       } else {
-        MixedLoad.start(engine, rate, seconds, false);
+        MixedLoad.start(engine, rate, seconds, sharedClock);
       }
       out.printf("Client %s of run %s began its load, with seed %d%n", client, run, seed);
       for (int left = seconds; left > 0; left -= 5) {

@@ -28,7 +28,7 @@ public sealed interface Entry {
    * @param seen the statuses given to requests made one after another
    * @param echoes the statuses given to duplicates that raced the first request
    * @param uncertain whether any attempt had an unknown outcome
-   * @param shipped whether the order had a shipment straight after the end, if it was read then
+   * @param shipment the order's shipment, as JSON, if it was read straight after the end
    */
   record Checkout(
       String label,
@@ -40,7 +40,7 @@ public sealed interface Entry {
       List<Status> seen,
       List<Status> echoes,
       boolean uncertain,
-      @Nullable Boolean shipped)
+      @Nullable String shipment)
       implements Entry {}
 
   /**

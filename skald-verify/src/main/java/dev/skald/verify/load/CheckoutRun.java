@@ -29,7 +29,7 @@ final class CheckoutRun {
   private final List<Status> seen = new ArrayList<>(2);
   private final List<Status> echoes = new ArrayList<>(0);
   private boolean uncertain;
-  private @Nullable Boolean shipped;
+  private @Nullable String shipment;
   private int failures;
   private int strands = 1;
   private long ended;
@@ -160,7 +160,7 @@ final class CheckoutRun {
         order,
         answer -> {
           if (answer.status() == 200) {
-            shipped = answer.json().at("/state/shipment").isObject();
+            shipment = answer.json().at("/state/shipment").toString();
           } else if (!answer.passing()) {
             lane.surprise(order, answer);
           }
@@ -181,7 +181,7 @@ final class CheckoutRun {
     if (--strands == 0) {
       lane.record(
           new Checkout(
-              mix.label, number, cart, intended, ended, weight, seen, echoes, uncertain, shipped));
+              mix.label, number, cart, intended, ended, weight, seen, echoes, uncertain, shipment));
       done.run();
     }
   }

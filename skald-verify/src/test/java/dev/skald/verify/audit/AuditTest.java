@@ -101,7 +101,8 @@ class AuditTest {
         when(
             "completed before its order showed it",
             s ->
-                s.add(new Checkout("", 0, CART, 0, 1, 1, done, List.of(), false, false), COMPLETED),
+                s.add(
+                    new Checkout("", 0, CART, 0, 1, 1, done, List.of(), false, "null"), COMPLETED),
             LINEARIZABLE),
         when(
             "a declined card completes",
