@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * The cluster to start.
  *
- * @param launcher the path of {@code bin/skald}
+ * @param launcher the command that runs {@code skald}
  * @param parent the folder in which to make a temporary one
  * @param port the first port to use, or 0 to find free ones
  * @param cpus for each node, a CPU list as {@code taskset} takes it; or empty
@@ -18,7 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param initOptions more options for {@code skald init}
  */
 public record ClusterSpec(
-    Path launcher,
+    List<String> launcher,
     Path parent,
     int nodes,
     int port,

@@ -74,8 +74,8 @@ public final class LocalCluster implements AutoCloseable {
 
   private JsonNode init(ClusterSpec spec, int port) throws IOException {
     Path cluster = folder.resolve("cluster");
-    List<String> command = new ArrayList<>(List.of(spec.launcher().toString(), "init"));
-    command.addAll(List.of("--dir", cluster.toString(), "--nodes", "" + spec.nodes()));
+    List<String> command = new ArrayList<>(spec.launcher());
+    command.addAll(List.of("init", "--dir", cluster.toString(), "--nodes", "" + spec.nodes()));
     command.addAll(List.of("--port", "" + port));
     command.addAll(spec.initOptions());
     Process init = new ProcessBuilder(command).redirectErrorStream(true).start();

@@ -30,6 +30,6 @@ public final class LocalOptions {
       throw new IllegalStateException("Run this through bin/skald, which sets skald.launcher");
     }
     return new ClusterSpec(
-        Path.of(launcher), parent.toAbsolutePath(), nodes, port, cpus, relayed, initOptions);
+        List.of(launcher), parent.toAbsolutePath(), nodes, port, cpus, relayed, initOptions);
   }
 }
