@@ -1,0 +1,51 @@
+// Requests to the node that served this page.
+
+const TOKEN = "skald.token";
+
+export const session = {
+  token: () => sessionStorage.getItem(TOKEN),
+  begin: (token) => sessionStorage.setItem(TOKEN, token),
+  end: () => sessionStorage.removeItem(TOKEN),
+};
+
+/** Keeps the digits of a number that a double would round, such as a large amount of money. */
+function exactly(key, value, context) {
+  const rounded = typeof value === "number" && context?.source.replace(/\D/g, "").length > 15;
+  return rounded && !key.endsWith("Millis") ? JSON.rawJSON(context.source) : value;
+}
+
+/** Gives the body of a 2xx answer, or throws an Error whose `status` is 0 if none came. */
+export async function request(method, segments, query = {}) {
+  const path = segments.map(encodeURIComponent).join("/");
+  const search = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
+  let response, body;
+  try {
+    response = await fetch(`/v1/${path}${search.size ? `?${search}` : ""}`, {
+      method,
+      headers: { Authorization: `Bearer ${session.token()}` },
+      cache: "no-store",
+      signal: AbortSignal.timeout(10_000),
+    });
+    body = JSON.parse(await response.text(), exactly);
+  } catch {
+    throw Object.assign(new Error("This node does not answer."), { status: 0 });
+  }
+  if (!response.ok) {
+    const detail = body?.detail ?? `The node answered ${response.status}.`;
+    throw Object.assign(new Error(detail), { status: response.status });
+  }
+  return body;
+}
+
+/** Joins pages, which may be short or empty before the end, until there are `limit` rows. */
+export async function list(segments, field, limit, cursor) {
+  const joined = { rows: [], unavailable: new Set(), next: cursor };
+  do {
+    const wanted = Math.min(1000, limit - joined.rows.length);
+    const page = await request("GET", segments, { cursor: joined.next, limit: wanted });
+    joined.rows.push(...page[field]);
+    page.unavailable?.forEach((shard) => joined.unavailable.add(shard));
+    joined.next = page.next;
+  } while (joined.next && joined.rows.length < limit);
+  return joined;
+}

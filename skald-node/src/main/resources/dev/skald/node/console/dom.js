@@ -1,0 +1,109 @@
+// Builds the page from nodes. A string always becomes a text node, so no data is read as markup.
+
+/** An element. `name` is a tag with classes, such as "div.card"; `properties` may be left out. */
+export function el(name, ...rest) {
+  const [tag, ...classes] = name.split(".");
+  const node = document.createElement(tag);
+  node.classList.add(...classes.filter(Boolean));
+  if (rest[0]?.constructor === Object) Object.assign(node, rest.shift());
+  node.append(...present(rest));
+  return node;
+}
+
+const present = (children) => children.flat(Infinity).filter((child) => child || child === 0);
+
+/**
+ * Makes `parent` show `children`, keeping the nodes that have not changed, so that a refresh
+ * disturbs neither a click, the focus nor selected text.
+ */
+export function show(parent, ...children) {
+  const wanted = el("div", children).childNodes;
+  merge(parent, [...wanted]);
+}
+
+function merge(parent, wanted) {
+  wanted.forEach((fresh, i) => {
+    const old = parent.childNodes[i];
+    if (!old) parent.append(fresh);
+    else if (!old.cloneNode().isEqualNode(fresh.cloneNode())) old.replaceWith(fresh);
+    else merge(old, [...fresh.childNodes]);
+  });
+  while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
+}
+
+export const badge = (tone, text) => el(`span.badge.${tone}`, text);
+export const legend = (tone, text) => el(`span.legend.${tone}`, text);
+export const muted = (...text) => el("span.muted", text);
+export const empty = (text) => el("p.empty", text);
+
+export const card = (title, aside, ...body) =>
+  el("section.card", el("div.row.wrap", el("h2", title), el("div.row.end", aside)), body);
+
+/** `columns` are [heading, function from a row to its cell, optional class]. */
+export function table(columns, rows, whenEmpty) {
+  if (rows.length === 0) return empty(whenEmpty);
+  const head = columns.map(([heading, , kind = ""]) => el(`th.${kind}`, heading));
+  const body = rows.map((row) =>
+    el("tr", columns.map(([, cell, kind = ""]) => el(`td.${kind}`, [cell(row)]))));
+  return el("div.scroll", el("table", el("thead", el("tr", head)), el("tbody", body)));
+}
+
+export function meter(fraction) {
+  const bar = el("div");
+  bar.style.width = `${Math.round(fraction * 100)}%`;
+  return el("div.meter", bar);
+}
+
+/**
+ * A button that runs `action` and reports its outcome. `subject` names all that the action
+ * depends on, so that `show` never keeps one row's button for another row.
+ */
+export function button(label, subject, action, kind = "") {
+  const node = el(`button.${kind}`, label);
+  node.dataset.subject = subject;
+  node.onclick = async () => {
+    node.disabled = true;
+    try {
+      const outcome = await action();
+      if (outcome) toast(outcome);
+    } catch (problem) {
+      toast(problem.message);
+    } finally {
+      node.disabled = false;
+    }
+  };
+  return node;
+}
+
+let toastTimer;
+
+function toast(text) {
+  const node = document.getElementById("toast");
+  node.textContent = text;
+  node.hidden = false;
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => (node.hidden = true), 6000);
+}
+
+/** A link to an object's or a saga's page. */
+export const link = (type, key) => el("a", { href: pageOf(type, key) }, `${type}/${key}`);
+
+export const pageOf = (type, key) => `#/open/${encodeURIComponent(type)}/${encodeURIComponent(key)}`;
+
+/** Indented JSON, in colour. */
+export function json(value) {
+  const text = JSON.stringify(value ?? null, null, 2);
+  if (text.length > 50_000) return el("pre", text);
+  const parts = text.split(/("(?:[^"\\]|\\.)*":?|[-\w.+]+)/);
+  const kind = (part) => (part.endsWith(":") ? "key" : part.startsWith('"') ? "string" : "other");
+  return el("pre", parts.map((part, i) => (i % 2 ? el(`span.json-${kind(part)}`, part) : part)));
+}
+
+/** JSON on one line, with the whole of it in a tooltip when it is long. */
+export function inline(value) {
+  if (value === undefined || value === null) return "";
+  const text = typeof value === "string" ? value : JSON.stringify(value);
+  return text.length > 160
+    ? el("code", { title: text.slice(0, 4000) }, `${text.slice(0, 160)}…`)
+    : el("code", text);
+}

@@ -1,0 +1,125 @@
+// Signing in, choosing the page, and refreshing it every second.
+
+import { request, session } from "./api.js";
+import { el, empty, pageOf, show } from "./dom.js";
+import { objectPage } from "./object.js";
+import { overviewPage } from "./overview.js";
+import { History } from "./rates.js";
+import { sagaPage } from "./saga.js";
+import { shardsPage } from "./shards.js";
+import { loadStalled, runningPage, stalledCount, stalledPage } from "./work.js";
+
+const byId = (id) => document.getElementById(id);
+
+const PAGES = new Map(Object.entries({
+  overview: overviewPage,
+  shards: shardsPage,
+  running: runningPage,
+  stalled: stalledPage,
+  open: (state, type, ...rest) =>
+    (state.cluster.sagas.includes(type) ? sagaPage : objectPage)(type, ...rest),
+}));
+
+const state = { cluster: null, stalled: null, history: new History() };
+
+/** The address whose page is being loaded, so that a slow page never piles up requests. */
+let loading = null;
+
+async function draw() {
+  const address = location.hash;
+  if (!state.cluster || loading === address) return;
+  loading = address;
+  const [name, ...parameters] = address.slice(2).split("/");
+  for (const tab of document.querySelectorAll("nav a")) {
+    tab.ariaCurrent = tab.dataset.page === (name || "overview") ? "page" : null;
+  }
+  let content;
+  try {
+    const page = PAGES.get(name || "overview") ?? (() => empty("There is no such page."));
+    content = await page(state, ...parameters.map(decodeURIComponent));
+  } catch (problem) {
+    // While the node is away, the last page stays under the notice that says so.
+    content = problem.status === 0 ? null : el("p.banner.bad", problem.message);
+  }
+  if (loading !== address) return;
+  loading = null;
+  if (content && session.token()) show(byId("page"), content);
+}
+
+async function refreshCluster() {
+  try {
+    state.cluster = await request("GET", ["admin", "cluster"]);
+  } catch (problem) {
+    if (problem.status === 401 || problem.status === 403) {
+      return signOut("That is not an admin token of this cluster.");
+    }
+    state.history.interrupt();
+    byId("offline").textContent = `${problem.message} What you see may be out of date. Any other node serves this console too.`;
+    byId("offline").hidden = false;
+    return showApp(true);
+  }
+  const { app, objects, sagas } = state.cluster;
+  state.history.add(state.cluster);
+  document.title = `${app} · Skald`;
+  show(byId("app-name"), app);
+  show(byId("find-type"), [...sagas, ...objects].map((type) => el("option", type)));
+  byId("offline").hidden = true;
+  showApp(true);
+  draw();
+}
+
+async function refreshStalled() {
+  state.stalled = await loadStalled().catch(() => null);
+  show(byId("stalled-count"), state.stalled?.rows.length > 0 && stalledCount(state.stalled));
+}
+
+function showApp(signedIn) {
+  byId("app").hidden = !signedIn;
+  byId("sign-in").hidden = signedIn;
+}
+
+/** Reloads, so that no request under way can put data back on the page. */
+function signOut(reason) {
+  session.end();
+  sessionStorage.setItem("skald.reason", reason);
+  location.reload();
+}
+
+async function repeat(task, millis) {
+  for (;;) {
+    if (!document.hidden) await task().catch(reportError);
+    await new Promise((wake) => setTimeout(wake, millis));
+  }
+}
+
+function start() {
+  repeat(refreshCluster, 1000);
+  repeat(refreshStalled, 2000);
+}
+
+byId("sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  const token = byId("token").value.trim();
+  if (!/^[!-~]+$/.test(token)) return show(byId("sign-in-problem"), "A token is one word of ASCII.");
+  byId("token").value = "";
+  session.begin(token);
+  start();
+};
+byId("sign-out").onclick = () => signOut("");
+byId("find").onsubmit = (event) => {
+  event.preventDefault();
+  location.hash = pageOf(byId("find-type").value, byId("find-key").value);
+};
+window.onhashchange = () => {
+  show(byId("page"), empty("Loading…"));
+  draw();
+};
+
+if (session.token()) {
+  start();
+} else {
+  show(byId("sign-in-problem"), sessionStorage.getItem("skald.reason"));
+  sessionStorage.removeItem("skald.reason");
+  showApp(false);
+  byId("token").focus();
+}

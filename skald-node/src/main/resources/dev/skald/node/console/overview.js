@@ -1,0 +1,50 @@
+// The first page: is the cluster well, how busy is it, and does anything need an operator?
+
+import { chart } from "./chart.js";
+import { card, el, legend, link, meter, muted, table } from "./dom.js";
+import { compact, count, duration } from "./format.js";
+import { sum } from "./rates.js";
+import { nodesCard, shardsOf } from "./shards.js";
+import { stalledCount, stalledTable } from "./work.js";
+
+const tile = (label, value, note, tone = "") =>
+  el("div.card.tile", muted(label), el(`strong.${tone}`, value), muted(note));
+
+export function overviewPage({ cluster, history, stalled }) {
+  const shards = shardsOf(cluster);
+  const led = shards.filter((shard) => shard.leader).map((shard) => shard.leader.shard);
+  const healthy = cluster.nodes.filter((node) => node.healthy).length;
+  const health = led.length < shards.length ? "bad" : healthy < cluster.nodes.length ? "warn" : "good";
+  const now = history.samples.at(-1);
+  const graph = (title, format, ...series) =>
+    card(title, series.map(([, tone, name]) => legend(tone, name)), chart(title, history.samples, series, format));
+  return [
+    el("div.tiles",
+      tile("Healthy nodes", `${healthy} of ${cluster.nodes.length}`, `${led.length} of ${shards.length} shards have a leader`, health),
+      tile("Sagas ended/s", count(now.completed + now.compensated), `${count(now.compensated)} of them undone`),
+      tile("Turns/s", count(now.turns), `from ${count(now.requests)} requests/s`),
+      tile("Latency, p99", duration(now.p99), `median ${duration(now.p50)}`),
+      tile("Running sagas", count(sum(led, (shard) => shard.gauges.runningSagas)), "started, not yet ended"),
+      tile("Stalled", stalledCount(stalled), "failing, or awaiting you", stalled?.rows.length ? "warn" : "")),
+    el("div.columns.three",
+      graph("Sagas a second", compact, ["completed", "accent", "completed"], ["compensated", "warn", "undone"]),
+      graph("Throughput a second", compact, ["turns", "accent", "turns"], ["requests", "second", "requests"]),
+      graph("Request latency", duration, ["p50", "accent", "median"], ["p99", "second", "p99"])),
+    el("div.columns.wide-first",
+      el("div.stack",
+        nodesCard(cluster, history),
+        card("Stalled work", stalled?.rows.length > 3 && el("a", { href: "#/stalled" }, "See all"),
+          stalledTable(stalled, cluster, 3))),
+      hotCard(led)),
+  ];
+}
+
+function hotCard(led) {
+  const hot = led.flatMap((shard) => Object.entries(shard.hot)).sort(([, a], [, b]) => b - a).slice(0, 9);
+  const linkTo = (name) => link(...name.split(/\/(.*)/s));
+  return card("Hot objects", muted("estimated, last second"), table([
+    ["Object", ([name]) => linkTo(name), "text"],
+    ["", ([, turns]) => meter(turns / hot[0][1])],
+    ["Turns", ([, turns]) => count(turns), "number"],
+  ], hot, "No object is busy."));
+}

@@ -1,0 +1,70 @@
+// A saga's status, and its timeline of steps and undos.
+
+import { list, request } from "./api.js";
+import { badge, card, el, empty, inline, json, muted } from "./dom.js";
+import { count, duration, instant } from "./format.js";
+import { party } from "./object.js";
+import { cancelButton, retryButton, statusBadge } from "./work.js";
+
+const MOST_ENTRIES = 3000;
+
+/** Each outcome's tone and mark, and the heading of those that concern the saga as a whole. */
+const LOOKS = {
+  started: ["second", "•", "Started"],
+  applied: ["good", "✓"],
+  refused: ["bad", "✕"],
+  failed: ["bad", "!"],
+  undone: ["warn", "↺"],
+  fenced: ["plain", "–"],
+  decided: ["second", "•", "Decided to complete"],
+  compensating: ["warn", "•", "Decided to undo"],
+  completed: ["good", "✓", "Completed"],
+  compensated: ["plain", "✓", "Everything is undone"],
+};
+
+export async function sagaPage(type, id) {
+  const [saga, journal] = await Promise.all([
+    request("GET", ["sagas", type, id]),
+    list(["sagas", type, id, "journal"], "entries", MOST_ENTRIES),
+  ]);
+  const entries = journal.rows.toReversed();
+  const start = entries.find((entry) => entry.outcome === "started");
+  return [
+    el("div.row.wrap",
+      el("h1", `${type}/${id}`),
+      statusBadge(saga.status),
+      el("div.row.end",
+        saga.stalled && retryButton(type, id),
+        saga.status === "running" && cancelButton(type, id))),
+    saga.stalled && el("p.banner.warn", el("strong", "Stalled: "), saga.stalled),
+    el("div.columns.wide-first.top",
+      card("Timeline", start && muted(`Started ${instant(start.time)} UTC`),
+        journal.next && muted(`Only the last ${count(MOST_ENTRIES)} entries are shown.`),
+        entries.length === 0
+          ? empty("Its journal has expired.")
+          : el("ol.timeline", entries.map((entry) => event(entry, entries[0].time)), waiting(saga))),
+      el("div.stack",
+        start && card("Input", "", json(start.body)),
+        saga.result != null && card("Result", "", json(saga.result)))),
+  ];
+}
+
+const item = (time, tone, mark, ...content) =>
+  el("li", el("time", time), el(`span.mark.${tone}`, mark), el("div", content));
+
+function event(entry, since) {
+  const [tone, mark, heading] = LOOKS[entry.outcome] ?? ["plain", "•"];
+  const title = heading
+    ? el("strong", heading)
+    : [el("strong", entry.message), party(entry.sender), badge(tone, entry.outcome)];
+  return item(`+${duration(entry.time - since)}`, tone, mark,
+    el("div.row.wrap", title),
+    entry.reason && el("p.reason", entry.reason),
+    !heading && el("p", inline(entry.body), entry.result != null && [" → ", inline(entry.result)]));
+}
+
+function waiting({ status, step }) {
+  if (status !== "running" && status !== "compensating") return null;
+  const what = status === "running" ? `Waiting for ${step ?? "a step"}` : "Waiting for undos";
+  return item("now", "plain", "…", el("strong", what));
+}
