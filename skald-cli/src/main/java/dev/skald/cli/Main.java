@@ -7,6 +7,7 @@ import dev.skald.cli.local.Release;
 import dev.skald.cli.local.RenewCommand;
 import dev.skald.cli.local.UpCommand;
 import dev.skald.cli.local.UpgradeCommand;
+import dev.skald.cli.project.NewCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -30,6 +31,7 @@ public final class Main {
   public static CommandLine commandLine(Example example, List<Class<?>> more) {
     CommandLine root =
         new CommandLine(new Main())
+            .addSubcommand(new NewCommand())
             .addSubcommand(new InitCommand(example))
             .addSubcommand(new UpCommand(example))
             .addSubcommand(new DownCommand())
@@ -50,7 +52,7 @@ public final class Main {
       CommandLine.UnmatchedArgumentException.printSuggestions(e, command.getErr());
       command.getErr().println("See: " + command.getCommandSpec().qualifiedName() + " --help");
     }
-    return CommandLine.ExitCode.USAGE;
+    return command.getCommandSpec().exitCodeOnInvalidInput();
   }
 
   /** Mistakes and the machine's refusals get one line. Anything else is a bug, and gets a trace. */
@@ -66,7 +68,7 @@ public final class Main {
           case null, default -> throw e;
         };
     command.getErr().println("skald: " + message);
-    return CommandLine.ExitCode.SOFTWARE;
+    return command.getCommandSpec().exitCodeOnExecutionException();
   }
 
   static final class Version implements CommandLine.IVersionProvider {

@@ -168,6 +168,7 @@ final class ClusterOptions {
     require(
         !folder.toAbsolutePath().toString().contains(File.pathSeparator),
         "Java can't load code from a folder with " + File.pathSeparator + " in its path");
+    require(basePort() > 0, "--port must be a port number, from 1");
     require(classpath == null || mainClass != null, "--classpath needs --main");
     require(!tlsByProxy || separateHosts(), "--tls-by-proxy needs --hosts");
     require(

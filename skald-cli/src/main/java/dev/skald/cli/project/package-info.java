@@ -1,0 +1,2 @@
+/** Writes a new user's first project. */
+package dev.skald.cli.project;

@@ -1,0 +1,112 @@
+package dev.skald.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.json.Json;
+import dev.skald.node.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** What {@code skald init} writes and refuses. No node runs here. */
+class InitTest {
+  @TempDir Path temp;
+
+  @Test
+  void itDescribesTheCluster() throws IOException {
+    Path dir = temp.toRealPath().resolve("c");
+    Cli run =
+        Cli.succeed(
+            "init",
+            "--dir",
+            dir,
+            "--port",
+            20_000,
+            "--provider",
+            "http://127.0.0.1:19999",
+            "--shards",
+            6,
+            "--memory",
+            "1GiB",
+            "--retention",
+            "10m",
+            "--app",
+            "greeting=\"hi\"\n");
+    JsonNode cluster = Json.tree(Files.readAllBytes(dir.resolve("cluster.json")));
+    JsonNode last = cluster.path("nodes").path(2);
+    assertThat(cluster.path("provider").isNull()).isTrue();
+    assertThat(last.path("http").asString()).isEqualTo("http://127.0.0.1:20030");
+    assertThat(last.path("command").toString()).contains("\"-Xmx1024m\"");
+    assertThat(Path.of(last.path("dataDir").asString())).isDirectory().startsWith(dir);
+
+    NodeConfig config = NodeConfig.load(Path.of(last.path("config").asString()));
+    assertThat(config.shards()).isEqualTo(6);
+    assertThat(config.retention()).hasMinutes(10);
+    assertThat(config.app("greeting")).isEqualTo("\"hi\"\n");
+
+    assertThat(run.out()).doesNotContain(cluster.path("token").asString());
+    assertThat(cluster.path("adminToken").asString())
+        .isNotEmpty()
+        .isNotEqualTo(cluster.path("token").asString());
+    assertThat(Files.getPosixFilePermissions(dir.resolve("cluster.json")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+
+    assertThat(Cli.run("init", "--dir", dir).err()).contains("already holds a cluster");
+    assertThat(Cli.run("up", "--dir", dir, "--nodes", 5).err()).contains("--nodes 3, not 5");
+  }
+
+  @Test
+  void nodesOnSeparateMachinesUseHttpsAndAreNotStartedHere() throws IOException {
+    Cli.succeed(
+        "init", "--dir", temp, "--hosts", "a.test,b.test,c.test", "--provider", "https://pay.test");
+    assertThat(Files.readString(temp.resolve("cluster.json"))).contains("https://b.test:9020");
+    assertThat(Cli.run("up", "--dir", temp).err()).contains("their own machines");
+  }
+
+  @Test
+  void anEditedClusterFileIsReadOrExplained() throws IOException {
+    Cli.succeed("init", "--dir", temp, "--nodes", 1);
+    Path file = temp.resolve("cluster.json");
+    String clean = Files.readString(file);
+    Files.writeString(file, "\uFEFF" + clean.replace("\n", "\r\n"));
+    assertThat(Cli.succeed("down", "--dir", temp).out()).contains("Nothing");
+    Files.writeString(file, clean.replace("\"token\"", "\"Token\""));
+    assertThat(Cli.run("down", "--dir", temp).err())
+        .contains("cluster.json", "\"Token\" is unknown");
+    Files.writeString(file, clean.replace("\"version\" : 1", "\"version\" : 2"));
+    assertThat(Cli.run("down", "--dir", temp).err()).contains("reads only");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--nodes 2, at least three",
+    "--nodes 0, at least three",
+    "--nodes many, --nodes",
+    "--port 65530, port",
+    "--port 0, port",
+    "--provider pay.test, --provider must be a URL",
+    "--memory lots, memory",
+    "--retention -1h, retention",
+    "--shards 0, shards",
+    "--set colour=red, colour",
+    "--main no.Such, no.Such was not found",
+    "--main a.B --classpath missing.jar, missing.jar",
+    "--hosts a.test, needs --provider"
+  })
+  void aMistakeIsExplainedAndLeavesNoFiles(String options, String message) {
+    Cli run =
+        Cli.run(
+            Stream.concat(Stream.of("init", "--dir", temp), Stream.of(options.split(" ")))
+                .toArray());
+    assertThat(run.exit()).isNotZero();
+    assertThat(run.err()).startsWith("skald: ").contains(message).doesNotContain("\tat ");
+    assertThat(temp).isEmptyDirectory();
+  }
+}
