@@ -1,0 +1,100 @@
+package dev.skald.node.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.core.port.Log;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeStorageTest {
+  private final TestLoop loop = new TestLoop();
+  @TempDir Path data;
+
+  @BeforeEach
+  void format() {
+    NodeStorage.format(data, "c", 1, List.of(0));
+  }
+
+  @Test
+  void theLogIsTrimmedAndSurvivesARestart() throws IOException {
+    try (NodeStorage storage = open(true)) {
+      Log log = storage.openLog(0, loop.loop);
+      log.saveTerm(3, 2);
+      for (long index = 2; index <= 600; index++) {
+        append(log, index, 50_001);
+        log.release(index, index);
+      }
+      append(log, 601, Log.MAX_PAYLOAD);
+    }
+    try (NodeStorage storage = open(true)) {
+      Log log = storage.openLog(0, loop.loop);
+      assertThat(List.of(log.term(), log.vote())).containsExactly(3, 2);
+      assertThat(log.firstIndex()).isGreaterThan(300);
+      assertThat(log.committedIndex()).isEqualTo(600);
+      List<Log.Entry> entries = loop.await(done -> log.read(601, 1, done));
+      assertThat(entries.getFirst().payload()).isEqualTo(Rows.value(601, Log.MAX_PAYLOAD));
+    }
+    assertThat(Folders.names(data.resolve("log"))).hasSizeLessThan(25);
+    assertThat(data.resolve("scratch")).isEmptyDirectory();
+  }
+
+  @Test
+  void damageToTheLastEntryIsNotTakenForATornWrite() throws IOException {
+    try (NodeStorage storage = open(true)) {
+      Log log = storage.openLog(0, loop.loop);
+      append(log, 2, 100);
+      append(log, 3, 100);
+    }
+    Path segment = data.resolve("log/000000000002.log");
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[3 * 4096 + 80] ^= 1;
+    Files.write(segment, bytes);
+    assertThatThrownBy(() -> open(true)).hasMessageContaining("000000000002.log is damaged");
+    try (NodeStorage storage = open(false)) {
+      assertThat(storage.openLog(0, loop.loop).lastIndex()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void anEmptiedFolderIsALostDisk() throws IOException {
+    for (String name : Folders.names(data)) {
+      Folders.delete(data.resolve(name));
+    }
+    try (NodeStorage storage = open(false)) {
+      assertThat(storage.openLog(0, loop.loop).lastIndex()).isZero();
+    }
+  }
+
+  @Test
+  void theWrongFolderIsRefused() throws IOException {
+    assertThatThrownBy(() -> NodeStorage.open(data, "d", 1, false, 0, 0))
+        .hasMessageContaining("another cluster");
+    assertThatThrownBy(() -> NodeStorage.open(data, "c", 2, false, 0, 0))
+        .hasMessageContaining("another node");
+    assertThatThrownBy(() -> NodeStorage.format(data, "c", 1, List.of(0)))
+        .hasMessageContaining("already holds");
+    NodeStorage first = open(false);
+    assertThatThrownBy(() -> open(false)).hasMessageContaining("in use");
+    first.close();
+    Path identity = data.resolve("identity.properties");
+    Files.writeString(identity, Files.readString(identity).replace("format=1", "format=2"));
+    assertThatThrownBy(() -> open(false)).hasMessageContaining("has format 2");
+    Files.delete(identity);
+    assertThatThrownBy(() -> open(false)).hasMessageContaining("has data but no");
+  }
+
+  private NodeStorage open(boolean onlyCopy) {
+    return NodeStorage.open(data, "c", 1, onlyCopy, 16 << 20, 8 << 20);
+  }
+
+  private void append(Log log, long index, int size) {
+    log.append(new Log.Entry(index, 3, 3, Rows.value(index, size)), index - 1);
+    loop.runUntil(() -> log.synced() == log.written());
+  }
+}

@@ -1,0 +1,128 @@
+package dev.skald.node.storage;
+
+import static dev.skald.node.storage.Rows.journalKey;
+import static dev.skald.node.storage.Rows.key;
+import static dev.skald.node.storage.Rows.value;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Storage;
+import dev.skald.core.port.Store;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksStoreTest extends StoreContract {
+  @TempDir Path data;
+  private NodeStorage storage;
+  private boolean onlyCopy;
+
+  @Override
+  Storage start() {
+    stop();
+    storage = NodeStorage.open(data, "c", 0, onlyCopy, 16 << 20, 16 << 20);
+    return storage;
+  }
+
+  @Override
+  void damage() throws IOException {
+    stop();
+    Path largest = tables().stream().max(Comparator.comparingLong(p -> p.toFile().length())).get();
+    byte[] bytes = Files.readAllBytes(largest);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(largest, bytes);
+    restart();
+  }
+
+  @AfterEach
+  void stop() {
+    if (storage != null) {
+      storage.close();
+    }
+  }
+
+  @Test
+  void aMissingFileEmptiesTheStoreUnlessItIsTheOnlyCopy() throws IOException {
+    for (String name : List.of("CURRENT", ".sst")) {
+      fill();
+      stop();
+      Path folder = data.resolve("stores/0");
+      Files.delete(name.equals("CURRENT") ? folder.resolve(name) : tables().getFirst());
+      onlyCopy = true;
+      assertThatThrownBy(this::restart).hasMessageContaining("no peer to repair it");
+      onlyCopy = false;
+      restart();
+      assertThat(store.position()).isEqualTo(Position.NONE);
+      assertThat(data.resolve("stores/0.damaged")).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void anInstallCutShortByACrashIsFinishedAtTheNextStart() throws IOException {
+    fill();
+    stop();
+    Files.move(data.resolve("stores/0"), data.resolve("stores/1.next"));
+    restart();
+    assertThat(peer.get(key(4, 7))).isEqualTo(value(7, 100));
+  }
+
+  @Test
+  void aSnapshotMayNameOnlyAStoresFiles() {
+    Store.Import arriving = store.beginImport(List.of(new Store.Part("../../stray", 1)));
+    assertThat(loop.<Boolean>await(done -> arriving.append(0, new byte[1], done))).isFalse();
+    assertThat(loop.<Boolean>await(arriving::install)).isFalse();
+    assertThat(data.resolve("stray")).doesNotExist();
+    assertThat(loop.<Boolean>await(store.beginImport(List.of())::install)).isFalse();
+  }
+
+  @Test
+  void aCheckpointThatCantBeWrittenIsTriedUntilItCan() throws Exception {
+    Path scratch = data.resolve("scratch");
+    Files.delete(scratch);
+    Files.createFile(scratch);
+    boolean[] done = {false};
+    Rows rows = new Rows().put(key(4, 1), value(1, 8));
+    store.checkpoint(rows, new Position(1, 1), 0, () -> done[0] = true);
+    for (int waits = 0; waits < 6000 && store.trouble() == null; waits++) {
+      Thread.sleep(10);
+    }
+    assertThat(store.trouble()).contains("can't be written");
+    Files.move(scratch, data.resolve("obstacle"));
+    Files.createSymbolicLink(scratch, Files.createDirectory(data.resolve("room")));
+    loop.runUntil(() -> done[0]);
+    assertThat(store.trouble()).isNull();
+    assertThat(store.get(key(4, 1))).isNotNull();
+  }
+
+  @Test
+  void aQuietShardsJournalFilesAreJoinedAndStillExpire() throws IOException {
+    for (int round = 0; round < 100; round++) {
+      Rows rows = new Rows().put(journalKey(1, round), value(1000 + round, 100));
+      save(store, rows.put(journalKey(2, round), value(NEVER, 100)), 0);
+    }
+    stop();
+    assertThat(tables()).hasSizeLessThan(120);
+    restart();
+    save(store, new Rows(), 1050);
+    assertThat(store.get(journalKey(1, 50))).isNotNull();
+    save(store, new Rows(), 2000);
+    for (int round = 0; round < 100; round++) {
+      assertThat(store.get(journalKey(1, round))).isNull();
+      assertThat(store.get(journalKey(2, round))).isNotNull();
+    }
+  }
+
+  private List<Path> tables() throws IOException {
+    Path folder = data.resolve("stores/0");
+    return Folders.names(folder).stream()
+        .filter(n -> n.endsWith(".sst"))
+        .map(folder::resolve)
+        .toList();
+  }
+}

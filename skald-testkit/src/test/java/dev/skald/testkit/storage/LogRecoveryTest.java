@@ -1,0 +1,255 @@
+package dev.skald.testkit.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Storage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+/** Whatever happens, each replica's log comes back as some prefix of what was written to it. */
+class LogRecoveryTest {
+  private static final List<Integer> SHARDS = List.of(0, 1, 2);
+
+  @Property(tries = 500)
+  void crashesLoseNothingSynced(@ForAll long seed) {
+    new Run(seed, false).go();
+  }
+
+  @Property(tries = 500)
+  void damageLeavesAPrefix(@ForAll long seed) {
+    new Run(seed, true).go();
+  }
+
+  private static final class Struck extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** A log's contents after some write. Entries are never changed, so they are shared. */
+  private record State(int term, int vote, long first, List<Log.Entry> entries, long committed) {
+    long last() {
+      return first + entries.size() - 1;
+    }
+
+    Log.Entry at(long index) {
+      return entries.get((int) (index - first));
+    }
+
+    State with(Log.Entry entry, long nowCommitted) {
+      boolean joins = entry.index() > first && entry.index() <= last() + 1;
+      List<Log.Entry> kept =
+          new ArrayList<>(joins ? entries.subList(0, (int) (entry.index() - first)) : List.of());
+      kept.add(entry);
+      return new State(
+          term, vote, joins ? first : entry.index(), kept, Math.max(committed, nowCommitted));
+    }
+  }
+
+  private static final class Model {
+    /** Every state that the disk has been through, the last being the current one. */
+    final List<State> history = new ArrayList<>();
+
+    Log log;
+    long released;
+
+    /** False once a restart fitted two states that differ only in a commit beyond their end. */
+    boolean committedKnown = true;
+
+    State now() {
+      return history.getLast();
+    }
+
+    int lastSynced() {
+      return history.size() - 1 - (int) (log.written() - log.synced());
+    }
+  }
+
+  private static final class Run {
+    final VirtualLoop time = new VirtualLoop();
+    final Random random;
+    final SimStorage disk;
+    final boolean damage;
+    final List<Model> models = new ArrayList<>();
+
+    Run(long seed, boolean damage) {
+      this.random = new Random(seed);
+      this.damage = damage;
+      disk = new SimStorage(time, new SplittableRandom(seed), 4096);
+      disk.format(SHARDS);
+      Storage storage = disk.start(true);
+      for (int shard : SHARDS) {
+        Model model = new Model();
+        State founded = new State(1, Log.NO_VOTE, 1, List.of(), 0);
+        model.history.add(new State(0, Log.NO_VOTE, 1, List.of(), 0));
+        model.history.add(founded);
+        model.history.add(founded.with(new Log.Entry(1, 1, 0, new byte[0]), 0));
+        model.log = storage.openLog(shard, time.loop);
+        models.add(model);
+      }
+    }
+
+    void go() {
+      for (int life = 0; life < 6; life++) {
+        strikeAfter(random.nextInt(400));
+        try {
+          for (int steps = random.nextInt(200); steps > 0; steps--) {
+            step(models.get(random.nextInt(models.size())));
+          }
+        } catch (Struck expected) {
+          // The process died between two changes to the disk.
+        }
+        restart();
+      }
+    }
+
+    void strikeAfter(int changes) {
+      int[] left = {changes};
+      disk.logDisk().beforeChange =
+          () -> {
+            if (left[0]-- == 0) {
+              throw new Struck();
+            }
+          };
+    }
+
+    void step(Model model) {
+      State now = model.now();
+      int choice = random.nextInt(100);
+      if (choice < 50) {
+        append(model, now.last() + 1);
+      } else if (choice < 55) {
+        append(model, Math.max(model.released + 1, now.last() - random.nextInt(12)));
+      } else if (choice < 56) {
+        append(model, now.last() + 2 + random.nextInt(5));
+      } else if (choice < 57) {
+        model.log.clear();
+        model.history.add(new State(now.term(), now.vote(), 1, List.of(), now.committed()));
+        model.released = 0;
+      } else if (choice < 61) {
+        int vote = random.nextInt(3);
+        model.log.saveTerm(now.term() + 1, vote);
+        model.history.add(
+            new State(now.term() + 1, vote, now.first(), now.entries(), now.committed()));
+      } else if (choice < 72) {
+        model.released = Math.max(model.released, now.last() - random.nextInt(4));
+        model.log.release(model.released, random.nextBoolean() ? 0 : model.released);
+      } else if (choice < 74) {
+        disk.setFull(random.nextInt(4) == 0);
+      } else if (choice < 79) {
+        readAndCompare(model);
+      } else {
+        time.run(random.nextInt(10) == 0 ? 600_000 : random.nextInt(2000));
+      }
+      assertThat(model.log.lastIndex()).isEqualTo(model.now().last());
+      assertThat(model.log.firstIndex()).isLessThanOrEqualTo(model.log.lastIndex() + 1);
+      assertThat(model.log.firstIndex()).isGreaterThanOrEqualTo(model.now().first());
+    }
+
+    void append(Model model, long index) {
+      byte[] payload = new byte[random.nextInt(20) == 0 ? 1500 : 8 + random.nextInt(100)];
+      random.nextBytes(payload);
+      Log.Entry entry = new Log.Entry(index, model.now().term(), random.nextInt(9), payload);
+      model.log.append(entry, index - 1);
+      model.history.add(model.now().with(entry, index - 1));
+    }
+
+    /** A read never gives an entry that has been replaced, however the two cross. */
+    void readAndCompare(Model model) {
+      model.log.read(
+          Math.max(1, model.now().last() - random.nextInt(10)),
+          random.nextInt(500),
+          entries -> entries.forEach(e -> assertThat(same(e, model.now().at(e.index()))).isTrue()));
+    }
+
+    void restart() {
+      List<Integer> synced = models.stream().map(Model::lastSynced).toList();
+      time.dropEvents();
+      disk.setFull(false);
+      if (random.nextBoolean()) {
+        disk.powerLoss();
+      }
+      if (damage && random.nextBoolean()) {
+        disk.damageLog();
+      }
+      // A flip among checkpointed entries lies unnoticed until they are needed again.
+      boolean flipped = disk.holdsDamage();
+      Storage storage = startDespiteStrikes();
+      for (int shard : SHARDS) {
+        Model model = models.get(shard);
+        model.log = storage.openLog(shard, time.loop);
+        recognize(model, flipped ? 0 : synced.get(shard));
+      }
+      // What a restart has shown must be durable.
+      if (random.nextInt(4) == 0 && !flipped) {
+        disk.powerLoss();
+        restart();
+      }
+    }
+
+    Storage startDespiteStrikes() {
+      strikeAfter(random.nextInt(6));
+      try {
+        return disk.start(!damage);
+      } catch (Struck expected) {
+        disk.powerLoss();
+        return startDespiteStrikes();
+      } finally {
+        disk.logDisk().beforeChange = () -> {};
+      }
+    }
+
+    /** Finds the recovered state in the history, at or after {@code atLeast}, and goes on there. */
+    void recognize(Model model, int atLeast) {
+      Log log = model.log;
+      List<Log.Entry> held = new ArrayList<>();
+      for (long index = log.firstIndex(); index <= log.lastIndex(); index++) {
+        log.read(index, 0, entries -> held.add(entries.isEmpty() ? null : entries.getFirst()));
+      }
+      long first = log.firstIndex();
+      time.settle();
+      held.removeIf(entry -> entry == null);
+      int found = model.history.size() - 1;
+      while (found >= atLeast && !matches(model.history.get(found), model, held)) {
+        found--;
+      }
+      assertThat(found).as("a state that was written").isGreaterThanOrEqualTo(atLeast);
+      State state = model.history.get(found);
+      model.committedKnown &=
+          model.history.subList(atLeast, found).stream()
+              .noneMatch(
+                  twin -> twin.committed() != state.committed() && matches(twin, model, held));
+      if (!damage && atLeast == model.history.size() - 1) {
+        long needed = Math.max(state.first(), model.released + 1);
+        assertThat(first).as("nothing unreleased is trimmed").isLessThanOrEqualTo(needed);
+        assertThat(held.stream().filter(entry -> entry.index() >= needed).count())
+            .isEqualTo(Math.max(0, state.last() - needed + 1));
+      }
+      model.history.subList(found + 1, model.history.size()).clear();
+      model.released = Math.max(Math.min(model.released, state.last()), log.firstIndex() - 1);
+      log.release(model.released, 0);
+    }
+
+    static boolean matches(State state, Model model, List<Log.Entry> held) {
+      Log log = model.log;
+      return state.term() == log.term()
+          && state.vote() == log.vote()
+          && state.last() == log.lastIndex()
+          && state.first() <= log.firstIndex()
+          && (!model.committedKnown
+              || Math.min(state.committed(), state.last()) == log.committedIndex())
+          && held.stream()
+              .allMatch(e -> e.index() >= state.first() && same(e, state.at(e.index())));
+    }
+
+    static boolean same(Log.Entry a, Log.Entry b) {
+      return a.term() == b.term()
+          && a.previousTerm() == b.previousTerm()
+          && Arrays.equals(a.payload(), b.payload());
+    }
+  }
+}

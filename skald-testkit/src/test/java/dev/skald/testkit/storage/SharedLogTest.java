@@ -1,0 +1,175 @@
+package dev.skald.testkit.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.core.log.Disk;
+import dev.skald.core.port.DamagedException;
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Storage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SharedLogTest {
+  private static final int RETAINED = 16 << 10;
+
+  private final VirtualLoop time = new VirtualLoop();
+  private final SimStorage disk = new SimStorage(time, new SplittableRandom(1), RETAINED);
+  private Log busy;
+  private Log idle;
+
+  @BeforeEach
+  void format() {
+    disk.format(List.of(0, 1));
+    start(true);
+  }
+
+  @Test
+  void aFormattedLogHasItsFirstEntryAndALostOneHasNothing() {
+    assertThat(List.of(busy.term(), busy.vote())).containsExactly(1, Log.NO_VOTE);
+    assertThat(List.of(busy.firstIndex(), busy.lastIndex())).containsExactly(1L, 1L);
+    disk.wipe();
+    start(false);
+    assertThat(List.of(busy.term(), busy.vote())).containsExactly(0, Log.NO_VOTE);
+    assertThat(List.of(busy.firstIndex(), busy.lastIndex())).containsExactly(1L, 0L);
+  }
+
+  @Test
+  void oneSyncWakesALoopOnce() {
+    append(busy, 1);
+    time.wakeUps = 0;
+    for (int index = 3; index < 6; index++) {
+      busy.append(new Log.Entry(index, 1, 1, new byte[10]), 0);
+      idle.saveTerm(index, 0);
+    }
+    time.settle();
+    assertThat(time.wakeUps).isOne();
+    assertThat(busy.synced()).isEqualTo(busy.written());
+    assertThat(idle.synced()).isEqualTo(idle.written());
+  }
+
+  @Test
+  void anIdleShardIsAskedToCheckpointAndKeepsItsVoteThroughTrimming() {
+    idle.saveTerm(7, 2);
+    appendAndRelease(200, Long.MAX_VALUE);
+    assertThat(busy.firstIndex()).isOne();
+    assertThat(idle.wantsCheckpoint()).isTrue();
+    assertThat(busy.wantsCheckpoint()).isFalse();
+
+    idle.release(1, 1);
+    time.settle();
+    assertThat(idle.wantsCheckpoint()).isFalse();
+    assertThat(busy.firstIndex()).isGreaterThan(100);
+    disk.powerLoss();
+    start(true);
+    assertThat(List.of(idle.term(), idle.vote())).containsExactly(7, 2);
+    assertThat(List.of(idle.firstIndex(), idle.lastIndex())).containsExactly(2L, 1L);
+  }
+
+  @Test
+  void wantedEntriesGetALargerAllowanceThatIsStillBounded() throws IOException {
+    idle.release(1, 1);
+    appendAndRelease(1000, Long.MAX_VALUE);
+    long usual = busy.lastIndex() - busy.firstIndex();
+    assertThat(bytesOnDisk()).isLessThan(2 * RETAINED);
+    appendAndRelease(1000, 0);
+    assertThat(busy.lastIndex() - busy.firstIndex()).isBetween(3 * usual, 6 * usual);
+    assertThat(bytesOnDisk()).isLessThan(5 * RETAINED);
+    start(true);
+    assertThat(read(busy, busy.firstIndex())).hasSizeGreaterThan((int) (3 * usual));
+  }
+
+  @Test
+  void aFullDiskStallsWritesUntilThereIsRoom() {
+    append(busy, 3);
+    disk.setFull(true);
+    long before = busy.synced();
+    append(busy, 50);
+    assertThat(busy.synced()).isEqualTo(before);
+    assertThat(busy.trouble()).contains("No space left");
+    disk.setFull(false);
+    time.settle();
+    assertThat(busy.trouble()).isNull();
+    disk.powerLoss();
+    start(true);
+    assertThat(read(busy, 1)).hasSize(54);
+  }
+
+  @Test
+  void damageStopsTheOnlyCopyAndShortensAnyOther() throws IOException {
+    append(busy, 40);
+    disk.crash();
+    Disk.File file = disk.logDisk().open("000000000004.log");
+    file.write(512, ByteBuffer.allocate(64).put(0, (byte) 1));
+    List<String> names = disk.logDisk().list();
+    assertThatThrownBy(() -> disk.start(true)).isInstanceOf(DamagedException.class);
+    assertThat(disk.logDisk().list()).isEqualTo(names);
+
+    start(false);
+    assertThat(busy.lastIndex()).isBetween(2L, 20L);
+    assertThat(read(busy, 1)).hasSize((int) busy.lastIndex());
+    append(busy, 1);
+    long last = busy.lastIndex();
+    start(true);
+    assertThat(busy.lastIndex()).isEqualTo(last);
+  }
+
+  @Test
+  void noFlippedBitSilentlyShortensAQuietLog() {
+    append(busy, 12);
+    SimStorage.Image sound = disk.copy();
+    int refused = 0;
+    for (int flips = 0; flips < 2000; flips++) {
+      disk.restore(sound);
+      disk.damageLog();
+      try {
+        start(true);
+        assertThat(read(busy, 1)).hasSize(13);
+      } catch (DamagedException expected) {
+        refused++;
+      }
+    }
+    assertThat(refused).isGreaterThan(500);
+  }
+
+  private void start(boolean onlyCopy) {
+    Storage storage = disk.start(onlyCopy);
+    busy = storage.openLog(0, time.loop);
+    idle = storage.openLog(1, time.loop);
+  }
+
+  private void append(Log log, int entries) {
+    for (int i = 0; i < entries; i++) {
+      log.append(new Log.Entry(log.lastIndex() + 1, 1, 1, new byte[200]), 0);
+      time.settle();
+    }
+  }
+
+  private void appendAndRelease(int entries, long wanted) {
+    for (int i = 0; i < entries; i++) {
+      append(busy, 1);
+      busy.release(busy.lastIndex(), wanted);
+    }
+    time.settle();
+  }
+
+  private List<Log.Entry> read(Log log, long from) {
+    List<Log.Entry> entries = new ArrayList<>();
+    log.read(from, Integer.MAX_VALUE, entries::addAll);
+    time.settle();
+    return entries;
+  }
+
+  private long bytesOnDisk() throws IOException {
+    long bytes = 0;
+    for (String name : disk.logDisk().list()) {
+      bytes += name.endsWith(".log") ? disk.logDisk().open(name).size() : 0;
+    }
+    return bytes;
+  }
+}
