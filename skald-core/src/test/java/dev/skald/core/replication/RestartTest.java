@@ -40,6 +40,26 @@ class RestartTest {
   }
 
   @Test
+  void anOldDiskDoesNotHelpADeposedLeaderCommit() {
+    Machine.Backup old = group.machine(2).backUp();
+    group.isolate(0);
+    group.run(1).replica.suspect(0);
+    group.run(2).replica.suspect(0);
+    group.await(200, () -> group.run(1).leads());
+    group.commit(5, 8);
+    group.cut[0][2] = group.cut[2][0] = false;
+    group.lose = packet -> packet.from() == 1 && !(packet.message() instanceof Report);
+    group.restart(2, old);
+    group.pass(5);
+
+    assertThat(group.run(0).propose(8)).as("node 0 has not yet heard of term 3").isTrue();
+    group.pass(50);
+
+    assertThat(group.run(0).applied.index()).isEqualTo(2);
+    assertThat(group.run(0).leads()).isFalse();
+  }
+
+  @Test
   void takesNoPartUntilBothPeersHaveAnswered() {
     group.kill(2);
     group.kill(1);
