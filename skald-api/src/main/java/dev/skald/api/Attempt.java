@@ -1,6 +1,7 @@
 package dev.skald.api;
 
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
 /** One try at an {@link Action}. */
@@ -13,4 +14,22 @@ public interface Attempt {
 
   /** Runs code that blocks on a virtual thread, which is interrupted at the time-out. */
   <T> CompletionStage<T> blocking(Callable<T> work);
+
+  /** Turns a response into an action's result. */
+  interface Reader<T> {
+    T read(Http.Response response) throws Refusal;
+  }
+
+  /** Sends a request, and gives what {@code reader} makes of the response, or what it throws. */
+  default <T> CompletionStage<T> http(Http.Request request, Reader<T> reader) {
+    return http(request)
+        .thenCompose(
+            response -> {
+              try {
+                return CompletableFuture.completedStage(reader.read(response));
+              } catch (Refusal refusal) {
+                return CompletableFuture.failedStage(refusal);
+              }
+            });
+  }
 }

@@ -45,6 +45,11 @@ public final class Address {
     return out.raw(encoded);
   }
 
+  /** The bytes that it takes to store. */
+  public int size() {
+    return encoded.length;
+  }
+
   public String type() {
     return type;
   }

@@ -25,6 +25,8 @@ public record Request(
   /** The most bytes in a body, a message, a result or an object's state. */
   public static final int MAX_BODY = 1 << 20;
 
+  private static final int MAX_NAMES = 4096;
+
   /** Sent by position: add only at the end. */
   public enum Op {
     /** Runs the handler {@code name}. Answers 412 if {@code after} has not been handled. */
@@ -39,7 +41,10 @@ public record Request(
     JOURNAL,
     /** Starts a saga, and waits {@code number} milliseconds for its end. Answers as SAGA does. */
     START,
-    /** Gives {@code {"status", "result"?, "step"?, "reason"?, "stalled"?}}. */
+    /**
+     * Gives {@code {"status", "result"?, "step"?, "reason"?, "stalled"?}}, after waiting as START
+     * does.
+     */
     SAGA,
     /** Gives a saga the signal {@code name}. Answers as SAGA does. */
     SIGNAL,
@@ -59,8 +64,8 @@ public record Request(
      */
     RUNNING,
     /**
-     * Gives {@code {"stalled": [{"type", "key", "what", "reason", "since", "failures"}], "next"}}
-     * for the shard {@code key}, paged as RUNNING is.
+     * Gives {@code {"stalled": [{"type", "key", "what", "call"?, "reason", "since", "failures"}],
+     * "next"}} for the shard {@code key}, paged as RUNNING is.
      */
     STALLED
   }
@@ -114,5 +119,27 @@ public record Request(
   /** Whether sending it twice does no more than sending it once. */
   public boolean repeatable() {
     return op != Op.CALL || !idempotencyKey.isEmpty();
+  }
+
+  /** How long it may wait for a saga to end. */
+  public int waitMillis() {
+    return op == Op.START || op == Op.SAGA ? number : 0;
+  }
+
+  /** Throws IllegalArgumentException if a part of it is beyond the limits. */
+  void check() {
+    Address.checkKey("The key", key);
+    if (!idempotencyKey.isEmpty()) {
+      Address.checkKey("The idempotency key", idempotencyKey);
+    }
+    if (type.length() + name.length() + after.length() + trace.length() > MAX_NAMES) {
+      throw new IllegalArgumentException("The type, the handler or the cursor is too long");
+    }
+    if (body.length > MAX_BODY || number < 0) {
+      throw new IllegalArgumentException(
+          "The body may have up to "
+              + MAX_BODY
+              + " bytes, and a wait or a limit can't be negative");
+    }
   }
 }

@@ -95,6 +95,12 @@ public final class Input {
     return length == 0 ? Bytes.EMPTY : Arrays.copyOfRange(bytes, from, at);
   }
 
+  /** All that is left, as a buffer of its own. */
+  public Output copyRest() {
+    int length = remaining();
+    return new Output(length).raw(bytes, skip(length), length);
+  }
+
   /** Passes over {@code length} bytes, and returns where they start. */
   public int skip(int length) {
     require(length);

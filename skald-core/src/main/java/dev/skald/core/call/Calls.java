@@ -1,0 +1,272 @@
+package dev.skald.core.call;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.core.channel.StepKey;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Counters;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.Troubles;
+import dev.skald.core.json.Codec;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.ServiceModel;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Request;
+import dev.skald.core.state.DueQueue;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Runs a shard's calls to the outside. Every attempt waits for a commit: the first for its mark, so
+ * that an unmarked call is known not to have been made, and any other to prove that we still lead.
+ */
+public final class Calls {
+  /** A call is shown as stalled from this many failures. */
+  private static final int STALLED_FAILURES = 3;
+
+  private static final long EXPIRED_RECHECK_MILLIS = 60_000;
+  private static final long DEADLINE_CHECK_MILLIS = 200;
+
+  /** Hears what becomes of calls, in the batch that records it. */
+  public interface Listener {
+    void applied(String service, Call call, byte[] result);
+
+    void refused(String service, Call call, String reason);
+
+    void stalled(Call call, String reason);
+  }
+
+  private final Context context;
+  private final Map<String, ServiceQueue> queues = new LinkedHashMap<>();
+  private final Set<Flight> flights = new LinkedHashSet<>();
+  private final ArrayDeque<Flight> ended = new ArrayDeque<>();
+  private int leaderChanges;
+  private long nextDeadlineCheck;
+
+  public Calls(Context context) {
+    this.context = context;
+    leaderChanges = context.env.leaders().changes();
+    nextDeadlineCheck = context.loop.millis();
+    context
+        .rows
+        .keys(Table.SERVICE.key(), Integer.MAX_VALUE)
+        .forEach(key -> queue(key.from(1).string()));
+  }
+
+  private ServiceQueue queue(String service) {
+    return queues.computeIfAbsent(service, name -> new ServiceQueue(context, name));
+  }
+
+  /** Queues a call, and returns the ticket that {@link #drop} needs. */
+  public long add(String service, Call call) {
+    return queue(service).add(call);
+  }
+
+  /** Removes a call if it was certainly never made, and says whether it did. */
+  public boolean drop(String service, long ticket, StepKey key) {
+    DueQueue fresh = queue(service).fresh;
+    Key row = ServiceQueue.keyOf(fresh, ticket, key);
+    boolean unmarked = context.rows.get(row, Call::read) != null;
+    if (unmarked) {
+      fresh.remove(row);
+    }
+    return unmarked;
+  }
+
+  /** How long a new call to this service would wait, roughly. */
+  public long waitMillis(String service) {
+    return queue(service).waitMillis();
+  }
+
+  /** Marks the calls that may go now. They are made once the batch commits. */
+  public void dispatch(Listener listener) {
+    boolean unsettling = leaderChanges != context.env.leaders().changes();
+    leaderChanges = context.env.leaders().changes();
+    for (ServiceQueue queue : queues.values()) {
+      if (unsettling) {
+        queue.trouble();
+      }
+      queue.pacer.refill(context.loop.millis());
+      for (DueQueue from; context.hasRoom() && (from = queue.next()) != null; ) {
+        mark(queue, from, listener);
+      }
+    }
+  }
+
+  private void mark(ServiceQueue queue, DueQueue from, Listener listener) {
+    Key queued = requireNonNull(from.firstDue(context.passed()));
+    Call before = context.rows.require(queued, Call::read);
+    from.remove(queued);
+    if (keyMayExpire(queue, before)) {
+      String reason =
+          "its outcome is unknown, and "
+              + queue.name
+              + " may soon forget its key: look it up there, and resolve it";
+      requeue(
+          queue,
+          before,
+          Math.max(before.failures() + 1, STALLED_FAILURES),
+          EXPIRED_RECHECK_MILLIS,
+          reason,
+          listener);
+      return;
+    }
+    Call call = before.firstAt() == 0 ? before.with(Math.max(1, context.now()), 0) : before;
+    // A stalled call keeps its row, which its trouble points to.
+    Key row =
+        from == queue.marked
+            ? queued
+            : ServiceQueue.keyOf(queue.marked, context.passed(), call.key());
+    queue.marked.addTaken(row, call);
+    queue.changed(before, call);
+    queue.began();
+    Flight flight = new Flight(context, queue, row, call, from == queue.marked, ended::add);
+    flights.add(flight);
+    context.counters.add(Counters.Count.ATTEMPTS, 1);
+    context.afterCommit(flight::launch);
+  }
+
+  private boolean keyMayExpire(ServiceQueue queue, Call call) {
+    ServiceModel model = context.env.catalog().service(queue.name);
+    return call.firstAt() != 0
+        && model != null
+        && context.now() - call.firstAt() >= model.service().keyLifetime().toMillis() / 10 * 9;
+  }
+
+  /** Records how attempts have ended, while the batch has room. */
+  public void settle(Listener listener) {
+    while (!ended.isEmpty() && context.hasRoom()) {
+      Flight flight = ended.remove();
+      ServiceQueue queue = flight.queue;
+      Call call = flight.call;
+      Flight.Ending ending = flight.ending();
+      boolean settled = ending.result() != null || ending.refused();
+      flights.remove(flight);
+      queue.ended();
+      queue.pacer.ended(flight.retry, settled);
+      queue.marked.remove(flight.row);
+      if (settled) {
+        conclude(queue, call, ending.result(), ending.reason(), listener);
+      } else {
+        context.counters.add(Counters.Count.FAILED_ATTEMPTS, 1);
+        long delay =
+            Math.max(ending.waitMillis(), context.backOff(call.failures() + 1, flight.policy()));
+        requeue(queue, call, call.failures() + 1, delay, ending.reason(), listener);
+      }
+    }
+  }
+
+  private void conclude(
+      ServiceQueue queue, Call call, byte @Nullable [] result, String reason, Listener listener) {
+    queue.changed(call, null);
+    if (call.failures() >= STALLED_FAILURES) {
+      context.troubles.clear(call.owner(), Troubles.Kind.CALL, call.idempotencyKey());
+    }
+    if (result != null) {
+      listener.applied(queue.name, call, result);
+    } else {
+      listener.refused(queue.name, call, reason);
+    }
+  }
+
+  private void requeue(
+      ServiceQueue queue,
+      Call before,
+      int failures,
+      long delayMillis,
+      String reason,
+      Listener listener) {
+    Call call = before.with(before.firstAt(), failures);
+    Key row = ServiceQueue.keyOf(queue.marked, context.after(delayMillis), call.key());
+    queue.marked.add(row, call);
+    queue.changed(before, call);
+    if (failures >= STALLED_FAILURES) {
+      String why =
+          (call.purpose() == Call.Purpose.UNDO ? "undo of " : "") + call.action() + ": " + reason;
+      context.troubles.report(
+          call.owner(), Troubles.Kind.CALL, call.idempotencyKey(), why, failures, row.bytes());
+      listener.stalled(call, why);
+    }
+  }
+
+  /** Makes a stalled call due now. */
+  public void retry(Troubles.Trouble trouble) {
+    Key row = new Key(trouble.work());
+    DueQueue marked = queue(row.from(1).string()).marked;
+    if (!marked.isTaken(row)) {
+      Call call = context.rows.require(row, Call::read);
+      Key sooner = ServiceQueue.keyOf(marked, context.passed(), call.key());
+      marked.remove(row);
+      marked.add(sooner, call);
+      context.troubles.report(
+          call.owner(),
+          Troubles.Kind.CALL,
+          trouble.name(),
+          trouble.reason(),
+          trouble.failures(),
+          sooner.bytes());
+    }
+  }
+
+  private record Resolution(boolean applied, @Nullable JsonNode result) {}
+
+  private static final Codec<Resolution> RESOLUTION = Codec.of(Resolution.class);
+
+  /** Settles a stalled call on an operator's word. */
+  public void resolve(Address owner, String idempotencyKey, byte[] body, Listener listener)
+      throws Failure {
+    Troubles.Trouble trouble = context.troubles.find(owner, Troubles.Kind.CALL, idempotencyKey);
+    if (trouble == null) {
+      throw new Failure(404, owner + " has no stalled call with that key");
+    }
+    Key row = new Key(trouble.work());
+    ServiceQueue queue = queue(row.from(1).string());
+    Call call = context.rows.require(row, Call::read);
+    if (queue.marked.isTaken(row)) {
+      throw new Failure(409, "an attempt at that call is under way; try again when it has ended");
+    }
+    Resolution word = context.user.parse(owner, RESOLUTION, body, Request.MAX_BODY).value();
+    byte[] result = null;
+    if (word.applied() && call.purpose() == Call.Purpose.UNDO) {
+      result = Bytes.EMPTY;
+    } else if (word.applied()) {
+      Codec<Object> codec = Flight.actionOf(context, queue.name, call).resultCodec();
+      result = context.user.parse(owner, codec, Json.write(word.result()), Call.MAX_RESULT).json();
+    } else if (!call.mayBeRefused()) {
+      throw new Failure(
+          409,
+          "that call must be applied: retry it, or apply it at the service and resolve it as applied");
+    }
+    queue.marked.remove(row);
+    conclude(queue, call, result, "an operator found that it was not applied", listener);
+  }
+
+  public int inFlight() {
+    return queues.values().stream().mapToInt(ServiceQueue::inFlight).sum();
+  }
+
+  public boolean pacing() {
+    return queues.values().stream().anyMatch(queue -> queue.pacer.recovering());
+  }
+
+  public long nextDue() {
+    return queues.values().stream().mapToLong(ServiceQueue::nextDue).min().orElse(Long.MAX_VALUE);
+  }
+
+  public void tick() {
+    long now = context.loop.millis();
+    if (now >= nextDeadlineCheck) {
+      nextDeadlineCheck = now + DEADLINE_CHECK_MILLIS;
+      flights.forEach(flight -> flight.checkDeadline(now));
+      queues.values().forEach(ServiceQueue::tick);
+    }
+  }
+}

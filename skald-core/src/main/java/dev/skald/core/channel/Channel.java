@@ -1,0 +1,207 @@
+package dev.skald.core.channel;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.routing.Frames;
+import dev.skald.core.routing.Leaders;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending end of one channel. Its row holds the numbers; the rest starts afresh with each
+ * leader.
+ */
+final class Channel implements Row {
+  private static final int PARCEL_BYTES = 32 << 10;
+  private static final int FIRST_WINDOW = 64 << 10;
+  private static final long FIRST_PATIENCE_MILLIS = 400;
+  private static final long LONGEST_PATIENCE_MILLIS = 1000;
+  private static final long REWIND_GAP_MILLIS = 50;
+
+  /** Messages, back to back. */
+  private record Parcel(Output bytes) implements Row {
+    static Parcel read(Input in) {
+      return new Parcel(in.copyRest());
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      out.raw(bytes.array(), 0, bytes.size());
+    }
+
+    @Override
+    public int weight() {
+      return bytes.size();
+    }
+  }
+
+  private final Context context;
+  private final int destination;
+  private final Lane lane;
+  private final Key key;
+
+  // Parcels before `confirmed` are gone, those before `committed` may be sent, and `next` is
+  // unused.
+  private long confirmed;
+  private long committed;
+  private long next;
+  private long backlogBytes;
+
+  private @Nullable Parcel filling;
+  private Key fillingKey;
+  private long fillingBatch;
+
+  /** The sizes of the parcels from {@code confirmed} on that are on their way. */
+  private final ArrayDeque<Integer> sent = new ArrayDeque<>();
+
+  private int sentBytes;
+  private int window = FIRST_WINDOW;
+  private int target = Leaders.NOBODY;
+  private long waitingSince;
+  private long patience = FIRST_PATIENCE_MILLIS;
+  private long rewoundAt;
+
+  Channel(Context context, int destination, Lane lane) {
+    this.context = context;
+    this.destination = destination;
+    this.lane = lane;
+    key = fillingKey = Key.of(Table.CHANNEL.key().i32(destination).u8(lane.ordinal()));
+    rewoundAt = context.loop.millis() - REWIND_GAP_MILLIS;
+    context.rows.get(key, this::restore);
+  }
+
+  private Channel restore(Input in) {
+    confirmed = in.varlong();
+    committed = next = in.varlong();
+    backlogBytes = in.varlong();
+    return this;
+  }
+
+  @Override
+  public void writeTo(Output out) {
+    out.varint(confirmed).varint(next).varint(backlogBytes);
+  }
+
+  long backlogBytes() {
+    return backlogBytes;
+  }
+
+  void post(Envelope envelope) {
+    Parcel parcel = filling;
+    if (parcel == null || fillingBatch != context.rows.batch() || parcel.weight() >= PARCEL_BYTES) {
+      parcel = startParcel();
+    }
+    int before = parcel.weight();
+    envelope.writeTo(parcel.bytes());
+    backlogBytes += parcel.weight() - before;
+    context.rows.insert(fillingKey, parcel);
+  }
+
+  private Parcel startParcel() {
+    long number = next++;
+    Parcel parcel = new Parcel(new Output(512));
+    filling = parcel;
+    fillingKey = parcelKey(number);
+    fillingBatch = context.rows.batch();
+    context.rows.put(key, this);
+    context.afterCommit(
+        () -> {
+          committed = number + 1;
+          if (confirmed + sent.size() == number && canSend()) {
+            transmit(parcel);
+          }
+          if (committed == next) {
+            filling = null;
+          }
+        });
+    return parcel;
+  }
+
+  private Key parcelKey(long number) {
+    return Key.of(Table.OUTBOX.key().i32(destination).u8(lane.ordinal()).i64(number));
+  }
+
+  private Parcel load(long number) {
+    return context.rows.require(parcelKey(number), Parcel::read);
+  }
+
+  private boolean canSend() {
+    return confirmed + sent.size() < committed && sentBytes < window;
+  }
+
+  private void transmit(Parcel parcel) {
+    if (sent.isEmpty()) {
+      target = context.env.leaders().of(destination);
+      waitingSince = context.loop.millis();
+    }
+    Output frame = Frames.start(Frames.Kind.PARCEL, destination, parcel.weight() + 16);
+    parcel.writeTo(
+        frame.i32(context.shard.id()).u8(lane.ordinal()).varint(confirmed + sent.size()));
+    context.loop.send(target, frame.toBytes());
+    sent.add(parcel.weight());
+    sentBytes += parcel.weight();
+  }
+
+  void receive(Receipt receipt) {
+    long now = context.loop.millis();
+    if (receipt.handled() > confirmed && receipt.handled() <= committed) {
+      for (; confirmed < receipt.handled(); confirmed++) {
+        Integer size = sent.poll();
+        sentBytes -= size == null ? 0 : size;
+        backlogBytes -= size == null ? load(confirmed).weight() : size;
+        context.rows.delete(parcelKey(confirmed));
+      }
+      context.rows.put(key, this);
+      window = Math.min(receipt.window(), 2 * window);
+      patience = FIRST_PATIENCE_MILLIS;
+      waitingSince = now;
+    }
+    if (receipt.resendFrom() >= 0 && now - rewoundAt >= REWIND_GAP_MILLIS) {
+      rewind(receipt.resendFrom(), now);
+    }
+    sendWhatFits();
+  }
+
+  /** The node that it sends to says that it does not lead, so all that was sent is lost. */
+  void redirected(int node) {
+    if (node == target) {
+      patience = Math.min(patience, context.loop.millis() - waitingSince + REWIND_GAP_MILLIS);
+    }
+  }
+
+  /** Starts over, with a small window, if the receiver has moved or is silent. */
+  void tick(long now) {
+    if (!sent.isEmpty()) {
+      boolean silent = now - waitingSince >= patience;
+      if (silent) {
+        context.env.leaders().doubt(destination, target, Leaders.NOBODY);
+      }
+      if (silent || target != context.env.leaders().of(destination)) {
+        patience =
+            silent
+                ? Math.clamp(2 * patience, FIRST_PATIENCE_MILLIS, LONGEST_PATIENCE_MILLIS)
+                : FIRST_PATIENCE_MILLIS;
+        window = FIRST_WINDOW;
+        rewind(confirmed, now);
+      }
+    }
+    sendWhatFits();
+  }
+
+  private void rewind(long number, long now) {
+    while (!sent.isEmpty() && confirmed + sent.size() > number) {
+      sentBytes -= sent.removeLast();
+    }
+    rewoundAt = now;
+  }
+
+  private void sendWhatFits() {
+    while (canSend()) {
+      transmit(load(confirmed + sent.size()));
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package dev.skald.core.channel;
+
+import dev.skald.core.model.SagaModel;
+import dev.skald.core.routing.Address;
+import dev.skald.core.state.Row;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message between objects and sagas. Each kind is stored under the number that it writes first.
+ */
+public sealed interface Envelope {
+  /** The hash that says which shard it goes to. */
+  int destination();
+
+  default Lane lane() {
+    return Lane.ORDINARY;
+  }
+
+  void writeTo(Output out);
+
+  static Envelope read(Input in) {
+    int kind = in.u8();
+    return switch (kind) {
+      case 0 ->
+          new Event(
+              Address.read(in), Address.read(in), in.string(), in.bytes(), in.bool(), in.bytes());
+      case 1 ->
+          new Step(Address.read(in), Address.read(in), StepKey.read(in), in.string(), in.bytes());
+      case 2 -> new Undo(Address.read(in), Address.read(in), StepKey.read(in));
+      case 3 -> new Release(in.i32(), StepKey.read(in));
+      case 4 ->
+          new StepReply(
+              Address.read(in),
+              StepKey.read(in),
+              in.oneOf(StepReply.KINDS),
+              in.string(),
+              in.bytes());
+      case 5 ->
+          new Start(
+              Address.read(in),
+              Address.read(in),
+              SagaModel.Terms.read(in),
+              in.bytes(),
+              ReplyTo.read(in));
+      case 6 -> new Crowded(in.i32(), Address.read(in));
+      default -> throw new MalformedException("unknown kind of message " + kind);
+    };
+  }
+
+  /** An event, or a callback whose {@code outcome} is a result or, if {@code refused}, a reason. */
+  record Event(
+      Address from, Address to, String handler, byte[] body, boolean refused, byte[] outcome)
+      implements Envelope, Row {
+    @Override
+    public int destination() {
+      return to.hash();
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      to.writeTo(from.writeTo(out.u8(0))).string(handler).bytes(body).bool(refused).bytes(outcome);
+    }
+
+    @Override
+    public int weight() {
+      return body.length + outcome.length;
+    }
+  }
+
+  /** A saga's forward step. */
+  record Step(Address saga, Address to, StepKey key, String handler, byte[] body)
+      implements Envelope {
+    @Override
+    public int destination() {
+      return to.hash();
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      key.writeTo(to.writeTo(saga.writeTo(out.u8(1)))).string(handler).bytes(body);
+    }
+  }
+
+  /** Undoes a step if it was applied, and fences it if it has not arrived. */
+  record Undo(Address saga, Address to, StepKey key) implements Envelope {
+    @Override
+    public int destination() {
+      return to.hash();
+    }
+
+    @Override
+    public Lane lane() {
+      return Lane.URGENT;
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      key.writeTo(to.writeTo(saga.writeTo(out.u8(2))));
+    }
+  }
+
+  /**
+   * Frees a step's key or fence. It follows the step on the same lane and is sent once any undo has
+   * been answered, which proves that neither can still arrive.
+   */
+  record Release(int destination, StepKey key) implements Envelope {
+    @Override
+    public void writeTo(Output out) {
+      key.writeTo(out.u8(3).i32(destination));
+    }
+  }
+
+  /**
+   * What became of a step or its undo. {@code detail} is a reason as text, or the result of {@code
+   * handler} as JSON.
+   */
+  record StepReply(Address saga, StepKey key, Kind kind, String handler, byte[] detail)
+      implements Envelope {
+    private static final Kind[] KINDS = Kind.values();
+
+    /** Stored by position: add only at the end. */
+    public enum Kind {
+      APPLIED,
+      REFUSED,
+      UNDONE,
+      UNDO_FAILED
+    }
+
+    @Override
+    public int destination() {
+      return saga.hash();
+    }
+
+    @Override
+    public Lane lane() {
+      return Lane.URGENT;
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      key.writeTo(saga.writeTo(out.u8(4))).u8(kind.ordinal()).string(handler).bytes(detail);
+    }
+  }
+
+  /** A handler's start of a saga. */
+  record Start(
+      Address from, Address saga, SagaModel.Terms terms, byte[] input, @Nullable ReplyTo replyTo)
+      implements Envelope {
+    @Override
+    public int destination() {
+      return saga.hash();
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      terms.writeTo(saga.writeTo(from.writeTo(out.u8(5))));
+      ReplyTo.write(replyTo, out.bytes(input));
+    }
+  }
+
+  /**
+   * Asks a sender's shard to refuse, for a moment, calls that would send more to {@code object}.
+   */
+  record Crowded(int destination, Address object) implements Envelope {
+    @Override
+    public Lane lane() {
+      return Lane.URGENT;
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      object.writeTo(out.u8(6).i32(destination));
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package dev.skald.core.channel;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * A shard's incoming parcels. Each channel's high-water mark is a row of the same batch as the
+ * effects that it counts, which is what makes a repeated parcel harmless.
+ */
+public final class Inbox {
+  /** Beyond this, a lane drops parcels, which their senders still hold. */
+  private static final int QUEUE_BYTES = 8 << 20;
+
+  private static final int WIDE_WINDOW = 1 << 20;
+  private static final int NARROW_WINDOW = 32 << 10;
+
+  /** Receipts wait for the next tick, unless they confirm this much. */
+  private static final int PROMPT_RECEIPT_BYTES = 24 << 10;
+
+  /** The receiving end of one channel. Its row is the mark. */
+  private final class Source implements Row {
+    final int shard;
+    final Lane lane;
+    final Key key;
+    // The mark: whole parcels handled, and bytes of the next, since one may span batches.
+    long handled;
+    int handledBytes;
+    long committed;
+    long expected;
+    int node;
+    boolean gap;
+    int unconfirmedBytes;
+
+    Source(int shard, Lane lane) {
+      this.shard = shard;
+      this.lane = lane;
+      key = Key.of(Table.INBOX_MARK.key().i32(shard).u8(lane.ordinal()));
+      context.rows.get(key, this::restore);
+    }
+
+    private Source restore(Input in) {
+      handled = committed = expected = in.varlong();
+      handledBytes = in.varint();
+      return this;
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      out.varint(handled).varint(handledBytes);
+    }
+  }
+
+  private record Arrival(Source source, Input messages, int start, int size) {}
+
+  private static final class Queue {
+    final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
+    long bytes;
+  }
+
+  private final Context context;
+  private final Map<Long, Source> sources = new HashMap<>();
+  private final Queue[] queues = {new Queue(), new Queue()};
+  private final Set<Source> owedReceipts = new LinkedHashSet<>();
+
+  public Inbox(Context context) {
+    this.context = context;
+  }
+
+  /** Queues a parcel if it is the next on its channel. */
+  public void receive(int node, Input frame) {
+    int shard = frame.i32();
+    Lane lane = Lane.read(frame);
+    long number = frame.varlong();
+    Source source =
+        sources.computeIfAbsent(2L * shard + lane.ordinal(), id -> new Source(shard, lane));
+    Queue queue = queues[lane.ordinal()];
+    source.node = node;
+    if (number == source.expected && queue.bytes < QUEUE_BYTES) {
+      Arrival arrival = new Arrival(source, frame, frame.position(), frame.remaining());
+      if (number == source.handled) {
+        frame.skip(source.handledBytes);
+      }
+      queue.arrivals.add(arrival);
+      queue.bytes += arrival.size();
+      source.expected++;
+      source.gap = false;
+    } else {
+      source.gap |= number > source.expected;
+      owedReceipts.add(source);
+    }
+  }
+
+  /** Hands over a lane's messages, while the batch has room. */
+  public void drain(Lane lane, Consumer<Envelope> handler) {
+    Queue queue = queues[lane.ordinal()];
+    while (!queue.arrivals.isEmpty() && context.hasRoom()) {
+      Arrival arrival = queue.arrivals.element();
+      Source source = arrival.source();
+      Input messages = arrival.messages();
+      while (messages.remaining() > 0 && context.hasRoom()) {
+        handler.accept(Envelope.read(messages));
+      }
+      if (messages.remaining() > 0) {
+        source.handledBytes = messages.position() - arrival.start();
+      } else {
+        queue.arrivals.remove();
+        queue.bytes -= arrival.size();
+        source.handledBytes = 0;
+        long handled = ++source.handled;
+        int size = arrival.size();
+        context.afterEventualCommit(() -> confirm(source, handled, size));
+      }
+      context.rows.put(source.key, source);
+    }
+  }
+
+  private void confirm(Source source, long handled, int bytes) {
+    source.committed = handled;
+    source.unconfirmedBytes += bytes;
+    if (source.unconfirmedBytes >= PROMPT_RECEIPT_BYTES) {
+      sendReceipt(source);
+    } else {
+      owedReceipts.add(source);
+    }
+  }
+
+  private void sendReceipt(Source source) {
+    int window = queues[source.lane.ordinal()].bytes < WIDE_WINDOW ? WIDE_WINDOW : NARROW_WINDOW;
+    Receipt receipt =
+        new Receipt(
+            context.shard.id(),
+            source.lane,
+            source.committed,
+            source.gap ? source.expected : -1,
+            window);
+    context.loop.send(source.node, receipt.toFrame(source.shard));
+    source.gap = false;
+    source.unconfirmedBytes = 0;
+  }
+
+  public long queuedBytes() {
+    return queues[0].bytes + queues[1].bytes;
+  }
+
+  public void tick() {
+    owedReceipts.forEach(this::sendReceipt);
+    owedReceipts.clear();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.skald.core.channel;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.routing.Address;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A shard's outgoing messages. They are rows of the batch that made them, and leave once it
+ * commits.
+ */
+public final class Outbox {
+  /** Beyond this backlog for one shard, new work that needs that shard is refused. */
+  private static final long CROWDED_BYTES = 8 << 20;
+
+  /** Beyond this backlog in all, new sagas are refused whatever they need. */
+  private static final long FULL_BYTES = 64 << 20;
+
+  private static final long CROWDED_OBJECT_MILLIS = 2000;
+
+  private final Context context;
+  private final Map<Integer, Channel> channels = new HashMap<>();
+  private final Set<Channel> busy = new LinkedHashSet<>();
+  private final Map<Address, Long> crowdedUntil = new HashMap<>();
+  private long backlogBytes;
+
+  public Outbox(Context context) {
+    this.context = context;
+    for (Key key : context.rows.keys(Table.CHANNEL.key(), Integer.MAX_VALUE)) {
+      Input in = key.from(1);
+      busy.add(channel(in.i32(), Lane.read(in)));
+    }
+  }
+
+  private Channel channel(int hash, Lane lane) {
+    int ordinal = context.env.topology().ordinalOf(hash);
+    Channel channel = channels.get(2 * ordinal + lane.ordinal());
+    if (channel == null) {
+      channel = new Channel(context, context.env.topology().shards().get(ordinal).id(), lane);
+      channels.put(2 * ordinal + lane.ordinal(), channel);
+    }
+    return channel;
+  }
+
+  public void post(Envelope envelope) {
+    Channel channel = channel(envelope.destination(), envelope.lane());
+    if (channel.backlogBytes() == 0) {
+      busy.add(channel);
+    }
+    channel.post(envelope);
+  }
+
+  public void receive(Receipt receipt) {
+    channel(receipt.destination(), receipt.lane()).receive(receipt);
+  }
+
+  /** {@code node} does not lead {@code shard}. */
+  public void redirected(int shard, int node) {
+    for (Lane lane : Lane.values()) {
+      channel(shard, lane).redirected(node);
+    }
+  }
+
+  public void receive(Envelope.Crowded crowded) {
+    crowdedUntil.put(crowded.object(), context.loop.millis() + CROWDED_OBJECT_MILLIS);
+  }
+
+  /** Whether new work for this address should be refused, because it or its shard is far behind. */
+  public boolean crowded(Address to) {
+    return (!crowdedUntil.isEmpty() && crowdedUntil.containsKey(to))
+        || (backlogBytes > CROWDED_BYTES
+            && channel(to.hash(), Lane.ORDINARY).backlogBytes() > CROWDED_BYTES);
+  }
+
+  public boolean anyCrowded() {
+    return backlogBytes > CROWDED_BYTES || !crowdedUntil.isEmpty();
+  }
+
+  public boolean full() {
+    return backlogBytes > FULL_BYTES;
+  }
+
+  /** As of the last tick. */
+  public long backlogBytes() {
+    return backlogBytes;
+  }
+
+  public void tick() {
+    long now = context.loop.millis();
+    backlogBytes = 0;
+    for (Iterator<Channel> each = busy.iterator(); each.hasNext(); ) {
+      Channel channel = each.next();
+      channel.tick(now);
+      backlogBytes += channel.backlogBytes();
+      if (channel.backlogBytes() == 0) {
+        each.remove();
+      }
+    }
+    if (!crowdedUntil.isEmpty()) {
+      crowdedUntil.values().removeIf(until -> until <= now);
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package dev.skald.core.context;
+
+import dev.skald.api.Retry;
+import dev.skald.core.port.Loop;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.DueQueue;
+import dev.skald.core.state.Rows;
+import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One leader's hold on one shard. All of it is thrown away when the leadership ends. */
+public final class Context {
+  /** A batch takes no more work beyond this size. One more turn can add some megabytes. */
+  private static final int BATCH_BYTES = 512 << 10;
+
+  /** How long one kind of work may keep the loop. */
+  private static final long SLICE_NANOS = 2_000_000;
+
+  private static final long MAX_CLOCK_LEAD_MILLIS = 1000;
+
+  public final Environment env;
+  public final ShardSpec shard;
+  public final Loop loop;
+  public final Rows rows;
+  public final Counters counters;
+  public final Troubles troubles;
+  public final UserCode user;
+
+  private final ShardClock clock;
+  private List<Runnable> gated = new ArrayList<>();
+  private boolean awaited;
+  private long now;
+  private long passed;
+  private long sliceEnd;
+  private boolean sliceRanOut;
+
+  public Context(
+      Environment env,
+      ShardSpec shard,
+      Loop loop,
+      CommittedState state,
+      ShardClock clock,
+      Counters counters) {
+    this.env = env;
+    this.shard = shard;
+    this.loop = loop;
+    this.clock = clock;
+    this.counters = counters;
+    rows = new Rows(state);
+    passed = state.time();
+    readClocks();
+    troubles = new Troubles(rows, () -> now);
+    user = new UserCode(loop, rows, troubles, counters);
+  }
+
+  /** Called at the start of each round of work. */
+  public void readClocks() {
+    passed = Math.max(passed, clock.passed());
+    now = Math.max(passed, clock.now());
+    sliceRanOut = false;
+  }
+
+  /** The best guess at the time, from which deadlines and lifetimes are counted. */
+  public long now() {
+    return now;
+  }
+
+  /**
+   * A time that has certainly passed. Only this makes anything fall due, and it never goes back.
+   */
+  public long passed() {
+    return passed;
+  }
+
+  /** When a retry falls due. One fast clock can't put it off. */
+  public long after(long delayMillis) {
+    return Math.min(now, passed + MAX_CLOCK_LEAD_MILLIS) + delayMillis;
+  }
+
+  /** A wait that doubles with each failure, less up to half at random. */
+  public long backOff(int failures, Retry retry) {
+    double doubled = retry.firstDelay().toMillis() * Math.pow(2, failures - 1);
+    long delay = (long) Math.min(doubled, (double) retry.longestDelay().toMillis());
+    return delay - loop.random().nextLong(delay / 2 + 1);
+  }
+
+  /** When to try failed application code again. */
+  public long retryTime(int failures) {
+    return after(backOff(failures, Retry.DEFAULT));
+  }
+
+  /** When a client's key or a saga that ends now may be forgotten. */
+  public long expiry() {
+    return now + env.settings().retention().toMillis();
+  }
+
+  public DueQueue newQueue(Output prefix) {
+    return new DueQueue(rows, prefix, env.settings().queueWindow());
+  }
+
+  /** Holds an output until all that has been done so far is committed, and hurries that commit. */
+  public void afterCommit(Runnable output) {
+    gated.add(output);
+    awaited = true;
+  }
+
+  /** Asks for the open batch to be committed as soon as it can be. */
+  public void hurry() {
+    awaited = true;
+  }
+
+  /** Holds an output that nobody is waiting for, and lets the commit take its time. */
+  public void afterEventualCommit(Runnable output) {
+    gated.add(output);
+  }
+
+  /** Records a span of a traced saga, if {@code trace} is not empty. */
+  public void span(String trace, String name, Address address, String outcome, long from) {
+    long to = now;
+    if (!trace.isEmpty()) {
+      afterEventualCommit(
+          () -> env.observer().span(trace, name, address.toString(), outcome, from, to));
+    }
+  }
+
+  /** Whether the open batch should be sealed as soon as it can be. */
+  public boolean pressing() {
+    return awaited || rows.weight() >= BATCH_BYTES;
+  }
+
+  public boolean batchIsEmpty() {
+    return gated.isEmpty() && rows.weight() == 0;
+  }
+
+  /** Hands over the outputs of the batch that is being sealed. */
+  public List<Runnable> takeOutputs() {
+    List<Runnable> outputs = gated;
+    gated = new ArrayList<>(outputs.size());
+    awaited = false;
+    return outputs;
+  }
+
+  /** Gives the next kind of work its own share of the loop's time. */
+  public void startSlice() {
+    sliceEnd = loop.nanos() + SLICE_NANOS;
+  }
+
+  /** Whether the batch has room, and the slice has time, for another turn. */
+  public boolean hasRoom() {
+    if (user.lastReturn() - sliceEnd > 0) {
+      sliceRanOut = true;
+      return false;
+    }
+    return rows.weight() < BATCH_BYTES;
+  }
+
+  /** Whether any work in this round stopped for want of time. */
+  public boolean sliceRanOut() {
+    return sliceRanOut;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.skald.core.context;
+
+import dev.skald.core.routing.Address;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** One replica's totals, and its busiest objects. They outlast its terms as leader. */
+public final class Counters {
+  /** What is counted. */
+  public enum Count {
+    TURNS("turns"),
+    HANDLER_FAILURES("handlerFailures"),
+    SCHEDULES_FIRED("schedulesFired"),
+    SAGAS_STARTED("sagasStarted"),
+    SAGAS_COMPLETED("sagasCompleted"),
+    SAGAS_COMPENSATED("sagasCompensated"),
+    ATTEMPTS("attempts"),
+    FAILED_ATTEMPTS("failedAttempts"),
+    REFUSED_AS_BUSY("refusedAsBusy"),
+    BATCHES("batches"),
+    BATCH_BYTES("batchBytes");
+
+    private final String label;
+
+    Count(String label) {
+      this.label = label;
+    }
+  }
+
+  private static final int SAMPLE_EVERY = 17;
+  private static final int CANDIDATES = 256;
+  private static final int SHOWN = 5;
+
+  private final long[] counts = new long[Count.values().length];
+  private final Map<Address, Long> sampled = new LinkedHashMap<>();
+  private Map<String, Long> hot = Map.of();
+
+  public void add(Count count, long amount) {
+    counts[count.ordinal()] += amount;
+  }
+
+  /** Counts a turn. A busy object is all but sure to be among the first sampled in each second. */
+  public void turn(Address object) {
+    if (++counts[Count.TURNS.ordinal()] % SAMPLE_EVERY == 0
+        && (sampled.size() < CANDIDATES || sampled.containsKey(object))) {
+      sampled.merge(object, (long) SAMPLE_EVERY, Long::sum);
+    }
+  }
+
+  public void endSecond() {
+    hot = new LinkedHashMap<>();
+    sampled.entrySet().stream()
+        .filter(entry -> entry.getValue() > SAMPLE_EVERY)
+        .sorted(Map.Entry.<Address, Long>comparingByValue().reversed())
+        .limit(SHOWN)
+        .forEach(entry -> hot.put(entry.getKey().toString(), entry.getValue()));
+    sampled.clear();
+  }
+
+  /** The busiest objects of the last second, with their estimated turns. */
+  public Map<String, Long> hot() {
+    return hot;
+  }
+
+  public Map<String, Long> totals() {
+    Map<String, Long> totals = new LinkedHashMap<>();
+    for (Count count : Count.values()) {
+      totals.put(count.label, counts[count.ordinal()]);
+    }
+    return totals;
+  }
+}

@@ -1,0 +1,16 @@
+package dev.skald.core.context;
+
+import dev.skald.core.model.Catalog;
+import dev.skald.core.port.Observer;
+import dev.skald.core.port.Settings;
+import dev.skald.core.routing.Leaders;
+import dev.skald.core.routing.Topology;
+
+/** What all the shards of a node share. Any thread may use it. */
+public record Environment(
+    int node,
+    Topology topology,
+    Catalog catalog,
+    Settings settings,
+    Leaders leaders,
+    Observer observer) {}

@@ -1,0 +1,61 @@
+package dev.skald.core.context;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Response;
+import org.jspecify.annotations.Nullable;
+
+/** The application's code threw or could not be run. Nothing that it asked for took effect. */
+public final class Failure extends Exception {
+  private static final long serialVersionUID = 1;
+  private static final int MAX_REASON = 500;
+  private final int status;
+
+  /** {@code status} is the answer for a client that caused it. */
+  public Failure(int status, String reason) {
+    super(shorten(reason), null, false, false);
+    this.status = status;
+  }
+
+  /** A reason of a size that can be stored. */
+  public static String shorten(@Nullable String reason) {
+    return reason == null
+        ? ""
+        : reason.length() <= MAX_REASON ? reason : reason.substring(0, MAX_REASON) + "...";
+  }
+
+  /** A refusal's or a failure's reason, as it is stored. */
+  public static byte[] reasonOf(Exception no) {
+    return shorten(no.getMessage()).getBytes(UTF_8);
+  }
+
+  public static byte[] checkSize(String what, byte[] json, int limit) throws Failure {
+    if (json.length > limit) {
+      throw new Failure(500, what + " has " + json.length + " bytes, and the limit is " + limit);
+    }
+    return json;
+  }
+
+  /** The fingerprint of a client's body, which must be JSON. */
+  public static long fingerprint(byte[] body) throws Failure {
+    try {
+      return Json.fingerprint(body);
+    } catch (BadJsonException bad) {
+      throw new Failure(400, String.valueOf(bad.getMessage()));
+    }
+  }
+
+  public String reason() {
+    return String.valueOf(getMessage());
+  }
+
+  public int status() {
+    return status;
+  }
+
+  public Response toResponse() {
+    return Response.problem(status, reason());
+  }
+}

@@ -1,0 +1,105 @@
+package dev.skald.core.context;
+
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.JsonObject;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The durable list of work that keeps failing, which is what an operator sees as stalled. */
+public final class Troubles {
+  /** Stored by position: add only at the end. */
+  public enum Kind {
+    HANDLER("handler"),
+    SCHEDULE("schedule"),
+    EVENTS("events from"),
+    CALL("call"),
+    SAGA("saga");
+
+    private final String label;
+
+    Kind(String label) {
+      this.label = label;
+    }
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  /** {@code work} is whatever its part of the runtime needs to find the work again. */
+  public record Trouble(
+      Address owner, Kind kind, String name, String reason, long since, int failures, byte[] work)
+      implements Row {
+    public static Trouble read(Input in) {
+      return new Trouble(
+          Address.read(in),
+          in.oneOf(KINDS),
+          in.string(),
+          in.string(),
+          in.varlong(),
+          in.varint(),
+          in.bytes());
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      owner
+          .writeTo(out)
+          .u8(kind.ordinal())
+          .string(name)
+          .string(reason)
+          .varint(since)
+          .varint(failures)
+          .bytes(work);
+    }
+
+    public JsonObject describe() {
+      return new JsonObject()
+          .text("type", owner.type())
+          .text("key", owner.key())
+          .text("what", name.isEmpty() ? kind.label : kind.label + " " + name)
+          .text("call", kind == Kind.CALL ? name : "")
+          .text("reason", reason)
+          .number("since", since)
+          .number("failures", failures);
+    }
+  }
+
+  private final Rows rows;
+  private final LongSupplier now;
+
+  Troubles(Rows rows, LongSupplier now) {
+    this.rows = rows;
+    this.now = now;
+  }
+
+  public void report(
+      Address owner, Kind kind, String name, String reason, int failures, byte[] work) {
+    Trouble earlier = find(owner, kind, name);
+    long since = earlier == null ? now.getAsLong() : earlier.since();
+    rows.put(key(owner, kind, name), new Trouble(owner, kind, name, reason, since, failures, work));
+  }
+
+  public void clear(Address owner, Kind kind, String name) {
+    rows.delete(key(owner, kind, name));
+  }
+
+  public @Nullable Trouble find(Address owner, Kind kind, String name) {
+    return rows.get(key(owner, kind, name), Trouble::read);
+  }
+
+  public List<Trouble> of(Address owner, int limit) {
+    return rows.keys(Table.TROUBLE.key(owner), limit).stream()
+        .map(key -> rows.require(key, Trouble::read))
+        .toList();
+  }
+
+  private static Key key(Address owner, Kind kind, String name) {
+    return Key.of(Table.TROUBLE.key(owner).u8(kind.ordinal()).string(name));
+  }
+}

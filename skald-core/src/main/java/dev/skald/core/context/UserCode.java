@@ -1,0 +1,153 @@
+package dev.skald.core.context;
+
+import dev.skald.api.Refusal;
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.Codec;
+import dev.skald.core.port.DamagedException;
+import dev.skald.core.port.Loop;
+import dev.skald.core.routing.Address;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The one way into the application's code. It contains code that throws, hangs or is slow. */
+public final class UserCode {
+  private static final Logger LOG = LoggerFactory.getLogger(UserCode.class);
+  private static final String HUNG =
+      "its code did not return; it is not run again until an operator retries it";
+  private static final long SLOW_NANOS = 10_000_000;
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  /** A slow object rests this many times as long as it ran, which leaves the loop to others. */
+  private static final int REST_FACTOR = 4;
+
+  /** Some of the application's code, with the encoding and decoding around it. */
+  public interface Code<T extends @Nullable Object> {
+    T run() throws Refusal, Failure;
+  }
+
+  private final Loop loop;
+  private final Rows rows;
+  private final Troubles troubles;
+  private final Counters counters;
+  private final Set<Address> quarantined = new HashSet<>();
+  private final Map<Address, Long> restsUntil = new HashMap<>();
+  private @Nullable Address running;
+  private long lastReturn;
+  private long quietUntil;
+
+  UserCode(Loop loop, Rows rows, Troubles troubles, Counters counters) {
+    this.loop = loop;
+    this.rows = rows;
+    this.troubles = troubles;
+    this.counters = counters;
+    lastReturn = quietUntil = loop.nanos();
+    rows.keys(Table.QUARANTINE.key(), Integer.MAX_VALUE)
+        .forEach(key -> quarantined.add(Address.read(key.from(Table.OWNER_AT))));
+  }
+
+  /** Runs code on behalf of an object or a saga. */
+  public <T extends @Nullable Object> T run(Address owner, Code<T> code) throws Refusal, Failure {
+    if (!quarantined.isEmpty() && quarantined.contains(owner)) {
+      throw new Failure(500, HUNG);
+    }
+    long began = loop.nanos();
+    running = owner;
+    loop.enterUserCode();
+    try {
+      return code.run();
+    } catch (Refusal | Failure | DamagedException | OutOfMemoryError passedOn) {
+      throw passedOn;
+    } catch (Throwable thrown) {
+      counters.add(Counters.Count.HANDLER_FAILURES, 1);
+      if (began - quietUntil >= 0) {
+        quietUntil = began + SECOND_NANOS;
+        LOG.warn(
+            "The application's code failed for an instance of {}. Nothing was changed.",
+            owner.type(),
+            thrown);
+      }
+      throw new Failure(500, thrown.toString());
+    } finally {
+      loop.exitUserCode();
+      running = null;
+      lastReturn = loop.nanos();
+      if (lastReturn - began > SLOW_NANOS) {
+        noteSlow(owner, lastReturn - began);
+      }
+    }
+  }
+
+  /** Runs code that has no right to refuse. */
+  public <T extends @Nullable Object> T runFirmly(Address owner, Code<T> code) throws Failure {
+    try {
+      return run(owner, code);
+    } catch (Refusal refusal) {
+      throw new Failure(500, "it refused, which it may not: " + refusal.getMessage());
+    }
+  }
+
+  /** A client's value, and its JSON as this build writes it. */
+  public record Parsed<T>(T value, byte[] json) {}
+
+  /** Reads a client's body, which runs the checks in the application's constructors. */
+  public <T> Parsed<T> parse(Address owner, Codec<T> codec, byte[] body, int limit) throws Failure {
+    return runFirmly(
+        owner,
+        () -> {
+          try {
+            T value = codec.fromClient(body);
+            byte[] json = codec.write(value);
+            if (json.length > limit) {
+              throw new Failure(413, "the body may have up to " + limit + " bytes");
+            }
+            return new Parsed<>(value, json);
+          } catch (BadJsonException bad) {
+            throw new Failure(400, String.valueOf(bad.getMessage()));
+          }
+        });
+  }
+
+  /** One slow turn may be a pause of the whole process, so only a second one earns a rest. */
+  private void noteSlow(Address owner, long nanos) {
+    restsUntil.values().removeIf(until -> lastReturn - until > nanos + SECOND_NANOS);
+    restsUntil.put(owner, lastReturn + (restsUntil.containsKey(owner) ? REST_FACTOR * nanos : 0));
+  }
+
+  /** How much longer a slow object's events should wait, or 0. */
+  public long restMillis(Address object) {
+    Long until = restsUntil.isEmpty() ? null : restsUntil.get(object);
+    return until == null ? 0 : Math.max(0, (until - loop.nanos()) / 1_000_000);
+  }
+
+  /** Whose code is running now, if any. */
+  public @Nullable Address running() {
+    return running;
+  }
+
+  long lastReturn() {
+    return lastReturn;
+  }
+
+  /** Stops running an owner's code, here and after any failover. */
+  public void quarantine(Address owner) {
+    quarantined.add(owner);
+    rows.put(Key.of(Table.QUARANTINE.key(owner)), Row.Raw.EMPTY);
+    troubles.report(owner, Troubles.Kind.HANDLER, "", HUNG, 1, Bytes.EMPTY);
+  }
+
+  public void lift(Address owner) {
+    quarantined.remove(owner);
+    rows.delete(Key.of(Table.QUARANTINE.key(owner)));
+    troubles.clear(owner, Troubles.Kind.HANDLER, "");
+  }
+}

@@ -1,0 +1,71 @@
+package dev.skald.core.host;
+
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Loop;
+import dev.skald.core.state.CommittedState;
+import java.util.function.LongConsumer;
+
+/** Decides when a replica's recent batches go to its store, and when it must wait for that. */
+final class Checkpointer {
+  private static final long IDLE_MILLIS = 5000;
+  private static final long OLDEST_MILLIS = 60_000;
+
+  private final Loop loop;
+  private final Log log;
+  private final CommittedState state;
+  private final LongConsumer done;
+  private final int limit;
+  private long threshold;
+  private long lastApplied;
+  private long changedAt;
+  private long startedAt;
+
+  Checkpointer(Loop loop, Log log, CommittedState state, int limit, LongConsumer done) {
+    this.loop = loop;
+    this.log = log;
+    this.state = state;
+    this.limit = limit;
+    this.done = done;
+    changedAt = startedAt = loop.millis();
+    threshold = nextThreshold();
+  }
+
+  /** Random, so that a node's replicas don't all checkpoint at once. */
+  private long nextThreshold() {
+    return limit - loop.random().nextLong(limit / 4 + 1);
+  }
+
+  void applied() {
+    if (state.unsavedBytes() >= threshold) {
+      start();
+    }
+  }
+
+  void tick() {
+    long now = loop.millis();
+    if (lastApplied != state.applied()) {
+      lastApplied = state.applied();
+      changedAt = now;
+    }
+    if (state.checkpointed() == lastApplied) {
+      startedAt = now;
+    } else if (state.unsavedBytes() >= threshold
+        || now - changedAt > IDLE_MILLIS
+        || now - startedAt > OLDEST_MILLIS
+        || log.wantsCheckpoint()) {
+      start();
+    }
+  }
+
+  private void start() {
+    if (state.checkpoint(done)) {
+      startedAt = loop.millis();
+      threshold = nextThreshold();
+    }
+  }
+
+  /** Whether the store has fallen so far behind that memory would pass its bound. */
+  boolean backlogged() {
+    return state.unsavedBytes() > 2L * limit;
+  }
+}

@@ -1,0 +1,322 @@
+package dev.skald.core.host;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Counters;
+import dev.skald.core.context.Environment;
+import dev.skald.core.context.ShardClock;
+import dev.skald.core.leader.Leader;
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
+import dev.skald.core.replication.RaftReplica;
+import dev.skald.core.replication.Replica;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Exchange;
+import dev.skald.core.routing.Frames;
+import dev.skald.core.routing.Leaders;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.state.CommittedState;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica of one shard: its state, its place in the Raft group and, while it leads, its {@link
+ * Leader}.
+ */
+final class Shard implements Replica.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+  private static final int NO_TERM = -1;
+
+  /** The preferred leader gets its shard back once it has been fit for this long. */
+  private static final long REBALANCE_MILLIS = 2000;
+
+  private final Environment env;
+  private final ShardSpec spec;
+  private final Loop loop;
+  private final Log log;
+  private final Store store;
+  private final Counters counters;
+  private final ShardClock clock;
+  private final Replica replica;
+  private CommittedState state;
+  private Checkpointer checkpointer;
+
+  private int leadingTerm = NO_TERM;
+  private @Nullable Leader leader;
+  private boolean proposing;
+  private long proposedAt;
+  private int successor = Replica.NOBODY;
+  private long preferredUnfitAt;
+
+  /** Whose code hung, until its quarantine has committed. */
+  private final Set<Address> hung = new LinkedHashSet<>();
+
+  private int term;
+  private boolean closed;
+
+  Shard(Environment env, ShardSpec spec, Loop loop, Log log, Store store, Counters counters) {
+    this.env = env;
+    this.spec = spec;
+    this.loop = loop;
+    this.log = log;
+    this.store = store;
+    this.counters = counters;
+    clock = new ShardClock(loop, spec, env.node());
+    state = new CommittedState(store);
+    checkpointer = newCheckpointer(state);
+    replica = new RaftReplica(env.node(), spec, loop, log, store, this);
+  }
+
+  private Checkpointer newCheckpointer(CommittedState of) {
+    return new Checkpointer(
+        loop, log, of, env.settings().checkpointBytes(), index -> checkpointed(of, index));
+  }
+
+  private void checkpointed(CommittedState of, long index) {
+    if (!closed && of.equals(state)) {
+      replica.checkpointed(index);
+    }
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  void receive(int node, Frames.Kind kind, Input frame) {
+    switch (kind) {
+      case REPLICATION -> {
+        clock.report(node, frame.varlong());
+        replica.receive(node, frame);
+      }
+      case REQUEST -> {
+        Exchange.Caller caller = Exchange.Caller.read(node, frame);
+        if (leader != null) {
+          leader.receiveRequests(caller, frame);
+        } else {
+          caller.notLeader(loop, replica.leader(), trouble());
+        }
+      }
+      case PARCEL -> {
+        if (leader != null) {
+          leader.receiveParcel(node, frame);
+        } else {
+          loop.send(
+              node,
+              Frames.start(Frames.Kind.REDIRECT, frame.i32(), 8)
+                  .i32(spec.id())
+                  .varint(replica.leader() + 1L)
+                  .toBytes());
+        }
+      }
+      case RECEIPT -> {
+        if (leader != null) {
+          leader.receiveReceipt(frame);
+        }
+      }
+      case REDIRECT -> {
+        int shard = frame.i32();
+        env.leaders().doubt(shard, node, frame.varint() - 1);
+        if (leader != null) {
+          leader.redirected(shard, node);
+        }
+      }
+      case RESPONSE -> throw new MalformedException("a response is not for a shard");
+    }
+  }
+
+  /** Returns whether there is more to do at once. */
+  boolean work() {
+    boolean more = leader != null && lead(leader);
+    replica.flush();
+    return more;
+  }
+
+  private boolean lead(Leader current) {
+    current.release();
+    boolean more = successor == Replica.NOBODY && !checkpointer.backlogged() && current.runTurns();
+    // A handler may have caught the exception of a damaged read, so its batch must not go out.
+    if (proposing || store.damaged()) {
+      return more;
+    }
+    if (current.wantsCommit()) {
+      propose(current.seal());
+      // The new batch has room for whatever the last one had to leave.
+      return true;
+    }
+    if (successor != Replica.NOBODY) {
+      int node = successor;
+      stopLeading(node);
+      replica.handOver(node);
+    }
+    return more;
+  }
+
+  private void propose(byte[] batch) {
+    proposing = true;
+    proposedAt = loop.nanos();
+    if (!replica.propose(leadingTerm, batch)) {
+      stopLeading(Replica.NOBODY);
+      replica.stepDown();
+    }
+  }
+
+  @Override
+  public void apply(Position position, byte[] payload) {
+    state.apply(position, payload);
+    checkpointer.applied();
+    if (proposing && payload.length > 0) {
+      proposing = false;
+      counters.add(Counters.Count.BATCHES, 1);
+      counters.add(Counters.Count.BATCH_BYTES, payload.length);
+      env.observer().committed(spec.id(), payload.length, loop.nanos() - proposedAt);
+      if (leader != null) {
+        leader.committed();
+      } else {
+        openLeader();
+      }
+    }
+  }
+
+  @Override
+  public void leading(int term) {
+    stopLeading(env.node());
+    leadingTerm = term;
+    preferredUnfitAt = loop.millis();
+    openLeader();
+  }
+
+  private void openLeader() {
+    Context context = new Context(env, spec, loop, state, clock, counters);
+    Leader opened = new Leader(context);
+    for (Address owner : hung) {
+      opened.quarantine(owner);
+      context.afterEventualCommit(() -> hung.remove(owner));
+    }
+    leader = opened;
+  }
+
+  @Override
+  public void leaderChanged(int term, int node) {
+    this.term = term;
+    env.leaders().observe(spec.id(), node);
+    if (term != leadingTerm || node != env.node()) {
+      stopLeading(node);
+    }
+  }
+
+  private void stopLeading(int next) {
+    closeLeader(next);
+    leadingTerm = NO_TERM;
+    proposing = false;
+    successor = Replica.NOBODY;
+  }
+
+  private void closeLeader(int next) {
+    if (leader != null) {
+      leader.close(next);
+      leader = null;
+    }
+  }
+
+  /**
+   * If the abandoned thread was in this shard, drops the open batch and starts over without the
+   * culprit.
+   */
+  void abandonTurn() {
+    Address culprit = leader == null ? null : leader.running();
+    if (culprit != null) {
+      hung.add(culprit);
+      closeLeader(env.node());
+      if (!proposing) {
+        openLeader();
+      }
+    }
+  }
+
+  @Override
+  public Output newFrame(int capacity) {
+    return Frames.start(Frames.Kind.REPLICATION, spec.id(), capacity).varint(loop.wallMillis());
+  }
+
+  @Override
+  public boolean backlogged() {
+    return checkpointer.backlogged();
+  }
+
+  @Override
+  public void restored() {
+    LOG.info("Shard {} was rebuilt from a peer's snapshot.", spec.id());
+    stopLeading(Replica.NOBODY);
+    state = new CommittedState(store);
+    checkpointer = newCheckpointer(state);
+  }
+
+  void tick(boolean retiring) {
+    checkpointer.tick();
+    if (leader != null) {
+      leader.tick();
+      if (successor == Replica.NOBODY) {
+        successor = chooseSuccessor(retiring);
+      }
+    }
+  }
+
+  private int chooseSuccessor(boolean retiring) {
+    if (retiring || (checkpointer.backlogged() && store.trouble() != null)) {
+      return spec.nodes().stream()
+          .filter(node -> node != env.node() && replica.canHandOverTo(node))
+          .findFirst()
+          .orElse(Replica.NOBODY);
+    }
+    int preferred = spec.nodes().getFirst();
+    if (preferred == env.node() || !replica.canHandOverTo(preferred)) {
+      preferredUnfitAt = loop.millis();
+    }
+    return loop.millis() - preferredUnfitAt > REBALANCE_MILLIS ? preferred : Replica.NOBODY;
+  }
+
+  boolean healthy() {
+    return replica.caughtUp() && replica.leader() != Replica.NOBODY;
+  }
+
+  boolean leads() {
+    return replica.leader() == env.node();
+  }
+
+  private String trouble() {
+    return Objects.requireNonNullElse(
+        log.trouble(), Objects.requireNonNullElse(store.trouble(), ""));
+  }
+
+  ShardStatus status() {
+    return new ShardStatus(
+        spec.id(),
+        spec.nodes(),
+        replica.leader(),
+        term,
+        state.applied(),
+        state.checkpointed(),
+        replica.caughtUp(),
+        replica.describe(),
+        trouble(),
+        counters.totals(),
+        leader == null ? Map.of() : leader.gauges(),
+        counters.hot());
+  }
+
+  void close() {
+    closed = true;
+    stopLeading(Replica.NOBODY);
+    replica.close();
+    env.leaders().observe(spec.id(), Leaders.NOBODY);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.skald.core.host;
+
+import dev.skald.core.context.Counters;
+import dev.skald.core.context.Environment;
+import dev.skald.core.port.DamagedException;
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.Storage;
+import dev.skald.core.port.Store;
+import dev.skald.core.replication.Replica;
+import dev.skald.core.routing.ShardSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one replica running. If its store proves damaged, sets that aside and rebuilds from peers.
+ */
+final class ShardSlot {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardSlot.class);
+
+  private final Environment env;
+  private final ShardSpec spec;
+  private final Loop loop;
+  private final Log log;
+  private final Store store;
+  private final Counters counters = new Counters();
+  private final Set<Integer> assumedLost = new TreeSet<>();
+  private @Nullable Shard shard;
+
+  ShardSlot(Environment env, ShardSpec spec, Loop loop, Storage storage) {
+    this.env = env;
+    this.spec = spec;
+    this.loop = loop;
+    log = storage.openLog(spec.id(), loop);
+    store = storage.openStore(spec.id(), loop);
+  }
+
+  void open() {
+    try {
+      Shard opened = new Shard(env, spec, loop, log, store, counters);
+      shard = opened;
+      opened.replica().start();
+      assumedLost.forEach(opened.replica()::assumeLost);
+    } catch (DamagedException damage) {
+      rebuild(damage);
+    }
+  }
+
+  /** Runs {@code action} on the replica, unless it is being replaced. */
+  void with(Consumer<Shard> action) {
+    test(
+        open -> {
+          action.accept(open);
+          return true;
+        });
+  }
+
+  /** Asks the replica, or gives false if it is being replaced. */
+  boolean test(Predicate<Shard> question) {
+    try {
+      return shard != null && question.test(shard);
+    } catch (DamagedException damage) {
+      rebuild(damage);
+      return false;
+    }
+  }
+
+  void tick(boolean retiring) {
+    if (shard != null && store.damaged()) {
+      rebuild(new DamagedException("its store failed a checksum", null));
+    }
+    with(open -> open.tick(retiring));
+  }
+
+  void endSecond() {
+    counters.endSecond();
+  }
+
+  void assumeLost(int node) {
+    if (node != env.node() && spec.nodes().contains(node)) {
+      assumedLost.add(node);
+      with(open -> open.replica().assumeLost(node));
+    }
+  }
+
+  private void rebuild(DamagedException damage) {
+    if (spec.nodes().size() == 1) {
+      throw new IllegalStateException(
+          "The only copy of shard "
+              + spec.id()
+              + " is damaged. Restore the data folder from a backup.",
+          damage);
+    }
+    LOG.warn(
+        "Shard {} is damaged here, and will be rebuilt from its peers. Check this disk. Cause: {}",
+        spec.id(),
+        damage.getMessage());
+    if (shard != null) {
+      shard.close();
+      shard = null;
+    }
+    log.clear();
+    store.discard(this::open);
+  }
+
+  ShardStatus status() {
+    List<ShardStatus> status = new ArrayList<>();
+    with(open -> status.add(open.status()));
+    return !status.isEmpty()
+        ? status.getFirst()
+        : new ShardStatus(
+            spec.id(),
+            spec.nodes(),
+            Replica.NOBODY,
+            log.term(),
+            0,
+            0,
+            false,
+            "setting its store aside",
+            "its store is damaged",
+            counters.totals(),
+            Map.of(),
+            Map.of());
+  }
+}

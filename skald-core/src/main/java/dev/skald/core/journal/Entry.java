@@ -1,0 +1,50 @@
+package dev.skald.core.journal;
+
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.Locale;
+
+/**
+ * One thing that happened to an object or a saga. Parts that don't apply are empty.
+ *
+ * @param sender a client (empty), an object, a saga or a service; for a saga's step, who ran it
+ * @param key the idempotency key, the schedule's name or the step's key
+ * @param detail a result as JSON, or a reason as text, as the outcome says
+ */
+public record Entry(
+    String sender, String message, String key, byte[] body, Verdict outcome, byte[] detail) {
+  /** Stored by position: add only at the end. */
+  public enum Verdict {
+    APPLIED,
+    REFUSED,
+    FAILED,
+    UNDONE,
+    /** A queued call that was never made. */
+    DROPPED,
+    STARTED,
+    DECIDED,
+    COMPENSATING,
+    COMPLETED,
+    COMPENSATED;
+
+    /** Whether the entry's detail is JSON. */
+    boolean hasResult() {
+      return this == APPLIED || this == COMPLETED;
+    }
+
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  private static final Verdict[] VERDICTS = Verdict.values();
+
+  static Entry read(Input in) {
+    return new Entry(
+        in.string(), in.string(), in.string(), in.bytes(), in.oneOf(VERDICTS), in.bytes());
+  }
+
+  void writeTo(Output out) {
+    out.string(sender).string(message).string(key).bytes(body).u8(outcome.ordinal()).bytes(detail);
+  }
+}

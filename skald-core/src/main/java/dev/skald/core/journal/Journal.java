@@ -1,0 +1,140 @@
+package dev.skald.core.journal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Cursors;
+import dev.skald.core.routing.JsonObject;
+import dev.skald.core.routing.Response;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and pages through the journals of one shard. */
+public final class Journal {
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /** One batch's entries of one retention, after eight bytes of expiry. */
+  private record Block(Key key, int retentionSeconds, long batch, Output bytes) implements Row {
+    @Override
+    public void writeTo(Output out) {
+      out.raw(bytes.array(), 0, bytes.size());
+    }
+
+    @Override
+    public int weight() {
+      return bytes.size();
+    }
+  }
+
+  private final Context context;
+  private final List<Block> open = new ArrayList<>();
+
+  public Journal(Context context) {
+    this.context = context;
+  }
+
+  /** Adds an entry after {@code head}, and returns the new head for the owner's row. */
+  public Head append(Address owner, Head head, Duration retention, Entry entry) {
+    Block block = openBlock((int) Math.min(Integer.MAX_VALUE, retention.toSeconds() + 1));
+    Output out = block.bytes();
+    Head appended =
+        new Head(head.number() + 1, block.retentionSeconds(), block.batch(), out.size());
+    entry.writeTo(head.writeTo(out.i32(owner.hash())).varint(context.now()));
+    long expiry = context.now() + 1000L * block.retentionSeconds();
+    Bytes.setLong(out.array(), 0, Math.max(expiry, Bytes.getLong(out.array(), 0)));
+    context.rows.put(block.key(), block);
+    return appended;
+  }
+
+  private Block openBlock(int retentionSeconds) {
+    long batch = context.rows.batch();
+    int capacity = 256;
+    if (!open.isEmpty() && open.getFirst().batch() != batch) {
+      capacity += Math.min(64 << 10, open.getFirst().weight());
+      open.clear();
+    }
+    for (Block block : open) {
+      if (block.retentionSeconds() == retentionSeconds) {
+        return block;
+      }
+    }
+    open.add(
+        new Block(
+            key(retentionSeconds, batch), retentionSeconds, batch, new Output(capacity).i64(0)));
+    return open.getLast();
+  }
+
+  private static Key key(int retentionSeconds, long batch) {
+    return Key.of(Table.JOURNAL.key().i32(retentionSeconds).i64(batch));
+  }
+
+  /** Answers a request for up to {@code limit} entries, newest first, from a cursor or the head. */
+  public Response page(Address owner, Head head, String cursor, int limit) {
+    try {
+      return page(
+          owner, cursor.isEmpty() ? head : Head.read(new Input(Cursors.decode(cursor))), limit);
+    } catch (MalformedException notOurs) {
+      return Response.problem(400, "the cursor is not one of this journal's");
+    }
+  }
+
+  private Response page(Address owner, Head from, int limit) {
+    List<JsonObject> entries = new ArrayList<>();
+    Head at = from;
+    Block block = null;
+    for (int bytes = 0; at.number() > 0 && entries.size() < limit && bytes < MAX_PAGE_BYTES; ) {
+      if (block == null
+          || block.batch() != at.batch()
+          || block.retentionSeconds() != at.retentionSeconds()) {
+        block = load(at);
+      }
+      if (block == null || Bytes.getLong(block.bytes().array(), 0) <= context.passed()) {
+        at = Head.NONE;
+        break;
+      }
+      Input in = new Input(block.bytes().array(), 0, block.bytes().size());
+      in.skip(at.offset());
+      if (in.i32() != owner.hash()) {
+        throw new MalformedException("another's entry");
+      }
+      Head previous = Head.read(in);
+      entries.add(describe(previous.number() + 1, in.varlong(), Entry.read(in)));
+      bytes += in.position() - at.offset();
+      at = previous;
+    }
+    return Response.ok(
+        Cursors.page(
+            "entries", entries, at.number() == 0 ? null : at.writeTo(new Output(32)).toBytes()));
+  }
+
+  private @Nullable Block load(Head at) {
+    Key key = key(at.retentionSeconds(), at.batch());
+    return context.rows.get(
+        key, in -> new Block(key, at.retentionSeconds(), at.batch(), in.copyRest()));
+  }
+
+  private static JsonObject describe(long number, long time, Entry entry) {
+    JsonObject json =
+        new JsonObject()
+            .number("number", number)
+            .number("time", time)
+            .text("sender", entry.sender().isEmpty() ? "client" : entry.sender())
+            .text("message", entry.message())
+            .text("key", entry.key())
+            .json("body", entry.body())
+            .text("outcome", entry.outcome().label());
+    return entry.outcome().hasResult()
+        ? json.json("result", entry.detail())
+        : json.text("reason", new String(entry.detail(), UTF_8));
+  }
+}

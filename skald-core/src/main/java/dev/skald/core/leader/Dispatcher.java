@@ -1,0 +1,149 @@
+package dev.skald.core.leader;
+
+import dev.skald.core.call.Call;
+import dev.skald.core.call.Calls;
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.Troubles;
+import dev.skald.core.object.ObjectEngine;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Cursors;
+import dev.skald.core.routing.JsonObject;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.saga.SagaEngine;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Takes each request, message and call's outcome to the part of the runtime that handles it. */
+final class Dispatcher implements Calls.Listener {
+  private static final int DEFAULT_PAGE = 100;
+  private static final int MAX_PAGE = 1000;
+  private static final Response DONE = Response.ok(new JsonObject().toBytes());
+
+  private final Context context;
+  private final Outbox outbox;
+  private final Calls calls;
+  private final ObjectEngine objects;
+  private final SagaEngine sagas;
+
+  Dispatcher(Context context, Outbox outbox, Calls calls, ObjectEngine objects, SagaEngine sagas) {
+    this.context = context;
+    this.outbox = outbox;
+    this.calls = calls;
+    this.objects = objects;
+    this.sagas = sagas;
+  }
+
+  void handle(Envelope envelope) {
+    switch (envelope) {
+      case Envelope.Step step -> objects.apply(step);
+      case Envelope.StepReply reply -> sagas.receive(reply);
+      case Envelope.Release release -> objects.release(release);
+      case Envelope.Event event -> objects.deliver(event);
+      case Envelope.Undo undo -> objects.undo(undo);
+      case Envelope.Start start -> sagas.start(start);
+      case Envelope.Crowded crowded -> outbox.receive(crowded);
+    }
+  }
+
+  void run(Request request, Address address, Consumer<Response> answer) throws Failure {
+    switch (request.op()) {
+      case CALL -> answer.accept(objects.call(address, request));
+      case READ -> answer.accept(objects.read(address));
+      case JOURNAL ->
+          answer.accept(
+              context.env.catalog().saga(address.type()) != null
+                  ? sagas.journal(address, request.name(), pageSize(request))
+                  : objects.journal(address, request.name(), pageSize(request)));
+      case START -> sagas.start(address, request, answer);
+      case SAGA -> sagas.status(address, request.waitMillis(), answer);
+      case SIGNAL -> answer.accept(sagas.signal(address, request.name(), request.body()));
+      case CANCEL -> answer.accept(sagas.cancel(address));
+      case RETRY -> answer.accept(retry(address));
+      case RESOLVE -> {
+        calls.resolve(address, request.name(), request.body(), this);
+        answer.accept(DONE);
+      }
+      case RUNNING ->
+          answer.accept(
+              list(
+                  request,
+                  Table.SAGA_INPUT,
+                  "sagas",
+                  key -> sagas.summary(Address.read(key.from(Table.OWNER_AT)))));
+      case STALLED ->
+          answer.accept(
+              list(
+                  request,
+                  Table.TROUBLE,
+                  "stalled",
+                  key -> context.rows.require(key, Troubles.Trouble::read).describe()));
+    }
+  }
+
+  private Response retry(Address address) {
+    List<Troubles.Trouble> troubles = context.troubles.of(address, MAX_PAGE);
+    for (Troubles.Trouble trouble : troubles) {
+      switch (trouble.kind()) {
+        case HANDLER -> context.user.lift(address);
+        case SCHEDULE -> objects.retrySchedule(trouble);
+        case EVENTS -> objects.retryEvents(trouble);
+        case CALL -> calls.retry(trouble);
+        case SAGA -> sagas.retry(address);
+      }
+    }
+    return Response.ok(new JsonObject().number("retried", troubles.size()).toBytes());
+  }
+
+  private Response list(
+      Request request, Table table, String name, Function<Key, JsonObject> describe)
+      throws Failure {
+    Output from = table.key();
+    try {
+      from.raw(Cursors.decode(request.name()));
+    } catch (MalformedException notOurs) {
+      throw new Failure(400, "the cursor is not one of this list's");
+    }
+    int limit = pageSize(request);
+    List<Key> keys = context.rows.keys(Key.of(from), Key.of(table.key()).endOfPrefix(), limit + 1);
+    byte[] next = keys.size() > limit ? keys.getLast().from(1).copyRest().toBytes() : null;
+    return Response.ok(Cursors.page(name, keys.stream().limit(limit).map(describe).toList(), next));
+  }
+
+  private static int pageSize(Request request) {
+    return request.number() == 0 ? DEFAULT_PAGE : Math.min(request.number(), MAX_PAGE);
+  }
+
+  @Override
+  public void applied(String service, Call call, byte[] result) {
+    if (call.purpose() != Call.Purpose.ACTION) {
+      sagas.callApplied(call, result);
+    } else if (call.replyTo() != null) {
+      objects.deliver(call.replyTo().done(new Address("service", service), result));
+    }
+  }
+
+  @Override
+  public void refused(String service, Call call, String reason) {
+    if (call.purpose() != Call.Purpose.ACTION) {
+      sagas.callRefused(call, reason);
+    } else if (call.replyTo() != null) {
+      objects.deliver(call.replyTo().refused(new Address("service", service), reason));
+    }
+  }
+
+  @Override
+  public void stalled(Call call, String reason) {
+    if (call.purpose() != Call.Purpose.ACTION) {
+      sagas.callStalled(call, reason);
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package dev.skald.core.leader;
+
+import dev.skald.core.call.Calls;
+import dev.skald.core.channel.Inbox;
+import dev.skald.core.channel.Lane;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.channel.Receipt;
+import dev.skald.core.context.Context;
+import dev.skald.core.journal.Journal;
+import dev.skald.core.object.ObjectEngine;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Exchange;
+import dev.skald.core.routing.Request;
+import dev.skald.core.saga.SagaEngine;
+import dev.skald.core.wire.Input;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a shard's turns ahead of the commit, one batch at a time. Nothing that a batch does is seen
+ * outside until it has committed, and all that has not is dropped along with this object.
+ */
+public final class Leader {
+  /**
+   * New work that one batch takes. As a node nears its limit its commits slow down, so these cap
+   * the rate of new work at what it can finish, and the wait for each commit with it.
+   */
+  private static final int STARTS_PER_BATCH = 64;
+
+  private static final int CALLS_PER_BATCH = 1024;
+
+  private final Context context;
+  private final Outbox outbox;
+  private final Inbox inbox;
+  private final Calls calls;
+  private final ObjectEngine objects;
+  private final SagaEngine sagas;
+  private final Dispatcher dispatcher;
+  private final RequestQueue starts;
+  private final RequestQueue others;
+
+  private List<Runnable> awaitingCommit = List.of();
+  private List<Runnable> released = List.of();
+  private boolean ticked;
+
+  public Leader(Context context) {
+    this.context = context;
+    Journal journal = new Journal(context);
+    outbox = new Outbox(context);
+    inbox = new Inbox(context);
+    calls = new Calls(context);
+    objects = new ObjectEngine(context, journal, outbox, calls);
+    sagas = new SagaEngine(context, journal, outbox, calls);
+    dispatcher = new Dispatcher(context, outbox, calls, objects, sagas);
+    starts = new RequestQueue(context, STARTS_PER_BATCH, dispatcher::run);
+    others = new RequestQueue(context, CALLS_PER_BATCH, dispatcher::run);
+  }
+
+  public void receiveRequests(Exchange.Caller caller, Input frame) {
+    int bytes = frame.remaining();
+    List<Request> requests = Exchange.readRequests(frame);
+    if (!requests.isEmpty()) {
+      (requests.getFirst().op() == Request.Op.START ? starts : others).add(caller, requests, bytes);
+    }
+  }
+
+  public void receiveParcel(int node, Input frame) {
+    inbox.receive(node, frame);
+  }
+
+  public void receiveReceipt(Input frame) {
+    outbox.receive(Receipt.read(frame));
+  }
+
+  /** {@code node} does not lead {@code shard}, to which this one has sent parcels. */
+  public void redirected(int shard, int node) {
+    outbox.redirected(shard, node);
+  }
+
+  /** Lets out what the last committed batch had held back. */
+  public void release() {
+    List<Runnable> outputs = released;
+    released = List.of();
+    outputs.forEach(Runnable::run);
+  }
+
+  /**
+   * Fills the open batch, most urgent work first. Returns whether it stopped only to share the
+   * loop.
+   */
+  public boolean runTurns() {
+    context.readClocks();
+    context.startSlice();
+    inbox.drain(Lane.URGENT, dispatcher::handle);
+    calls.settle(dispatcher);
+    context.startSlice();
+    sagas.runDue();
+    objects.runDue();
+    context.startSlice();
+    inbox.drain(Lane.ORDINARY, dispatcher::handle);
+    context.startSlice();
+    others.drain();
+    context.startSlice();
+    starts.drain();
+    context.startSlice();
+    calls.dispatch(dispatcher);
+    return context.sliceRanOut();
+  }
+
+  /**
+   * Whether the open batch is worth a commit: at once if anyone waits for it, or else after a tick.
+   */
+  public boolean wantsCommit() {
+    return context.pressing() || (ticked && !context.batchIsEmpty());
+  }
+
+  /** Closes the open batch. The one before it must have committed and been released. */
+  public byte[] seal() {
+    ticked = false;
+    awaitingCommit = context.takeOutputs();
+    return context.rows.seal(context.passed());
+  }
+
+  public void committed() {
+    context.rows.committed();
+    released = awaitingCommit;
+  }
+
+  public void tick() {
+    ticked = !context.batchIsEmpty();
+    outbox.tick();
+    inbox.tick();
+    calls.tick();
+    sagas.tick();
+    starts.shed();
+    others.shed();
+  }
+
+  /** Whose code the loop's thread is in, if any. */
+  public @Nullable Address running() {
+    return context.user.running();
+  }
+
+  public void quarantine(Address owner) {
+    context.user.quarantine(owner);
+    context.hurry();
+  }
+
+  public Map<String, Long> gauges() {
+    Map<String, Long> gauges = new LinkedHashMap<>();
+    gauges.put("outboxBytes", outbox.backlogBytes());
+    gauges.put("inboxBytes", inbox.queuedBytes());
+    gauges.put("queuedRequests", (long) starts.size() + others.size());
+    gauges.put("callsInFlight", (long) calls.inFlight());
+    gauges.put("callsPaced", calls.pacing() ? 1L : 0L);
+    gauges.put("uncommittedBytes", context.rows.weight());
+    long nextDue = Math.min(calls.nextDue(), Math.min(objects.nextDue(), sagas.nextDue()));
+    if (nextDue != Long.MAX_VALUE) {
+      gauges.put("nextDue", nextDue);
+    }
+    return gauges;
+  }
+
+  /**
+   * Ends the leadership. Callers whose requests may have run are told that the outcome is unknown.
+   */
+  public void close(int nextLeader) {
+    starts.close(nextLeader);
+    others.close(nextLeader);
+  }
+}

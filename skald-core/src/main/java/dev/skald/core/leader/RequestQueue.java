@@ -1,0 +1,184 @@
+package dev.skald.core.leader;
+
+import dev.skald.core.context.BatchQuota;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Counters;
+import dev.skald.core.context.Failure;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Exchange;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Clients' requests of one kind, waiting for their turn. Each batch takes only so many, after the
+ * work that is already under way. A queue that stands means overload, and then the excess is
+ * refused.
+ */
+final class RequestQueue {
+  /**
+   * How long a request may wait in a burst, and once the queue has not been empty for that long.
+   */
+  private static final long BURST_MILLIS = 600;
+
+  private static final long STANDING_MILLIS = 40;
+  private static final long MAX_BYTES = 32 << 20;
+  private static final int MAX_ANSWER_BYTES = 16 << 20;
+  private static final Response BUSY =
+      Response.problem(429, "the shard has more work than it can take");
+  private static final Response BEHIND =
+      Response.problem(429, "an earlier call of the batch to this object was not handled");
+
+  /** Runs one request, and answers it now or later. */
+  interface Runner {
+    void run(Request request, Address address, Consumer<Response> answer) throws Failure;
+  }
+
+  /** One gateway's requests, handled in order and answered together. */
+  private final class Group {
+    final Exchange.Caller caller;
+    final List<Request> requests;
+    final Response[] responses;
+    final int bytes;
+    final long arrivedAt = context.loop.millis();
+    int next;
+    int answered;
+    long answerBytes;
+
+    /** Objects whose later calls must not pass one that has to be repeated. */
+    @Nullable Set<Address> blocked;
+
+    Group(Exchange.Caller caller, List<Request> requests, int bytes) {
+      this.caller = caller;
+      this.requests = requests;
+      this.bytes = bytes;
+      responses = new Response[requests.size()];
+    }
+
+    void answer(int position, Response response) {
+      responses[position] = response;
+      answerBytes += response.body().length;
+      if (++answered == responses.length) {
+        context.afterCommit(this::send);
+      }
+    }
+
+    private void send() {
+      begun.remove(this);
+      caller.answer(context.loop, Arrays.asList(responses));
+    }
+  }
+
+  private final Context context;
+  private final BatchQuota quota;
+  private final Runner runner;
+  private final ArrayDeque<Group> waiting = new ArrayDeque<>();
+  private final Set<Group> begun = new LinkedHashSet<>();
+  private long waitingBytes;
+  private long lastEmpty;
+
+  RequestQueue(Context context, int perBatch, Runner runner) {
+    this.context = context;
+    this.runner = runner;
+    quota = new BatchQuota(context, perBatch);
+  }
+
+  void add(Exchange.Caller caller, List<Request> requests, int bytes) {
+    Group group = new Group(caller, requests, bytes + 128 * requests.size());
+    if (waiting.isEmpty()) {
+      lastEmpty = group.arrivedAt;
+    }
+    if (waitingBytes > MAX_BYTES) {
+      refuse(group);
+    } else {
+      waiting.add(group);
+      waitingBytes += group.bytes;
+    }
+  }
+
+  /** Refuses what has waited too long. That depends on no state, so it needs no commit. */
+  void shed() {
+    long now = waiting.isEmpty() ? 0 : context.loop.millis();
+    long patience = now - lastEmpty > BURST_MILLIS ? STANDING_MILLIS : BURST_MILLIS;
+    for (Iterator<Group> each = waiting.iterator(); each.hasNext(); ) {
+      Group group = each.next();
+      if (now - group.arrivedAt <= patience) {
+        return;
+      }
+      if (group.next == 0) {
+        each.remove();
+        waitingBytes -= group.bytes;
+        refuse(group);
+      }
+    }
+  }
+
+  private void refuse(Group group) {
+    context.counters.add(Counters.Count.REFUSED_AS_BUSY, group.requests.size());
+    group.caller.answer(context.loop, Collections.nCopies(group.requests.size(), BUSY));
+  }
+
+  void drain() {
+    while (!waiting.isEmpty()) {
+      Group group = waiting.element();
+      if (!quota.take(cost(group.requests.get(group.next)))) {
+        return;
+      }
+      if (group.next == 0) {
+        begun.add(group);
+      }
+      run(group, group.next++);
+      if (group.next == group.requests.size()) {
+        waiting.remove();
+        waitingBytes -= group.bytes;
+      }
+    }
+  }
+
+  private static int cost(Request request) {
+    return request.op() == Request.Op.JOURNAL || request.forWholeShard()
+        ? 1 + Math.min(request.number(), 1000)
+        : 1;
+  }
+
+  private void run(Group group, int position) {
+    Request request = group.requests.get(position);
+    Address address = request.address();
+    if (group.answerBytes > MAX_ANSWER_BYTES
+        || (group.blocked != null && group.blocked.contains(address))) {
+      group.answer(position, group.answerBytes > MAX_ANSWER_BYTES ? BUSY : BEHIND);
+      return;
+    }
+    try {
+      runner.run(request, address, response -> group.answer(position, response));
+    } catch (Failure failure) {
+      if (failure.status() == 429 || failure.status() >= 500) {
+        group.blocked = group.blocked == null ? new HashSet<>() : group.blocked;
+        group.blocked.add(address);
+        context.counters.add(Counters.Count.REFUSED_AS_BUSY, failure.status() == 429 ? 1 : 0);
+      }
+      group.answer(position, failure.toResponse());
+    }
+  }
+
+  int size() {
+    return waiting.size();
+  }
+
+  /** Tells every caller that the leadership has ended. */
+  void close(int leader) {
+    begun.forEach(group -> group.caller.unknown(context.loop));
+    waiting.stream()
+        .filter(group -> !begun.contains(group))
+        .forEach(group -> group.caller.notLeader(context.loop, leader, ""));
+  }
+}

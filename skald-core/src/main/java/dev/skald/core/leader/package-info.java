@@ -1,0 +1,4 @@
+/**
+ * A shard's leader: decides what work goes into each batch, and releases outputs as batches commit.
+ */
+package dev.skald.core.leader;

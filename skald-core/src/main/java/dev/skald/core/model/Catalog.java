@@ -1,0 +1,99 @@
+package dev.skald.core.model;
+
+import dev.skald.api.Action;
+import dev.skald.api.App;
+import dev.skald.api.Keyed;
+import dev.skald.api.Message;
+import dev.skald.api.ObjectType;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.core.json.Codec;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds an application's types, messages and actions, by stored name or by class. */
+public final class Catalog {
+  private final Map<String, ObjectModel> objects = new LinkedHashMap<>();
+  private final Map<Class<?>, Handler> handlers = new HashMap<>();
+  private final Map<String, TreeMap<Integer, SagaModel>> sagas = new LinkedHashMap<>();
+  private final Map<String, ServiceModel> services = new LinkedHashMap<>();
+  private final Map<Class<?>, ActionModel> actions = new HashMap<>();
+  private final Map<Class<?>, Codec<Object>> valueCodecs = new ConcurrentHashMap<>();
+
+  /** Throws IllegalArgumentException, naming the mistake, if the application is not well formed. */
+  public Catalog(App app) {
+    for (ObjectType<?> type : app.objects()) {
+      ObjectModel model = new ObjectModel(type);
+      Declarations.putOnce(objects, type.name(), model, "object type");
+      model.handlers().forEach(h -> Declarations.putOnce(handlers, h.type(), h, "message"));
+    }
+    for (Saga<?, ?> saga : app.sagas()) {
+      if (objects.containsKey(saga.name())) {
+        throw new IllegalArgumentException(saga.name() + " names both an object type and a saga");
+      }
+      var versions = sagas.computeIfAbsent(saga.name(), name -> new TreeMap<>());
+      Declarations.putOnce(versions, saga.version(), new SagaModel(saga), saga.name() + " version");
+    }
+    for (Service<?> service : app.services()) {
+      ServiceModel model = new ServiceModel(service);
+      Declarations.putOnce(services, service.name(), model, "service");
+      model.actions().forEach(a -> Declarations.putOnce(actions, a.type(), a, "action"));
+    }
+  }
+
+  public Collection<ObjectModel> objects() {
+    return objects.values();
+  }
+
+  public @Nullable ObjectModel object(String type) {
+    return objects.get(type);
+  }
+
+  /** The highest version of each saga. */
+  public List<SagaModel> sagas() {
+    return sagas.values().stream().map(versions -> versions.lastEntry().getValue()).toList();
+  }
+
+  /** The highest version. */
+  public @Nullable SagaModel saga(String type) {
+    var versions = sagas.get(type);
+    return versions == null ? null : versions.lastEntry().getValue();
+  }
+
+  public @Nullable SagaModel saga(String type, int version) {
+    var versions = sagas.get(type);
+    return versions == null ? null : versions.get(version);
+  }
+
+  public @Nullable ServiceModel service(String name) {
+    return services.get(name);
+  }
+
+  public Handler handlerOf(Message<?> message) {
+    return declared(handlers, message, "the state of one of the application's object types");
+  }
+
+  public ActionModel actionOf(Action<?, ?> action) {
+    return declared(actions, action, "the type of one of the application's services");
+  }
+
+  /** The codec for the values of a keyed collection. */
+  public Codec<Object> codecOf(Keyed<?> collection) {
+    return valueCodecs.computeIfAbsent(collection.valueType(), Declarations::codec);
+  }
+
+  private static <T> T declared(Map<Class<?>, T> known, Object value, String where) {
+    T found = known.get(value.getClass());
+    if (found == null) {
+      throw new IllegalArgumentException(
+          value.getClass().getName() + " must be a record declared inside " + where);
+    }
+    return found;
+  }
+}

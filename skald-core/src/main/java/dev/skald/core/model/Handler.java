@@ -1,0 +1,81 @@
+package dev.skald.core.model;
+
+import dev.skald.api.Callback;
+import dev.skald.api.Command;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Message;
+import dev.skald.api.Query;
+import dev.skald.api.Step;
+import dev.skald.api.StepWithResult;
+import dev.skald.core.json.Codec;
+import dev.skald.core.json.Json;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
+
+/**
+ * One kind of message.
+ *
+ * @param owner the name of the object type that handles it
+ * @param resultType what it returns or, for a callback, is given; null if nothing
+ */
+public record Handler(
+    String owner,
+    String name,
+    Kind kind,
+    Class<?> type,
+    boolean exposed,
+    Codec<Object> codec,
+    @Nullable JavaType resultType,
+    Codec<Object> resultCodec) {
+  /** Which of the API's interfaces it implements. */
+  public enum Kind {
+    EVENT(Event.class),
+    COMMAND(Command.class),
+    QUERY(Query.class),
+    STEP(Step.class),
+    STEP_WITH_RESULT(StepWithResult.class),
+    CALLBACK(Callback.class);
+
+    private final Class<?> api;
+
+    Kind(Class<?> api) {
+      this.api = api;
+    }
+  }
+
+  static Handler of(String owner, Class<?> state, Class<?> type) {
+    List<Kind> kinds =
+        Stream.of(Kind.values()).filter(kind -> kind.api.isAssignableFrom(type)).toList();
+    if (kinds.size() != 1) {
+      throw new IllegalArgumentException(
+          type.getName() + " must be one kind of message, not " + kinds);
+    }
+    Kind kind = kinds.getFirst();
+    if (Json.typeArgument(type, Message.class, 0).getRawClass() != state) {
+      throw new IllegalArgumentException(
+          type.getName()
+              + " must be a message for "
+              + state.getName()
+              + ", which it is declared in");
+    }
+    boolean exposed = type.isAnnotationPresent(Exposed.class);
+    if (exposed && kind != Kind.EVENT && kind != Kind.COMMAND && kind != Kind.QUERY) {
+      throw new IllegalArgumentException(
+          type.getName() + " can't be @Exposed: only events, commands and queries can");
+    }
+    JavaType result =
+        kind == Kind.EVENT || kind == Kind.STEP ? null : Json.typeArgument(type, kind.api, 1);
+    return new Handler(
+        owner,
+        Declarations.storedName(type),
+        kind,
+        type,
+        exposed,
+        Declarations.codec(type),
+        result,
+        result == null ? Declarations.codec(Void.class) : Codec.of(result));
+  }
+}

@@ -1,0 +1,86 @@
+package dev.skald.core.model;
+
+import dev.skald.api.Plan;
+import dev.skald.api.Saga;
+import dev.skald.core.json.Codec;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One version of a saga's plan. */
+public final class SagaModel {
+  /**
+   * What a saga keeps from its plan as it starts, so that it can be undone without it.
+   *
+   * @param shape a hash of the steps, which catches a plan changed without a new version
+   */
+  public record Terms(int version, int shape, long deadlineMillis, boolean independentUndos) {
+    public static Terms read(Input in) {
+      return new Terms(in.varint(), in.i32(), in.varlong(), in.bool());
+    }
+
+    public void writeTo(Output out) {
+      out.varint(version).i32(shape).varint(deadlineMillis).bool(independentUndos);
+    }
+  }
+
+  private final Saga<Object, Object> saga;
+  private final Codec<Object> input;
+  private final List<Codec<Object>> signals = new ArrayList<>();
+  private final Terms terms;
+
+  @SuppressWarnings("unchecked") // The input always comes from this saga's own codec.
+  SagaModel(Saga<?, ?> declared) {
+    saga = (Saga<Object, Object>) declared;
+    input = Codec.of(saga.inputType());
+    Output shape = new Output(128).i32(saga.firstFinalStage());
+    Duration deadline = saga.deadline();
+    for (Plan.Entry<Object> step : saga.steps()) {
+      shape.string(step.name()).string(step.kind().name()).varint(step.stage());
+      signals.add(Declarations.codec(step.signalType()));
+      deadline = deadline.plus(step.timeout());
+    }
+    terms =
+        new Terms(
+            saga.version(),
+            (int) Bytes.hash(shape.array(), 0, shape.size()),
+            deadline.toMillis(),
+            saga.independentUndos());
+  }
+
+  public Saga<Object, Object> saga() {
+    return saga;
+  }
+
+  public Terms terms() {
+    return terms;
+  }
+
+  public Codec<Object> input() {
+    return input;
+  }
+
+  public Plan.Entry<Object> step(int index) {
+    return saga.steps().get(index);
+  }
+
+  public int stages() {
+    return saga.steps().getLast().stage() + 1;
+  }
+
+  /** The index of the step that waits for this signal, or -1. */
+  public int signalStep(String name) {
+    return IntStream.range(0, signals.size())
+        .filter(i -> step(i).kind() == Plan.Kind.SIGNAL && step(i).name().equals(name))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  public Codec<Object> signalCodec(int step) {
+    return signals.get(step);
+  }
+}

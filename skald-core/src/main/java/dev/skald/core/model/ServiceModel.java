@@ -1,0 +1,46 @@
+package dev.skald.core.model;
+
+import dev.skald.api.Action;
+import dev.skald.api.Service;
+import dev.skald.core.json.Codec;
+import dev.skald.core.json.Json;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One service, and the actions declared in its type. */
+public final class ServiceModel {
+  private final Service<?> service;
+  private final Map<String, ActionModel> actions = new LinkedHashMap<>();
+
+  ServiceModel(Service<?> service) {
+    this.service = service;
+    for (Class<?> type : Declarations.nested(service.type(), Action.class)) {
+      if (!Json.typeArgument(type, Action.class, 0).getRawClass().isInstance(service.instance())) {
+        throw new IllegalArgumentException(
+            type.getName() + " must be an action of the service that it is declared in");
+      }
+      ActionModel action =
+          new ActionModel(
+              service.name(),
+              Declarations.storedName(type),
+              type,
+              Declarations.codec(type),
+              Codec.of(Json.typeArgument(type, Action.class, 1)));
+      Declarations.putOnce(actions, action.name(), action, service.name() + " action");
+    }
+  }
+
+  public Service<?> service() {
+    return service;
+  }
+
+  public Collection<ActionModel> actions() {
+    return actions.values();
+  }
+
+  public @Nullable ActionModel action(String name) {
+    return actions.get(name);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.skald.core.object;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.api.Recurrence;
+import dev.skald.api.Refusal;
+import dev.skald.core.context.BatchQuota;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Counters;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.Troubles;
+import dev.skald.core.journal.Entry;
+import dev.skald.core.routing.Address;
+import dev.skald.core.wire.Bytes;
+
+/** Fires schedules. A firing consumes its occurrence in the same batch as its effects. */
+final class Alarms {
+  /** Paces a burst: it takes only this much of each commit, and leaves the rest to other work. */
+  private static final int FIRINGS_PER_BATCH = 192;
+
+  private final Context context;
+  private final Turns turns;
+  private final ScheduleBook schedules;
+  private final BatchQuota quota;
+
+  Alarms(Context context, Turns turns, ScheduleBook schedules) {
+    this.context = context;
+    this.turns = turns;
+    this.schedules = schedules;
+    quota = new BatchQuota(context, FIRINGS_PER_BATCH);
+  }
+
+  void run() {
+    for (ScheduleBook.Timer timer; (timer = schedules.firstDue()) != null && quota.take(1); ) {
+      context.hurry();
+      fire(timer, requireNonNull(schedules.get(timer)));
+    }
+  }
+
+  private void fire(ScheduleBook.Timer timer, Schedule schedule) {
+    ObjectRow object = ObjectRow.load(context.rows, timer.object());
+    if (object.life != timer.life()) {
+      schedules.replace(timer, schedule, null);
+      return;
+    }
+    try {
+      Turns.Done done =
+          turns.runEvent(
+              object, turns.handler(timer.object(), schedule.handler()), schedule.body());
+      consume(timer, schedule);
+      turns.apply(object, done, entry(timer, schedule, Entry.Verdict.APPLIED, ""));
+    } catch (Refusal refusal) {
+      consume(timer, schedule);
+      turns.record(
+          object,
+          entry(timer, schedule, Entry.Verdict.REFUSED, Failure.shorten(refusal.getMessage())));
+    } catch (Failure failure) {
+      int failures = schedule.failures() + 1;
+      schedules.replace(
+          timer,
+          schedule,
+          schedule.at(schedule.occurrence(), context.retryTime(failures), failures));
+      context.troubles.report(
+          timer.object(),
+          Troubles.Kind.SCHEDULE,
+          timer.name(),
+          failure.reason(),
+          failures,
+          Bytes.EMPTY);
+    }
+  }
+
+  private void consume(ScheduleBook.Timer timer, Schedule schedule) {
+    Recurrence recurrence = schedule.recurrence();
+    long next =
+        recurrence == null
+            ? Occurrences.NEVER
+            : Occurrences.next(recurrence, schedule.occurrence(), context.passed());
+    schedules.replace(
+        timer, schedule, next == Occurrences.NEVER ? null : schedule.at(next, next, 0));
+    context.counters.add(Counters.Count.SCHEDULES_FIRED, 1);
+  }
+
+  private static Entry entry(
+      ScheduleBook.Timer timer, Schedule schedule, Entry.Verdict verdict, String reason) {
+    return new Entry(
+        "schedule",
+        schedule.handler(),
+        timer.name(),
+        schedule.body(),
+        verdict,
+        reason.getBytes(UTF_8));
+  }
+
+  /** Makes a failing schedule due now. */
+  void retry(Address object, String name) {
+    ScheduleBook.Timer timer =
+        new ScheduleBook.Timer(object, ObjectRow.load(context.rows, object).life, name);
+    Schedule schedule = schedules.get(timer);
+    if (schedule != null && schedule.failures() > 0) {
+      schedules.replace(
+          timer,
+          schedule,
+          schedule.at(schedule.occurrence(), context.passed(), schedule.failures()));
+    }
+  }
+}

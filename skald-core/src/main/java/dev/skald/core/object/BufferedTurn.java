@@ -1,0 +1,308 @@
+package dev.skald.core.object;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.api.Action;
+import dev.skald.api.Callback;
+import dev.skald.api.Event;
+import dev.skald.api.Keyed;
+import dev.skald.api.Message;
+import dev.skald.api.Recurrence;
+import dev.skald.api.Saga;
+import dev.skald.api.Turn;
+import dev.skald.core.call.Call;
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.ReplyTo;
+import dev.skald.core.channel.StepKey;
+import dev.skald.core.context.Context;
+import dev.skald.core.json.Codec;
+import dev.skald.core.model.ActionModel;
+import dev.skald.core.model.Catalog;
+import dev.skald.core.model.Handler;
+import dev.skald.core.model.SagaModel;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Request;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Turn} that a handler is given. It only collects effects, so that a throw discards
+ * them.
+ */
+final class BufferedTurn implements Turn<Object> {
+  private static final int MAX_EFFECT_BYTES = 4 << 20;
+  private static final int MAX_EFFECTS = 10_000;
+  private static final int MAX_PAGE = 1000;
+
+  private final Context context;
+  private final Catalog catalog;
+  private final ObjectRow object;
+  private final List<Effect> effects = new ArrayList<>(0);
+  private long effectBytes;
+  private boolean deletes;
+  private boolean over;
+
+  BufferedTurn(Context context, ObjectRow object) {
+    this.context = context;
+    this.object = object;
+    catalog = context.env.catalog();
+  }
+
+  /** Ends the turn: a handler that kept it can no longer use it. */
+  void close() {
+    over = true;
+  }
+
+  List<Effect> effects() {
+    return effects;
+  }
+
+  boolean deletes() {
+    return deletes;
+  }
+
+  @Override
+  public String key() {
+    return object.address.key();
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.ofEpochMilli(context.now());
+  }
+
+  @Override
+  public void send(Event<?> event, String key) {
+    Handler handler = catalog.handlerOf(event);
+    Address to = address(handler.owner(), "An object's key", key);
+    add(
+        new Effect.Post(
+            new Envelope.Event(
+                object.address,
+                to,
+                handler.name(),
+                encode(handler.codec(), event),
+                false,
+                Bytes.EMPTY),
+            to),
+        key);
+  }
+
+  @Override
+  public void schedule(String name, Instant at, Event<Object> event) {
+    // Rounded up, so that it is never early.
+    schedule(name, null, Math.max(0, at.plusNanos(999_999).toEpochMilli()), event);
+  }
+
+  @Override
+  public void schedule(String name, Recurrence recurrence, Event<Object> event) {
+    long first = Occurrences.next(recurrence, context.now(), context.now());
+    if (first == Occurrences.NEVER) {
+      throw new IllegalArgumentException(recurrence + " never occurs");
+    }
+    schedule(name, recurrence, first, event);
+  }
+
+  private void schedule(
+      String name, @Nullable Recurrence recurrence, long at, Event<Object> event) {
+    Address.checkKey("A schedule's name", name);
+    Handler handler = ownHandler(event);
+    add(
+        new Effect.SetSchedule(
+            name,
+            new Schedule(handler.name(), encode(handler.codec(), event), recurrence, at, at, 0)),
+        name);
+  }
+
+  @Override
+  public void cancel(String name) {
+    Address.checkKey("A schedule's name", name);
+    add(new Effect.SetSchedule(name, null), name);
+  }
+
+  @Override
+  public void call(Action<?, ?> action) {
+    invoke(action, null);
+  }
+
+  @Override
+  public <R> void call(Action<?, R> action, Callback<Object, R> callback) {
+    invoke(action, replyTo(callback));
+  }
+
+  private void invoke(Action<?, ?> action, @Nullable ReplyTo replyTo) {
+    ActionModel model = catalog.actionOf(action);
+    StepKey key = new StepKey(context.loop.random().nextLong(), 0);
+    add(
+        new Effect.Invoke(
+            model.service(),
+            Call.of(
+                object.address,
+                key,
+                Call.Purpose.ACTION,
+                model.name(),
+                encode(model.codec(), action),
+                Bytes.EMPTY,
+                replyTo)),
+        "");
+  }
+
+  @Override
+  public <I> void start(Saga<I, ?> saga, String id, I input) {
+    startSaga(saga, id, input, null);
+  }
+
+  @Override
+  public <I, O> void start(Saga<I, O> saga, String id, I input, Callback<Object, O> callback) {
+    startSaga(saga, id, input, replyTo(callback));
+  }
+
+  private void startSaga(Saga<?, ?> saga, String id, Object input, @Nullable ReplyTo replyTo) {
+    SagaModel model = catalog.saga(saga.name(), saga.version());
+    if (model == null) {
+      throw new IllegalArgumentException(
+          "The application has no saga " + saga.name() + " of version " + saga.version());
+    }
+    Address to = address(saga.name(), "A saga's id", id);
+    add(
+        new Effect.Post(
+            new Envelope.Start(
+                object.address, to, model.terms(), encode(model.input(), input), replyTo),
+            to),
+        id);
+  }
+
+  @Override
+  public <V> void put(Keyed<V> collection, String key, V value) {
+    Address.checkKey("An entry's key", key);
+    add(
+        new Effect.SetEntry(
+            collection.name(),
+            key,
+            encode(catalog.codecOf(collection), requireNonNull(value, "value"))),
+        key);
+  }
+
+  @Override
+  public void remove(Keyed<?> collection, String key) {
+    Address.checkKey("An entry's key", key);
+    add(new Effect.SetEntry(collection.name(), key, null), key);
+  }
+
+  @Override
+  public void delete() {
+    checkOpen();
+    deletes = true;
+  }
+
+  @Override
+  public <V> Optional<V> get(Keyed<V> collection, String key) {
+    checkOpen();
+    for (Effect effect : effects.reversed()) {
+      if (effect instanceof Effect.SetEntry entry
+          && entry.key().equals(key)
+          && entry.collection().equals(collection.name())) {
+        return decode(collection, entry.value());
+      }
+    }
+    Row.Raw stored =
+        object.life == 0
+            ? null
+            : context.rows.get(entryKey(object, collection.name(), key), Row.Raw::read);
+    return decode(collection, stored == null ? null : stored.bytes());
+  }
+
+  @Override
+  public <V> List<Map.Entry<String, V>> page(Keyed<V> collection, String after, int limit) {
+    checkOpen();
+    if (limit < 1 || limit > MAX_PAGE) {
+      throw new IllegalArgumentException("A page has 1 to " + MAX_PAGE + " entries");
+    }
+    Key prefix = entryKey(object, collection.name(), "");
+    Key from = entryKey(object, collection.name(), after).next();
+    // This turn's own changes may add keys, and may hide as many stored ones.
+    TreeSet<Key> keys =
+        new TreeSet<>(context.rows.keys(from, prefix.endOfPrefix(), limit + effects.size()));
+    for (Effect effect : effects) {
+      if (effect instanceof Effect.SetEntry entry && entry.collection().equals(collection.name())) {
+        keys.add(entryKey(object, entry.collection(), entry.key()));
+      }
+    }
+    int skip = prefix.bytes().length;
+    return keys.tailSet(from).stream()
+        .map(key -> new String(key.bytes(), skip, key.bytes().length - skip, UTF_8))
+        .flatMap(key -> get(collection, key).map(value -> Map.entry(key, value)).stream())
+        .limit(limit)
+        .toList();
+  }
+
+  static Key entryKey(ObjectRow object, String collection, String key) {
+    return Key.of(object.childKey(Table.COLLECTION).string(collection).raw(key.getBytes(UTF_8)));
+  }
+
+  private <V> Optional<V> decode(Keyed<V> collection, byte @Nullable [] value) {
+    return Optional.ofNullable(value)
+        .map(json -> collection.valueType().cast(catalog.codecOf(collection).fromStore(json)));
+  }
+
+  private ReplyTo replyTo(Callback<Object, ?> callback) {
+    Handler handler = ownHandler(callback);
+    return new ReplyTo(object.address, handler.name(), encode(handler.codec(), callback));
+  }
+
+  private Handler ownHandler(Message<?> message) {
+    Handler handler = catalog.handlerOf(message);
+    if (!handler.owner().equals(object.address.type())) {
+      throw new IllegalArgumentException(
+          handler.name() + " is not a message for " + object.address.type());
+    }
+    return handler;
+  }
+
+  private static Address address(String type, String what, String key) {
+    Address.checkKey(what, key);
+    return new Address(type, key);
+  }
+
+  private byte[] encode(Codec<Object> codec, Object value) {
+    byte[] json = codec.write(value);
+    if (json.length > Request.MAX_BODY) {
+      throw new IllegalArgumentException(
+          "A message or a value may have up to " + Request.MAX_BODY + " bytes");
+    }
+    effectBytes += json.length;
+    return json;
+  }
+
+  private void add(Effect effect, String key) {
+    checkOpen();
+    // A schedule's two rows each repeat both names, and replacing one deletes two more.
+    effectBytes += 4L * (key.length() + key().length() + 16);
+    if (effectBytes > MAX_EFFECT_BYTES || effects.size() >= MAX_EFFECTS) {
+      throw new IllegalStateException(
+          "One turn may have up to "
+              + MAX_EFFECTS
+              + " effects, of "
+              + MAX_EFFECT_BYTES
+              + " bytes in all");
+    }
+    effects.add(effect);
+  }
+
+  private void checkOpen() {
+    if (over) {
+      throw new IllegalStateException(
+          "The turn is over: it is valid only until its handler returns");
+    }
+  }
+}

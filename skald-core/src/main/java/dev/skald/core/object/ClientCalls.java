@@ -1,0 +1,161 @@
+package dev.skald.core.object;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.api.Command;
+import dev.skald.api.Event;
+import dev.skald.api.Query;
+import dev.skald.api.Refusal;
+import dev.skald.api.Reply;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.UserCode;
+import dev.skald.core.journal.Entry;
+import dev.skald.core.model.Handler;
+import dev.skald.core.model.ObjectModel;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.JsonObject;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import org.jspecify.annotations.Nullable;
+
+/** Answers clients' calls and reads, and remembers each answer under its idempotency key. */
+final class ClientCalls {
+  private static final Response NO_RESULT = Response.ok(new JsonObject().toBytes());
+
+  private record Remembered(long expiresAt, long fingerprint, Response response) implements Row {
+    static Remembered read(Input in) {
+      return new Remembered(in.i64(), in.i64(), Response.read(in));
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      response.writeTo(out.i64(expiresAt).i64(fingerprint));
+    }
+
+    @Override
+    public int weight() {
+      return response.body().length + 20;
+    }
+  }
+
+  private final Context context;
+  private final Turns turns;
+
+  ClientCalls(Context context, Turns turns) {
+    this.context = context;
+    this.turns = turns;
+  }
+
+  Response read(ObjectModel model, Address address) throws Failure {
+    ObjectRow object = ObjectRow.load(context.rows, address);
+    byte[] state;
+    try {
+      state =
+          context.user.runFirmly(
+              address, () -> model.write(model.read(object.version, object.state)));
+    } catch (Failure failure) {
+      // What is stored can still be shown, such as when the object is quarantined.
+      state = object.state;
+      if (state.length == 0 || object.version != model.version()) {
+        throw failure;
+      }
+    }
+    return Response.ok(new JsonObject().json("state", state).toBytes());
+  }
+
+  Response call(ObjectModel model, Address address, Request request) throws Failure {
+    Handler handler = model.handler(request.name());
+    if (handler == null || !handler.exposed()) {
+      throw new Failure(
+          404, model.name() + " has no handler \"" + request.name() + "\" that is open to clients");
+    }
+    if (request.idempotencyKey().isEmpty()) {
+      return run(handler, address, request);
+    }
+    Key key = keyOf(address, request.idempotencyKey());
+    long fingerprint = Failure.fingerprint(request.body()) + request.name().hashCode();
+    Remembered earlier = recall(key);
+    if (earlier != null) {
+      if (earlier.fingerprint() != fingerprint) {
+        throw new Failure(409, "that idempotency key was used for another call to this object");
+      }
+      return earlier.response();
+    }
+    Response response = run(handler, address, request);
+    context.rows.put(key, new Remembered(context.expiry(), fingerprint, response));
+    return response;
+  }
+
+  private @Nullable Remembered recall(Key key) {
+    Remembered remembered = context.rows.get(key, Remembered::read);
+    return remembered == null || remembered.expiresAt() <= context.passed() ? null : remembered;
+  }
+
+  private Response run(Handler handler, Address address, Request request) throws Failure {
+    if (!request.after().isEmpty() && recall(keyOf(address, request.after())) == null) {
+      throw new Failure(
+          412, "the call that this one follows has not been handled; send that first");
+    }
+    ObjectRow object = ObjectRow.load(context.rows, address);
+    boolean query = handler.kind() == Handler.Kind.QUERY;
+    UserCode.Parsed<Object> message =
+        context.user.parse(address, handler.codec(), request.body(), Request.MAX_BODY);
+    byte[] body = message.json();
+    try {
+      Turns.Done done =
+          turns.run(
+              object, handler, (state, turn) -> invoke(handler, message.value(), state, turn));
+      if (turns.sendsToCrowd(done)) {
+        throw new Failure(429, "it sends to an object that is too far behind");
+      }
+      if (!query) {
+        turns.apply(
+            object,
+            done,
+            new Entry(
+                "",
+                handler.name(),
+                request.idempotencyKey(),
+                body,
+                Entry.Verdict.APPLIED,
+                done.result()));
+      }
+      return done.result().length == 0 ? NO_RESULT : Response.ok(done.result());
+    } catch (Refusal refusal) {
+      if (!query) {
+        turns.record(
+            object,
+            new Entry(
+                "",
+                handler.name(),
+                request.idempotencyKey(),
+                body,
+                Entry.Verdict.REFUSED,
+                Failure.reasonOf(refusal)));
+      }
+      return Response.problem(422, Failure.shorten(refusal.getMessage()));
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
+  private static Object invoke(Handler handler, Object message, Object state, BufferedTurn turn)
+      throws Refusal {
+    return switch (handler.kind()) {
+      case EVENT -> ((Event<Object>) message).apply(state, turn);
+      case COMMAND -> ((Command<Object, Object>) message).apply(state, turn);
+      case QUERY -> new Reply<>(state, ((Query<Object, Object>) message).read(state, turn));
+      case STEP, STEP_WITH_RESULT, CALLBACK ->
+          throw new IllegalStateException("not open to clients");
+    };
+  }
+
+  private static Key keyOf(Address address, String idempotencyKey) {
+    return Key.of(Table.CLIENT_KEY.key(address).raw(idempotencyKey.getBytes(UTF_8)));
+  }
+}

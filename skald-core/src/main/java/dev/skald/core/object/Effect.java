@@ -1,0 +1,19 @@
+package dev.skald.core.object;
+
+import dev.skald.core.call.Call;
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.routing.Address;
+import org.jspecify.annotations.Nullable;
+
+/** One thing that a handler asked for, already encoded, so that carrying it out can't fail. */
+sealed interface Effect {
+  record Post(Envelope envelope, Address to) implements Effect {}
+
+  record Invoke(String service, Call call) implements Effect {}
+
+  /** Sets a schedule, or with null cancels it. */
+  record SetSchedule(String name, @Nullable Schedule schedule) implements Effect {}
+
+  /** Sets an entry of a collection, or with null removes it. */
+  record SetEntry(String collection, String key, byte @Nullable [] value) implements Effect {}
+}

@@ -1,0 +1,94 @@
+package dev.skald.core.object;
+
+import dev.skald.core.call.Calls;
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.Troubles;
+import dev.skald.core.journal.Journal;
+import dev.skald.core.model.ObjectModel;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.wire.Input;
+
+/** The way in to a shard's objects. */
+public final class ObjectEngine {
+  private final Context context;
+  private final Journal journal;
+  private final ScheduleBook schedules;
+  private final Purger purger;
+  private final ClientCalls clients;
+  private final Steps steps;
+  private final Events events;
+  private final Alarms alarms;
+
+  public ObjectEngine(Context context, Journal journal, Outbox outbox, Calls calls) {
+    this.context = context;
+    this.journal = journal;
+    schedules = new ScheduleBook(context);
+    purger = new Purger(context, schedules);
+    Turns turns = new Turns(context, journal, outbox, calls, schedules, purger);
+    clients = new ClientCalls(context, turns);
+    steps = new Steps(context, turns, outbox);
+    events = new Events(context, turns, outbox);
+    alarms = new Alarms(context, turns, schedules);
+  }
+
+  public Response call(Address address, Request request) throws Failure {
+    return clients.call(model(address), address, request);
+  }
+
+  public Response read(Address address) throws Failure {
+    return clients.read(model(address), address);
+  }
+
+  public Response journal(Address address, String cursor, int limit) throws Failure {
+    model(address);
+    return journal.page(address, ObjectRow.load(context.rows, address).journal, cursor, limit);
+  }
+
+  public void deliver(Envelope.Event event) {
+    events.deliver(event);
+  }
+
+  public void apply(Envelope.Step step) {
+    steps.apply(step);
+  }
+
+  public void undo(Envelope.Undo undo) {
+    steps.undo(undo);
+  }
+
+  public void release(Envelope.Release release) {
+    steps.release(release);
+  }
+
+  /** Does a batch's share of the work that has fallen due. */
+  public void runDue() {
+    alarms.run();
+    events.run();
+    purger.run();
+  }
+
+  public long nextDue() {
+    return Math.min(schedules.nextDue(), Math.min(events.nextDue(), purger.nextDue()));
+  }
+
+  public void retrySchedule(Troubles.Trouble trouble) {
+    alarms.retry(trouble.owner(), trouble.name());
+  }
+
+  public void retryEvents(Troubles.Trouble trouble) {
+    events.retry(trouble.owner(), Address.read(new Input(trouble.work())));
+  }
+
+  private ObjectModel model(Address address) throws Failure {
+    ObjectModel model = context.env.catalog().object(address.type());
+    if (model == null) {
+      throw new Failure(404, "there is no object type \"" + address.type() + "\"");
+    }
+    return model;
+  }
+}

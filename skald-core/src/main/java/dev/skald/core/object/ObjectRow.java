@@ -1,0 +1,74 @@
+package dev.skald.core.object;
+
+import dev.skald.core.journal.Head;
+import dev.skald.core.routing.Address;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/** An object's state, and what it needs to find its other rows. */
+final class ObjectRow implements Row {
+  final Address address;
+  private final Key key;
+  int version;
+
+  /** Empty for the initial state. */
+  byte[] state = Bytes.EMPTY;
+
+  Head journal = Head.NONE;
+
+  /**
+   * In the keys of its collections and schedules, so that deleting it hides them at once. 0 if it
+   * never had any.
+   */
+  long life;
+
+  long parkedEvents;
+
+  private ObjectRow(Address address, Key key) {
+    this.address = address;
+    this.key = key;
+  }
+
+  static ObjectRow load(Rows rows, Address address) {
+    Key key = Key.of(Table.OBJECT.key(address));
+    ObjectRow stored = rows.get(key, in -> new ObjectRow(address, key).restore(in));
+    return stored != null ? stored : new ObjectRow(address, key);
+  }
+
+  private ObjectRow restore(Input in) {
+    version = in.varint();
+    state = in.bytes();
+    journal = Head.read(in);
+    life = in.varlong();
+    parkedEvents = in.varlong();
+    return this;
+  }
+
+  void save(Rows rows) {
+    if (state.length == 0 && journal.number() == 0 && life == 0 && parkedEvents == 0) {
+      rows.delete(key);
+    } else {
+      rows.put(key, this);
+    }
+  }
+
+  /** Starts the key of one of this life's rows. */
+  Output childKey(Table table) {
+    return table.key(address).i64(life);
+  }
+
+  @Override
+  public void writeTo(Output out) {
+    journal.writeTo(out.varint(version).bytes(state)).varint(life).varint(parkedEvents);
+  }
+
+  @Override
+  public int weight() {
+    return state.length + 16;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.skald.core.object;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Troubles;
+import dev.skald.core.routing.Address;
+import dev.skald.core.state.DueQueue;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import org.jspecify.annotations.Nullable;
+
+/** Objects' schedules: a row for each by name, and an index of them by due time. */
+final class ScheduleBook {
+  /** A schedule's place in the index. */
+  record Timer(Address object, long life, String name) {}
+
+  private final Context context;
+  private final DueQueue timers;
+
+  ScheduleBook(Context context) {
+    this.context = context;
+    timers = context.newQueue(Table.SCHEDULE_TIMER.key());
+  }
+
+  @Nullable Schedule get(Timer timer) {
+    return context.rows.get(rowKey(timer), Schedule::read);
+  }
+
+  /**
+   * Replaces {@code before}, which must be what {@link #get} gives. Null stands for no schedule.
+   */
+  void replace(Timer timer, @Nullable Schedule before, @Nullable Schedule after) {
+    Key row = rowKey(timer);
+    if (before != null) {
+      timers.remove(timerKey(timer, before));
+      context.rows.delete(row);
+      if (before.failures() > 0 && (after == null || after.failures() == 0)) {
+        context.troubles.clear(timer.object(), Troubles.Kind.SCHEDULE, timer.name());
+      }
+    }
+    if (after != null) {
+      timers.add(timerKey(timer, after), Row.Raw.EMPTY);
+      context.rows.insert(row, after);
+    }
+  }
+
+  @Nullable Timer firstDue() {
+    Key key = timers.firstDue(context.passed());
+    return key == null ? null : readTimer(timers.rest(key));
+  }
+
+  long nextDue() {
+    return timers.nextDue();
+  }
+
+  /** Removes the schedule whose row has this key. */
+  void remove(Key row) {
+    Timer timer = readTimer(row.from(Table.OWNER_AT));
+    replace(timer, get(timer), null);
+  }
+
+  private static Timer readTimer(Input in) {
+    return new Timer(Address.read(in), in.i64(), in.string());
+  }
+
+  private static Key rowKey(Timer timer) {
+    return Key.of(Table.SCHEDULE.key(timer.object()).i64(timer.life()).string(timer.name()));
+  }
+
+  private Key timerKey(Timer timer, Schedule schedule) {
+    return Key.of(
+        timer.object().writeTo(timers.key(schedule.due())).i64(timer.life()).string(timer.name()));
+  }
+}

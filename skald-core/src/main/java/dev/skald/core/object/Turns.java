@@ -1,0 +1,180 @@
+package dev.skald.core.object;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.api.Event;
+import dev.skald.api.Refusal;
+import dev.skald.api.Reply;
+import dev.skald.core.call.Calls;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.journal.Entry;
+import dev.skald.core.journal.Head;
+import dev.skald.core.journal.Journal;
+import dev.skald.core.model.Handler;
+import dev.skald.core.model.ObjectModel;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Request;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.wire.Bytes;
+import java.time.Duration;
+
+/**
+ * Runs one message on one object, in two halves. {@link #run} calls the handler and changes
+ * nothing; {@link #apply} carries out all that it asked for, and can't fail.
+ */
+final class Turns {
+  /** Calls a handler. A {@link Reply} carries a result; anything else is the new state. */
+  interface Invocation {
+    Object invoke(Object state, BufferedTurn turn) throws Refusal, Failure;
+  }
+
+  /** What a handler did. {@code result} is empty if it has none. */
+  record Done(byte[] state, byte[] result, BufferedTurn turn) {}
+
+  private final Context context;
+  private final Journal journal;
+  private final Outbox outbox;
+  private final Calls calls;
+  private final ScheduleBook schedules;
+  private final Purger purger;
+
+  Turns(
+      Context context,
+      Journal journal,
+      Outbox outbox,
+      Calls calls,
+      ScheduleBook schedules,
+      Purger purger) {
+    this.context = context;
+    this.journal = journal;
+    this.outbox = outbox;
+    this.calls = calls;
+    this.schedules = schedules;
+    this.purger = purger;
+  }
+
+  /** The handler of a stored message, which another build may have sent. */
+  Handler handler(Address object, String name) throws Failure {
+    ObjectModel model = context.env.catalog().object(object.type());
+    Handler handler = model == null ? null : model.handler(name);
+    if (handler == null) {
+      throw new Failure(500, "this build has no handler " + name + " of " + object.type());
+    }
+    return handler;
+  }
+
+  /** Runs a stored event. */
+  @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
+  Done runEvent(ObjectRow object, Handler handler, byte[] body) throws Refusal, Failure {
+    return run(
+        object,
+        handler,
+        (state, turn) -> ((Event<Object>) handler.codec().fromStore(body)).apply(state, turn));
+  }
+
+  Done run(ObjectRow object, Handler handler, Invocation invocation) throws Refusal, Failure {
+    ObjectModel model = model(object);
+    BufferedTurn turn = new BufferedTurn(context, object);
+    context.counters.turn(object.address);
+    try {
+      return context.user.run(
+          object.address,
+          () -> {
+            Object returned = invocation.invoke(model.read(object.version, object.state), turn);
+            byte[] result = Bytes.EMPTY;
+            if (returned instanceof Reply<?, ?> reply) {
+              result =
+                  Failure.checkSize(
+                      "the result", handler.resultCodec().write(reply.result()), Request.MAX_BODY);
+              returned = reply.state();
+            }
+            return new Done(
+                Failure.checkSize("the object's state", model.write(returned), Request.MAX_BODY),
+                result,
+                turn);
+          });
+    } finally {
+      turn.close();
+    }
+  }
+
+  /** Whether the turn sends to an object or a shard that is too far behind. */
+  boolean sendsToCrowd(Done done) {
+    for (Effect effect : done.turn().effects()) {
+      if (effect instanceof Effect.Post post && outbox.crowded(post.to())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void apply(ObjectRow object, Done done, Entry entry) {
+    boolean deletes = done.turn().deletes();
+    for (Effect effect : done.turn().effects()) {
+      if (!deletes || effect instanceof Effect.Post || effect instanceof Effect.Invoke) {
+        carryOut(object, effect);
+      }
+    }
+    if (deletes) {
+      purger.add(object);
+      object.state = Bytes.EMPTY;
+      object.journal = Head.NONE;
+      object.life = 0;
+      object.save(context.rows);
+    } else {
+      object.version = model(object).version();
+      object.state = done.state();
+      record(object, entry);
+    }
+  }
+
+  private void carryOut(ObjectRow object, Effect effect) {
+    switch (effect) {
+      case Effect.Post post -> outbox.post(post.envelope());
+      case Effect.Invoke invoke -> calls.add(invoke.service(), invoke.call());
+      case Effect.SetSchedule set -> {
+        boolean hadAny = beginLife(object);
+        ScheduleBook.Timer timer = new ScheduleBook.Timer(object.address, object.life, set.name());
+        schedules.replace(timer, hadAny ? schedules.get(timer) : null, set.schedule());
+      }
+      case Effect.SetEntry set -> {
+        beginLife(object);
+        Key key = BufferedTurn.entryKey(object, set.collection(), set.key());
+        if (set.value() == null) {
+          context.rows.delete(key);
+        } else {
+          context.rows.put(key, new Row.Raw(set.value()));
+        }
+      }
+    }
+  }
+
+  /** Returns whether it had begun already. */
+  private boolean beginLife(ObjectRow object) {
+    if (object.life != 0) {
+      return true;
+    }
+    object.life = context.loop.random().nextLong() >>> 16 | 1;
+    return false;
+  }
+
+  /** Adds a journal entry, and saves the object's row. */
+  void record(ObjectRow object, Entry entry) {
+    Duration retention = context.env.settings().retention();
+    ObjectModel model = context.env.catalog().object(object.address.type());
+    object.journal =
+        journal.append(
+            object.address,
+            object.journal,
+            model == null ? retention : model.journalRetention(retention),
+            entry);
+    object.save(context.rows);
+  }
+
+  private ObjectModel model(ObjectRow object) {
+    return requireNonNull(context.env.catalog().object(object.address.type()));
+  }
+}

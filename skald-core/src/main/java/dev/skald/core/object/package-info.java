@@ -1,0 +1,2 @@
+/** Objects' turns: clients' calls, sagas' steps and undos, events, and schedules. */
+package dev.skald.core.object;

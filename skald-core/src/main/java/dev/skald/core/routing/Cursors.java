@@ -1,0 +1,27 @@
+package dev.skald.core.routing;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.wire.MalformedException;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Pages of a list, and the opaque text that leads to the next one. */
+public final class Cursors {
+  private Cursors() {}
+
+  /** A page, whose {@code next} is null if it is the last. */
+  public static byte[] page(String name, List<JsonObject> items, byte @Nullable [] next) {
+    String cursor =
+        next == null ? null : Base64.getUrlEncoder().withoutPadding().encodeToString(next);
+    return new JsonObject().array(name, items).json("next", Json.write(cursor)).toBytes();
+  }
+
+  public static byte[] decode(String cursor) {
+    try {
+      return Base64.getUrlDecoder().decode(cursor);
+    } catch (IllegalArgumentException notBase64) {
+      throw new MalformedException("not a cursor");
+    }
+  }
+}

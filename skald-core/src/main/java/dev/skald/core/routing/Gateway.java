@@ -1,0 +1,247 @@
+package dev.skald.core.routing;
+
+import dev.skald.core.port.Loop;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Takes one loop's clients' requests to the leaders of their shards. It hides a change of leader
+ * wherever sending again is safe.
+ */
+public final class Gateway {
+  private static final long PATIENCE_MILLIS = 4000;
+  private static final long SILENCE_MILLIS = 1200;
+  private static final int PROMPT_REDIRECTS = 2;
+  private static final long MAX_PENDING_BYTES = 64 << 20;
+
+  /** What a request holds on to besides its body, roughly. */
+  private static final int REQUEST_OVERHEAD = 256;
+
+  /** One client's requests, until all are answered. */
+  private static final class Submission {
+    final Response[] responses;
+    final Consumer<List<Response>> done;
+    int unanswered;
+
+    Submission(int size, Consumer<List<Response>> done) {
+      this.responses = new Response[size];
+      this.done = done;
+      unanswered = size;
+    }
+
+    void answer(int position, Response response) {
+      responses[position] = response;
+      if (--unanswered == 0) {
+        done.accept(Arrays.asList(responses));
+      }
+    }
+  }
+
+  /**
+   * The requests of one submission for one shard. They travel together, which keeps their order.
+   */
+  private static final class Group {
+    final Submission submission;
+    final int shard;
+    final List<Request> requests = new ArrayList<>(1);
+    final List<Integer> positions = new ArrayList<>(1);
+    int bytes;
+    long waitMillis;
+    boolean repeatable = true;
+    long deadline;
+    int target;
+    long sentAt;
+    int redirects;
+    boolean mayHaveRun;
+    String trouble = "";
+
+    Group(Submission submission, int shard) {
+      this.submission = submission;
+      this.shard = shard;
+    }
+
+    void add(int position, Request request) {
+      requests.add(request);
+      positions.add(position);
+      bytes += REQUEST_OVERHEAD + request.body().length;
+      waitMillis = Math.max(waitMillis, request.waitMillis());
+      repeatable &= request.repeatable();
+    }
+  }
+
+  private final Loop loop;
+  private final int index;
+  private final Topology topology;
+  private final Leaders leaders;
+
+  /** By the id of their latest attempt. An answer to an earlier attempt is ignored. */
+  private final Map<Long, Group> sent = new LinkedHashMap<>();
+
+  private final ArrayDeque<Group> unsent = new ArrayDeque<>();
+  private long nextId;
+  private long pendingBytes;
+
+  /** {@code index} is the loop's number on its node. */
+  public Gateway(Loop loop, int index, Topology topology, Leaders leaders) {
+    this.loop = loop;
+    this.index = index;
+    this.topology = topology;
+    this.leaders = leaders;
+    // An answer meant for an earlier run of this process must match nothing.
+    nextId = loop.random().nextLong() >>> 8;
+  }
+
+  public void submit(List<Request> requests, Consumer<List<Response>> done) {
+    if (requests.isEmpty()) {
+      done.accept(List.of());
+      return;
+    }
+    Submission submission = new Submission(requests.size(), done);
+    Map<Integer, Group> groups = new LinkedHashMap<>(4);
+    for (int i = 0; i < requests.size(); i++) {
+      Request request = requests.get(i);
+      try {
+        request.check();
+        groups
+            .computeIfAbsent(shardOf(request), shard -> new Group(submission, shard))
+            .add(i, request);
+      } catch (IllegalArgumentException invalid) {
+        submission.answer(i, Response.problem(400, String.valueOf(invalid.getMessage())));
+      }
+    }
+    for (Group group : groups.values()) {
+      boolean full = pendingBytes > MAX_PENDING_BYTES;
+      pendingBytes += group.bytes;
+      group.deadline = loop.millis() + group.waitMillis + PATIENCE_MILLIS;
+      if (full) {
+        finish(group, Response.problem(429, "this node has too many requests under way"));
+      } else {
+        send(group);
+      }
+    }
+  }
+
+  private int shardOf(Request request) {
+    return topology
+        .shardOf(
+            request.forWholeShard() ? Integer.parseInt(request.key()) : request.address().hash())
+        .id();
+  }
+
+  private void send(Group group) {
+    long id = nextId++;
+    group.target = leaders.of(group.shard);
+    group.sentAt = loop.millis();
+    sent.put(id, group);
+    loop.send(
+        group.target, Exchange.requestFrame(group.shard, index, id, group.requests, group.bytes));
+  }
+
+  public void receive(Input frame) {
+    long id = frame.varlong();
+    Group group = sent.get(id);
+    if (group == null) {
+      return;
+    }
+    switch (Exchange.readFate(frame)) {
+      case ANSWERED -> {
+        List<Response> responses = Exchange.readResponses(frame);
+        if (responses.size() != group.requests.size()) {
+          throw new MalformedException("the answers don't match the requests");
+        }
+        sent.remove(id);
+        finish(group, responses);
+      }
+      case NOT_LEADER -> {
+        leaders.doubt(group.shard, group.target, frame.varint() - 1);
+        String trouble = frame.string();
+        group.trouble = trouble.isEmpty() ? group.trouble : ": " + trouble;
+        sent.remove(id);
+        if (leaders.of(group.shard) != group.target && group.redirects++ < PROMPT_REDIRECTS) {
+          send(group);
+        } else {
+          unsent.add(group);
+        }
+      }
+      case UNKNOWN -> {
+        sent.remove(id);
+        lost(group);
+      }
+    }
+  }
+
+  private void lost(Group group) {
+    group.mayHaveRun = true;
+    if (group.repeatable) {
+      unsent.add(group);
+    } else {
+      finish(
+          group,
+          Response.problem(
+              503, "the shard's leader changed; use an Idempotency-Key to repeat calls safely"));
+    }
+  }
+
+  /** Whatever was sent to {@code node} is probably lost. */
+  public void suspect(int node) {
+    takeSent(group -> group.target == node).forEach(this::lost);
+  }
+
+  public void tick() {
+    long now = loop.millis();
+    takeSent(group -> overdue(group, now)).forEach(this::lost);
+    for (int left = unsent.size(); left > 0; left--) {
+      Group group = unsent.remove();
+      // Even a long wait ends soon if no leader will take it.
+      boolean unheard = group.redirects++ * (long) Leaders.TICK_MILLIS > PATIENCE_MILLIS;
+      if (now >= group.deadline || unheard) {
+        finish(
+            group, Response.problem(503, "the shard has no leader that answers" + group.trouble));
+      } else {
+        send(group);
+      }
+    }
+  }
+
+  private boolean overdue(Group group, long now) {
+    boolean silent = now - group.sentAt > group.waitMillis + SILENCE_MILLIS;
+    if (silent) {
+      leaders.doubt(group.shard, group.target, Leaders.NOBODY);
+    }
+    return now >= group.deadline
+        || group.target != leaders.of(group.shard)
+        || (silent && group.repeatable);
+  }
+
+  private List<Group> takeSent(Predicate<Group> which) {
+    List<Group> taken = new ArrayList<>();
+    sent.values().removeIf(group -> which.test(group) && taken.add(group));
+    return taken;
+  }
+
+  private void finish(Group group, Response forAll) {
+    finish(group, Collections.nCopies(group.requests.size(), forAll));
+  }
+
+  private void finish(Group group, List<Response> responses) {
+    pendingBytes -= group.bytes;
+    for (int i = 0; i < responses.size(); i++) {
+      Response response = responses.get(i);
+      // These promise that nothing was done, which an earlier attempt may yet make untrue.
+      if (group.mayHaveRun && (response.status() == 429 || response.status() == 500)) {
+        response =
+            Response.problem(503, "an earlier attempt got no answer, and the next was not taken");
+      }
+      group.submission.answer(group.positions.get(i), response);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.skald.core.saga;
+
+import dev.skald.core.routing.Address;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/** One piece of a saga's work: a step on one object, one call, or the wait for one signal. */
+final class Branch {
+  /** Stored by position: add only at the end. */
+  enum Kind {
+    OBJECT,
+    CALL,
+    SIGNAL
+  }
+
+  /** Stored by position: add only at the end. */
+  enum State {
+    /** Sent, queued or waited for. */
+    PENDING,
+    APPLIED,
+    /** Refused after the point of no return, and to be sent again. */
+    TO_RESEND,
+    /** A call that may have been made, and must be settled before it can be undone. */
+    IN_DOUBT,
+    UNDOING,
+    /** Its undo failed, and is to be sent again. */
+    TO_UNDO_AGAIN,
+    /** Nothing of it remains. */
+    CLOSED
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final State[] STATES = State.values();
+
+  final int step;
+  final int stage;
+  final Kind kind;
+
+  /** The object; or a service's name, or "signal", with an empty key. */
+  final Address target;
+
+  State state = State.PENDING;
+  boolean hasDetail;
+
+  /** A call's ticket, a signal's time-out, or when to send again. */
+  long time;
+
+  int failures;
+
+  /** Why it keeps failing, or empty. */
+  String stall = "";
+
+  Branch(int step, int stage, Kind kind, Address target) {
+    this.step = step;
+    this.stage = stage;
+    this.kind = kind;
+    this.target = target;
+  }
+
+  static Branch read(Input in) {
+    Branch branch = new Branch(in.varint(), in.varint(), in.oneOf(KINDS), Address.read(in));
+    branch.state = in.oneOf(STATES);
+    branch.hasDetail = in.bool();
+    branch.time = in.varlong();
+    branch.failures = in.varint();
+    branch.stall = in.string();
+    return branch;
+  }
+
+  void writeTo(Output out) {
+    target.writeTo(out.varint(step).varint(stage).u8(kind.ordinal()));
+    out.u8(state.ordinal()).bool(hasDetail).varint(time).varint(failures).string(stall);
+  }
+
+  /** Whether {@link #time} is when something must be done. */
+  boolean timed() {
+    return state == State.TO_RESEND
+        || state == State.TO_UNDO_AGAIN
+        || (kind == Kind.SIGNAL && state == State.PENDING);
+  }
+
+  void settle(State settled) {
+    state = settled;
+    time = 0;
+    failures = 0;
+    stall = "";
+  }
+
+  String targetName() {
+    return kind == Kind.OBJECT ? target.toString() : target.type();
+  }
+}

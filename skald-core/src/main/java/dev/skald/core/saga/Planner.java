@@ -1,0 +1,225 @@
+package dev.skald.core.saga;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.api.Action;
+import dev.skald.api.Plan;
+import dev.skald.api.Progress;
+import dev.skald.api.Result;
+import dev.skald.api.Work;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.json.Codec;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.ActionModel;
+import dev.skald.core.model.Catalog;
+import dev.skald.core.model.Handler;
+import dev.skald.core.model.SagaModel;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Request;
+import dev.skald.core.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a plan's functions to learn a saga's next work, or its result. It changes nothing. */
+final class Planner {
+  private static final int MAX_BRANCHES = 5000;
+  private static final int MAX_CALLS = 100;
+  private static final int MAX_MESSAGE_BYTES = 4 << 20;
+  private static final Address SIGNAL = new Address("signal", "");
+
+  /** A branch that is about to start, with its message. */
+  record Piece(Branch branch, String name, byte[] body) {}
+
+  private final Context context;
+  private final Catalog catalog;
+  private final SagaStore store;
+
+  Planner(Context context, SagaStore store) {
+    this.context = context;
+    this.store = store;
+    catalog = context.env.catalog();
+  }
+
+  /** The plan that the saga started with, if this build has it. */
+  @Nullable SagaModel planOf(SagaRow saga) {
+    SagaModel model = catalog.saga(saga.address.type(), saga.terms.version());
+    return model != null && model.terms().shape() == saga.terms.shape() ? model : null;
+  }
+
+  String stepName(SagaRow saga, int step) {
+    SagaModel model = planOf(saga);
+    return model == null ? "step " + (step + 1) : model.step(step).name();
+  }
+
+  /** The work of the saga's next stage. {@code parsed} is its input, if that is at hand. */
+  List<Piece> nextStage(SagaRow saga, SagaModel model, @Nullable Object parsed) throws Failure {
+    return context.user.runFirmly(
+        saga.address,
+        () -> {
+          Object input =
+              parsed != null ? parsed : model.input().fromStore(store.origin(saga).input());
+          List<Piece> pieces = new ArrayList<>();
+          for (int step = 0; step < model.saga().steps().size(); step++) {
+            Plan.Entry<Object> entry = model.step(step);
+            if (entry.stage() != saga.stages) {
+              continue;
+            }
+            if (entry.kind() == Plan.Kind.SIGNAL) {
+              pieces.add(
+                  new Piece(
+                      new Branch(step, saga.stages, Branch.Kind.SIGNAL, SIGNAL), "", Bytes.EMPTY));
+            }
+            for (Object work : entry.work().apply(input, new Done(saga, model))) {
+              pieces.add(piece(step, saga.stages, work));
+            }
+          }
+          checkLimits(saga, pieces);
+          return pieces;
+        });
+  }
+
+  private Piece piece(int step, int stage, Object work) throws Failure {
+    if (work instanceof Work.OnObject<?> addressed) {
+      Handler handler = catalog.handlerOf(addressed.step());
+      if (handler.kind() != Handler.Kind.STEP && handler.kind() != Handler.Kind.STEP_WITH_RESULT) {
+        throw new Failure(500, handler.name() + " is not a step");
+      }
+      Address.checkKey("An object's key", addressed.key());
+      Branch branch =
+          new Branch(
+              step, stage, Branch.Kind.OBJECT, new Address(handler.owner(), addressed.key()));
+      return new Piece(branch, handler.name(), encode(handler.codec(), addressed.step()));
+    }
+    ActionModel action = catalog.actionOf((Action<?, ?>) work);
+    return new Piece(
+        new Branch(step, stage, Branch.Kind.CALL, new Address(action.service(), "")),
+        action.name(),
+        encode(action.codec(), work));
+  }
+
+  private static byte[] encode(Codec<Object> codec, Object message) throws Failure {
+    return Failure.checkSize("a step's message", codec.write(message), Request.MAX_BODY);
+  }
+
+  /** Keeps all that one turn of a saga can write well inside one log entry. */
+  private static void checkLimits(SagaRow saga, List<Piece> pieces) throws Failure {
+    long bytes = saga.messageBytes;
+    int calls = 0;
+    for (Piece piece : pieces) {
+      bytes += size(saga, piece);
+      calls += piece.branch().kind == Branch.Kind.CALL ? 1 : 0;
+    }
+    for (Branch branch : saga.branches) {
+      calls += branch.kind == Branch.Kind.CALL ? 1 : 0;
+    }
+    if (saga.branches.size() + pieces.size() > MAX_BRANCHES
+        || calls > MAX_CALLS
+        || bytes > MAX_MESSAGE_BYTES) {
+      throw new Failure(
+          500,
+          "a saga may have up to %d pieces of work, %d of them calls, and %d bytes of messages"
+              .formatted(MAX_BRANCHES, MAX_CALLS, MAX_MESSAGE_BYTES));
+    }
+  }
+
+  static int size(SagaRow saga, Piece piece) {
+    return piece.body().length + piece.branch().target.size() + saga.address.size();
+  }
+
+  /** The result of a saga whose steps have all applied, or no bytes if it is null. */
+  byte[] result(SagaRow saga, SagaModel model) throws Failure {
+    return context.user.runFirmly(
+        saga.address,
+        () -> {
+          Object value =
+              model.saga().result() == null
+                  ? null
+                  : new Done(saga, model).value(model.saga().result());
+          return value == null
+              ? Bytes.EMPTY
+              : Failure.checkSize("the saga's result", Json.write(value), Request.MAX_BODY);
+        });
+  }
+
+  /** Reads earlier steps' results from their rows, as a plan's function asks for them. */
+  private final class Done implements Progress {
+    private final SagaRow saga;
+    private final SagaModel model;
+
+    Done(SagaRow saga, SagaModel model) {
+      this.saga = saga;
+      this.model = model;
+    }
+
+    @Override
+    public String id() {
+      return saga.address.key();
+    }
+
+    @Override
+    @SuppressWarnings({
+      "unchecked",
+      "NullAway"
+    }) // The plan's types say what each result is; Void is null.
+    public <R> R get(Result<R> result) {
+      return (R) value(result);
+    }
+
+    @SuppressWarnings("unchecked")
+    @Nullable Object value(Result<?> result) {
+      return switch (result) {
+        case Result.Mapped<?, ?> mapped ->
+            ((Function<@Nullable Object, ?>) mapped.function()).apply(value(mapped.from()));
+        case Result.OfStep<?> step -> stepValue(step.index());
+      };
+    }
+
+    private @Nullable Object stepValue(int step) {
+      Plan.Entry<Object> entry = model.step(step);
+      if (entry.stage() >= saga.stages) {
+        throw new IllegalStateException(
+            "The result of " + entry.name() + " is used before that step has run");
+      }
+      List<@Nullable Object> values = new ArrayList<>();
+      for (int i = 0; i < saga.branches.size(); i++) {
+        if (saga.branches.get(i).step == step) {
+          values.add(branchValue(i));
+        }
+      }
+      return switch (entry.kind()) {
+        case ONE, SIGNAL -> values.getFirst();
+        case OPTIONAL ->
+            values.isEmpty() ? Optional.empty() : Optional.ofNullable(values.getFirst());
+        case EACH -> Collections.unmodifiableList(values);
+      };
+    }
+
+    private @Nullable Object branchValue(int index) {
+      Branch branch = saga.branches.get(index);
+      if (branch.kind == Branch.Kind.SIGNAL) {
+        return model.signalCodec(branch.step).fromStore(store.signal(saga, branch.step));
+      }
+      SagaStore.Detail detail = branch.hasDetail ? store.detail(saga, index) : null;
+      if (detail == null || detail.result().length == 0) {
+        return null;
+      }
+      String owner = branch.target.type();
+      Codec<Object> codec =
+          branch.kind == Branch.Kind.CALL
+              ? requireNonNull(
+                      requireNonNull(catalog.service(owner), owner).action(detail.name()),
+                      detail.name())
+                  .resultCodec()
+              : requireNonNull(
+                      requireNonNull(catalog.object(owner), owner).handler(detail.name()),
+                      detail.name())
+                  .resultCodec();
+      return codec.fromStore(detail.result());
+    }
+  }
+}

@@ -1,0 +1,265 @@
+package dev.skald.core.saga;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.core.call.Call;
+import dev.skald.core.call.Calls;
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.BatchQuota;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.UserCode;
+import dev.skald.core.journal.Journal;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.SagaModel;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.JsonObject;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.wire.Bytes;
+import java.util.function.Consumer;
+
+/** The way in to a shard's sagas, for clients, objects' replies, calls' outcomes and timers. */
+public final class SagaEngine {
+  private static final int WAKES_PER_BATCH = 256;
+
+  /**
+   * A start is refused once a service that it needs would keep it waiting this share of its
+   * deadline.
+   */
+  private static final int DEADLINE_SHARE = 3;
+
+  private static final Response COMPLETED =
+      Response.ok(new JsonObject().text("status", SagaRow.Status.COMPLETED.label).toBytes());
+
+  private final Context context;
+  private final Journal journal;
+  private final Outbox outbox;
+  private final Calls calls;
+  private final SagaStore store;
+  private final Planner planner;
+  private final Waiters waiters;
+  private final SagaMachine machine;
+  private final BatchQuota wakes;
+
+  public SagaEngine(Context context, Journal journal, Outbox outbox, Calls calls) {
+    this.context = context;
+    this.journal = journal;
+    this.outbox = outbox;
+    this.calls = calls;
+    store = new SagaStore(context, journal);
+    planner = new Planner(context, store);
+    waiters = new Waiters(context.loop);
+    machine = new SagaMachine(context, store, planner, outbox, calls, waiters::ended);
+    wakes = new BatchQuota(context, WAKES_PER_BATCH);
+  }
+
+  /** Starts a saga for a client, once for each id, and answers now or after the request's wait. */
+  public void start(Address address, Request request, Consumer<Response> answer) throws Failure {
+    SagaModel model = context.env.catalog().saga(address.type());
+    if (model == null || !model.saga().exposed()) {
+      throw new Failure(404, "there is no saga \"" + address.type() + "\" that is open to clients");
+    }
+    long fingerprint = Failure.fingerprint(request.body());
+    SagaRow saga = store.load(address);
+    if (saga == null) {
+      UserCode.Parsed<Object> input =
+          context.user.parse(address, model.input(), request.body(), Request.MAX_BODY);
+      saga = store.draft(address, model.terms(), fingerprint);
+      saga.trace = request.trace();
+      admit(saga, model, input.value());
+      machine.start(saga, "", new SagaStore.Origin(input.json(), null), input.value());
+    } else if (saga.fingerprint != fingerprint) {
+      throw new Failure(409, "a saga with that id was started with another body");
+    }
+    report(saga, request.number(), 202, answer);
+  }
+
+  /** Refuses a start that would only add to a backlog. */
+  private void admit(SagaRow saga, SagaModel model, Object input) throws Failure {
+    for (String service : machine.servicesUsedBy(saga.address.type())) {
+      if (calls.waitMillis(service) > model.saga().deadline().toMillis() / DEADLINE_SHARE) {
+        throw new Failure(
+            429, "calls to " + service + " are too far behind for it to meet its deadline");
+      }
+    }
+    if (outbox.anyCrowded()
+        && (outbox.full()
+            || planner.nextStage(saga, model, input).stream()
+                .anyMatch(piece -> outbox.crowded(piece.branch().target)))) {
+      throw new Failure(429, "an object that it needs is too far behind");
+    }
+  }
+
+  /** Starts a saga for a handler, unless the id is taken. */
+  public void start(Envelope.Start start) {
+    if (store.load(start.saga()) == null) {
+      SagaRow saga = store.draft(start.saga(), start.terms(), Json.fingerprint(start.input()));
+      machine.start(
+          saga,
+          start.from().toString(),
+          new SagaStore.Origin(start.input(), start.replyTo()),
+          null);
+    } else if (start.replyTo() != null) {
+      outbox.post(start.replyTo().refused(start.saga(), "a saga with that id exists"));
+    }
+  }
+
+  public void status(Address address, int waitMillis, Consumer<Response> answer) throws Failure {
+    report(existing(address), waitMillis, 200, answer);
+  }
+
+  private void report(
+      SagaRow saga, int waitMillis, int statusIfRunning, Consumer<Response> answer) {
+    if (saga.ended() || waitMillis == 0) {
+      answer.accept(describe(saga, statusIfRunning));
+    } else {
+      waiters.add(
+          saga.address, waitMillis, latest -> answer.accept(describe(latest, statusIfRunning)));
+    }
+  }
+
+  private Response describe(SagaRow saga, int statusIfRunning) {
+    if (saga.status == SagaRow.Status.COMPLETED && saga.result.length == 0) {
+      return COMPLETED;
+    }
+    return new Response(
+        saga.ended() ? 200 : statusIfRunning, describe(saga, new JsonObject()).toBytes());
+  }
+
+  private JsonObject describe(SagaRow saga, JsonObject json) {
+    json.text("status", saga.status.label).json("result", saga.result);
+    json.text(
+        "step",
+        saga.ended() || !saga.reason.isEmpty() ? saga.failedStep : machine.currentStep(saga));
+    return json.text("reason", saga.reason).text("stalled", saga.ended() ? "" : saga.stalled(true));
+  }
+
+  /** One line of the list of running sagas. */
+  public JsonObject summary(Address address) {
+    SagaRow saga = running(address);
+    return describe(
+        saga,
+        new JsonObject()
+            .text("type", address.type())
+            .text("id", address.key())
+            .number("startedAt", saga.startedAt));
+  }
+
+  public Response journal(Address address, String cursor, int limit) throws Failure {
+    return journal.page(address, existing(address).journal, cursor, limit);
+  }
+
+  public Response signal(Address address, String name, byte[] body) throws Failure {
+    SagaRow saga = existing(address);
+    if (saga.status == SagaRow.Status.COMPENSATING || saga.status == SagaRow.Status.COMPENSATED) {
+      throw new Failure(409, "the saga is " + saga.status.label + ": " + saga.reason);
+    }
+    if (!saga.ended()) {
+      SagaModel model = planner.planOf(saga);
+      if (model == null) {
+        throw new Failure(503, "this build lacks the saga's plan");
+      }
+      int step = model.signalStep(name);
+      if (step < 0) {
+        throw new Failure(404, address.type() + " waits for no signal \"" + name + "\"");
+      }
+      byte[] value =
+          context.user.parse(address, model.signalCodec(step), body, Request.MAX_BODY).json();
+      if (!saga.signals.contains(step)) {
+        machine.signal(saga, step, value);
+      } else if (Json.fingerprint(value) != Json.fingerprint(store.signal(saga, step))) {
+        throw new Failure(409, "that signal has come already, with another body");
+      }
+    }
+    return describe(saga, 200);
+  }
+
+  public Response cancel(Address address) throws Failure {
+    SagaRow saga = existing(address);
+    if (saga.status == SagaRow.Status.FINISHING || saga.status == SagaRow.Status.COMPLETED) {
+      throw new Failure(409, "the saga has been decided, and will not be undone");
+    }
+    if (saga.status == SagaRow.Status.RUNNING) {
+      machine.cancel(saga);
+    }
+    return describe(saga, 200);
+  }
+
+  public void receive(Envelope.StepReply reply) {
+    // A saga outlives every reply that it needs; only one that an undo overtook can come later.
+    SagaRow saga = store.load(reply.saga());
+    if (saga == null || saga.ended() || saga.nonce != reply.key().nonce()) {
+      return;
+    }
+    int index = reply.key().branch();
+    switch (reply.kind()) {
+      case APPLIED ->
+          machine.applied(
+              saga,
+              index,
+              reply.detail().length == 0
+                  ? null
+                  : new SagaStore.Detail(reply.handler(), Bytes.EMPTY, reply.detail()));
+      case REFUSED -> machine.refused(saga, index, new String(reply.detail(), UTF_8));
+      case UNDONE -> machine.undone(saga, index);
+      case UNDO_FAILED -> machine.undoFailed(saga, index, new String(reply.detail(), UTF_8));
+    }
+  }
+
+  public void callApplied(Call call, byte[] result) {
+    if (call.purpose() == Call.Purpose.UNDO) {
+      machine.undone(running(call.owner()), call.key().branch());
+    } else {
+      machine.applied(
+          running(call.owner()),
+          call.key().branch(),
+          new SagaStore.Detail(call.action(), call.body(), result));
+    }
+  }
+
+  public void callRefused(Call call, String reason) {
+    machine.refused(running(call.owner()), call.key().branch(), reason);
+  }
+
+  public void callStalled(Call call, String reason) {
+    SagaRow saga = running(call.owner());
+    saga.branches.get(call.key().branch()).stall = reason;
+    store.save(saga);
+  }
+
+  /** Tries a stalled saga's work again now. */
+  public void retry(Address address) {
+    machine.wake(running(address), true);
+  }
+
+  /** Does a batch's share of the deadlines and retries that have fallen due. */
+  public void runDue() {
+    for (Address address; (address = store.firstDue()) != null && wakes.take(1); ) {
+      context.hurry();
+      machine.wake(running(address), false);
+    }
+  }
+
+  public long nextDue() {
+    return store.nextDue();
+  }
+
+  public void tick() {
+    waiters.expire(this::running);
+  }
+
+  private SagaRow running(Address address) {
+    return requireNonNull(store.load(address), "a running saga has no row");
+  }
+
+  private SagaRow existing(Address address) throws Failure {
+    SagaRow saga = store.load(address);
+    if (saga == null) {
+      throw new Failure(404, "there is no saga " + address);
+    }
+    return saga;
+  }
+}

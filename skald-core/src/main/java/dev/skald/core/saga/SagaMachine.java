@@ -1,0 +1,405 @@
+package dev.skald.core.saga;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.call.Call;
+import dev.skald.core.call.Calls;
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.channel.ReplyTo;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Counters;
+import dev.skald.core.context.Failure;
+import dev.skald.core.journal.Entry;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.SagaModel;
+import dev.skald.core.wire.Bytes;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes sagas forward or back. Each entry point records one happening and then calls {@link
+ * #proceed}, which does all that has become possible and saves the saga, within the same batch.
+ */
+final class SagaMachine {
+  private final Context context;
+  private final SagaStore store;
+  private final Planner planner;
+  private final Outbox outbox;
+  private final Calls calls;
+  private final Consumer<SagaRow> onEnd;
+
+  /** The services that each type of saga has been seen to call. */
+  private final Map<String, Set<String>> servicesUsed = new HashMap<>();
+
+  SagaMachine(
+      Context context,
+      SagaStore store,
+      Planner planner,
+      Outbox outbox,
+      Calls calls,
+      Consumer<SagaRow> onEnd) {
+    this.context = context;
+    this.store = store;
+    this.planner = planner;
+    this.outbox = outbox;
+    this.calls = calls;
+    this.onEnd = onEnd;
+  }
+
+  Set<String> servicesUsedBy(String type) {
+    return servicesUsed.getOrDefault(type, Set.of());
+  }
+
+  void start(SagaRow saga, String sender, SagaStore.Origin origin, @Nullable Object parsedInput) {
+    store.begin(saga, origin);
+    store.record(
+        saga, new Entry(sender, "start", "", origin.input(), Entry.Verdict.STARTED, Bytes.EMPTY));
+    context.counters.add(Counters.Count.SAGAS_STARTED, 1);
+    proceed(saga, parsedInput);
+  }
+
+  /** A branch's work has been applied. {@code detail} is what must be kept of it, if anything. */
+  void applied(SagaRow saga, int index, SagaStore.@Nullable Detail detail) {
+    Branch branch = saga.branches.get(index);
+    if (branch.state != Branch.State.PENDING && branch.state != Branch.State.IN_DOUBT) {
+      return; // Its undo is already on the way.
+    }
+    if (detail != null) {
+      store.putDetail(saga, index, detail);
+    }
+    branch.settle(Branch.State.APPLIED);
+    recordBranch(
+        saga, index, Entry.Verdict.APPLIED, detail == null ? Bytes.EMPTY : detail.result());
+    proceed(saga, null);
+  }
+
+  void refused(SagaRow saga, int index, String reason) {
+    Branch branch = saga.branches.get(index);
+    if (branch.state != Branch.State.PENDING && branch.state != Branch.State.IN_DOUBT) {
+      return;
+    }
+    if (saga.status == SagaRow.Status.FINISHING) {
+      tryAgainLater(saga, index, Branch.State.TO_RESEND, "", reason);
+    } else {
+      branch.settle(Branch.State.CLOSED);
+      recordBranch(saga, index, Entry.Verdict.REFUSED, reason.getBytes(UTF_8));
+      decideToUndo(saga, planner.stepName(saga, branch.step), reason);
+    }
+    proceed(saga, null);
+  }
+
+  void undone(SagaRow saga, int index) {
+    Branch branch = saga.branches.get(index);
+    branch.settle(Branch.State.CLOSED);
+    recordBranch(saga, index, Entry.Verdict.UNDONE, Bytes.EMPTY);
+    if (branch.kind == Branch.Kind.OBJECT) {
+      long millis = context.now() - saga.phaseAt;
+      context.afterEventualCommit(
+          () -> context.env.observer().undone(branch.target.type(), millis));
+    }
+    proceed(saga, null);
+  }
+
+  void undoFailed(SagaRow saga, int index, String reason) {
+    tryAgainLater(saga, index, Branch.State.TO_UNDO_AGAIN, "undo of ", reason);
+    store.save(saga);
+  }
+
+  private void tryAgainLater(
+      SagaRow saga, int index, Branch.State state, String what, String reason) {
+    Branch branch = saga.branches.get(index);
+    if (branch.failures++ == 0) {
+      recordBranch(
+          saga,
+          index,
+          Entry.Verdict.FAILED,
+          (what.isEmpty() ? reason : "undo: " + reason).getBytes(UTF_8));
+    }
+    branch.state = state;
+    branch.time = context.retryTime(branch.failures);
+    // Only one reason is shown, and thousands of branches could not each keep theirs.
+    saga.branches.stream()
+        .filter(other -> other.kind == Branch.Kind.OBJECT)
+        .forEach(other -> other.stall = "");
+    branch.stall =
+        what + planner.stepName(saga, branch.step) + " on " + branch.target + ": " + reason;
+  }
+
+  void signal(SagaRow saga, int step, byte[] value) {
+    store.putSignal(saga, step, value);
+    store.record(
+        saga,
+        new Entry("", planner.stepName(saga, step), "", value, Entry.Verdict.APPLIED, Bytes.EMPTY));
+    for (Branch branch : saga.branches) {
+      if (branch.step == step) {
+        branch.settle(Branch.State.APPLIED);
+      }
+    }
+    proceed(saga, null);
+  }
+
+  void cancel(SagaRow saga) {
+    decideToUndo(saga, "", "it was cancelled");
+    proceed(saga, null);
+  }
+
+  /** Acts on whatever is due, or on every retry if an operator {@code insists}. */
+  void wake(SagaRow saga, boolean insists) {
+    if (saga.deadline() <= context.passed()) {
+      decideToUndo(
+          saga,
+          currentStep(saga),
+          "it was not decided within " + saga.terms.deadlineMillis() + " ms");
+    }
+    for (int i = saga.branches.size() - 1; i >= 0; i--) {
+      Branch branch = saga.branches.get(i);
+      boolean due = branch.timed() && branch.time <= context.passed();
+      if (branch.state == Branch.State.TO_UNDO_AGAIN && (due || insists)) {
+        sendUndo(saga, i);
+      } else if (branch.state == Branch.State.TO_RESEND && (due || insists)) {
+        // The refusal is recorded under the step's key, so that is freed first, on the same lane.
+        SagaStore.Detail detail = store.detail(saga, i);
+        outbox.post(new Envelope.Release(branch.target.hash(), saga.keyOf(i)));
+        outbox.post(
+            new Envelope.Step(
+                saga.address, branch.target, saga.keyOf(i), detail.name(), detail.body()));
+        branch.state = Branch.State.PENDING;
+      } else if (due) {
+        decideToUndo(saga, planner.stepName(saga, branch.step), "its signal did not come in time");
+      }
+    }
+    proceed(saga, null);
+  }
+
+  String currentStep(SagaRow saga) {
+    return saga.branches.stream()
+        .filter(
+            branch -> branch.state != Branch.State.APPLIED && branch.state != Branch.State.CLOSED)
+        .findFirst()
+        .map(branch -> planner.stepName(saga, branch.step))
+        .orElse("");
+  }
+
+  /** The one decision against finishing. It loses to any earlier decision. */
+  private void decideToUndo(SagaRow saga, String step, String reason) {
+    if (saga.status == SagaRow.Status.RUNNING) {
+      saga.status = SagaRow.Status.COMPENSATING;
+      saga.failedStep = step;
+      saga.reason = reason;
+      saga.stall = "";
+      saga.phaseAt = context.now();
+      store.record(
+          saga,
+          new Entry(
+              "saga", step, "", Bytes.EMPTY, Entry.Verdict.COMPENSATING, reason.getBytes(UTF_8)));
+    }
+  }
+
+  private void proceed(SagaRow saga, @Nullable Object parsedInput) {
+    if (saga.status != SagaRow.Status.COMPENSATING) {
+      goForward(saga, parsedInput);
+    }
+    if (saga.status == SagaRow.Status.COMPENSATING) {
+      goBack(saga);
+    }
+    store.save(saga);
+  }
+
+  private void goForward(SagaRow saga, @Nullable Object parsedInput) {
+    while (!saga.ended() && allAre(saga, Branch.State.APPLIED)) {
+      SagaModel model = planner.planOf(saga);
+      if (model == null) {
+        stall(
+            saga,
+            "this build lacks version "
+                + saga.terms.version()
+                + " of its plan, or has changed its steps");
+        return;
+      }
+      if (saga.stages == model.saga().firstFinalStage() && saga.status == SagaRow.Status.RUNNING) {
+        saga.status = SagaRow.Status.FINISHING;
+        store.record(
+            saga, new Entry("saga", "", "", Bytes.EMPTY, Entry.Verdict.DECIDED, Bytes.EMPTY));
+      }
+      try {
+        if (saga.stages == model.stages()) {
+          saga.result = planner.result(saga, model);
+          end(saga, SagaRow.Status.COMPLETED);
+        } else {
+          launch(saga, model, planner.nextStage(saga, model, parsedInput));
+        }
+        saga.stall = "";
+        saga.failures = 0;
+      } catch (Failure failure) {
+        stall(saga, "its plan failed: " + failure.reason());
+        decideToUndo(saga, "", saga.stall);
+        return;
+      }
+    }
+  }
+
+  private void stall(SagaRow saga, String reason) {
+    saga.stall = reason;
+    saga.retryAt = context.retryTime(++saga.failures);
+  }
+
+  private void launch(SagaRow saga, SagaModel model, List<Planner.Piece> pieces) {
+    boolean finishing = saga.status == SagaRow.Status.FINISHING;
+    saga.stages++;
+    saga.phaseAt = context.now();
+    for (Planner.Piece piece : pieces) {
+      Branch branch = piece.branch();
+      int index = saga.branches.size();
+      saga.branches.add(branch);
+      saga.messageBytes += Planner.size(saga, piece);
+      switch (branch.kind) {
+        case OBJECT -> {
+          outbox.post(
+              new Envelope.Step(
+                  saga.address, branch.target, saga.keyOf(index), piece.name(), piece.body()));
+          if (finishing) {
+            store.putDetail(
+                saga, index, new SagaStore.Detail(piece.name(), piece.body(), Bytes.EMPTY));
+          }
+        }
+        case CALL -> {
+          Call.Purpose purpose = finishing ? Call.Purpose.FINAL_STEP : Call.Purpose.STEP;
+          branch.time =
+              calls.add(
+                  branch.target.type(),
+                  Call.of(
+                      saga.address,
+                      saga.keyOf(index),
+                      purpose,
+                      piece.name(),
+                      piece.body(),
+                      Bytes.EMPTY,
+                      null));
+          servicesUsed
+              .computeIfAbsent(saga.address.type(), type -> new HashSet<>())
+              .add(branch.target.type());
+        }
+        case SIGNAL -> {
+          branch.time = context.now() + model.step(branch.step).timeout().toMillis();
+          if (saga.signals.contains(branch.step)) {
+            branch.settle(Branch.State.APPLIED);
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Undoes from the last branch back. That order also keeps send order at any one object: a later
+   * step still on its way is fenced before an earlier one is undone.
+   */
+  private void goBack(SagaRow saga) {
+    int openStage = -1;
+    for (int i = saga.branches.size() - 1; i >= 0; i--) {
+      Branch branch = saga.branches.get(i);
+      if (branch.stage < openStage && !saga.terms.independentUndos()) {
+        break;
+      }
+      if (branch.state == Branch.State.PENDING || branch.state == Branch.State.APPLIED) {
+        beginUndo(saga, i);
+      }
+      if (branch.state != Branch.State.CLOSED) {
+        openStage = Math.max(openStage, branch.stage);
+      }
+    }
+    if (openStage < 0) {
+      end(saga, SagaRow.Status.COMPENSATED);
+    }
+  }
+
+  private void beginUndo(SagaRow saga, int index) {
+    Branch branch = saga.branches.get(index);
+    String service = branch.target.type();
+    if (branch.kind == Branch.Kind.OBJECT) {
+      sendUndo(saga, index);
+    } else if (branch.kind == Branch.Kind.SIGNAL) {
+      branch.settle(Branch.State.CLOSED);
+    } else if (branch.state == Branch.State.APPLIED) {
+      SagaStore.Detail detail = store.detail(saga, index);
+      calls.add(
+          service,
+          Call.of(
+              saga.address,
+              saga.keyOf(index),
+              Call.Purpose.UNDO,
+              detail.name(),
+              detail.body(),
+              detail.result(),
+              null));
+      branch.state = Branch.State.UNDOING;
+    } else if (calls.drop(service, branch.time, saga.keyOf(index))) {
+      branch.settle(Branch.State.CLOSED);
+      recordBranch(saga, index, Entry.Verdict.DROPPED, Bytes.EMPTY);
+    } else {
+      branch.state = Branch.State.IN_DOUBT;
+    }
+  }
+
+  private void sendUndo(SagaRow saga, int index) {
+    Branch branch = saga.branches.get(index);
+    branch.state = Branch.State.UNDOING;
+    outbox.post(new Envelope.Undo(saga.address, branch.target, saga.keyOf(index)));
+  }
+
+  private void end(SagaRow saga, SagaRow.Status status) {
+    boolean completed = status == SagaRow.Status.COMPLETED;
+    saga.status = status;
+    store.record(
+        saga,
+        new Entry(
+            "saga",
+            "",
+            "",
+            Bytes.EMPTY,
+            completed ? Entry.Verdict.COMPLETED : Entry.Verdict.COMPENSATED,
+            saga.result));
+    for (int i = 0; i < saga.branches.size(); i++) {
+      Branch branch = saga.branches.get(i);
+      if (branch.kind == Branch.Kind.OBJECT) {
+        outbox.post(new Envelope.Release(branch.target.hash(), saga.keyOf(i)));
+      }
+    }
+    ReplyTo replyTo = saga.hasCallback ? store.origin(saga).replyTo() : null;
+    if (replyTo != null) {
+      outbox.post(
+          completed
+              ? replyTo.done(saga.address, saga.result.length > 0 ? saga.result : Json.write(null))
+              : replyTo.refused(saga.address, saga.reason));
+    }
+    store.retire(saga);
+    context.counters.add(
+        completed ? Counters.Count.SAGAS_COMPLETED : Counters.Count.SAGAS_COMPENSATED, 1);
+    context.span(saga.trace, saga.address.type(), saga.address, status.label, saga.startedAt);
+    onEnd.accept(saga);
+  }
+
+  private void recordBranch(SagaRow saga, int index, Entry.Verdict verdict, byte[] detail) {
+    Branch branch = saga.branches.get(index);
+    String name = planner.stepName(saga, branch.step);
+    store.record(
+        saga,
+        new Entry(
+            branch.targetName(), name, Integer.toString(index), Bytes.EMPTY, verdict, detail));
+    context.span(saga.trace, name, branch.target, verdict.label(), saga.phaseAt);
+  }
+
+  private static boolean allAre(SagaRow saga, Branch.State state) {
+    for (int i = saga.branches.size() - 1; i >= 0; i--) {
+      if (saga.branches.get(i).state != state) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

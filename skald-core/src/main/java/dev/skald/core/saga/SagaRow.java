@@ -1,0 +1,175 @@
+package dev.skald.core.saga;
+
+import dev.skald.core.channel.StepKey;
+import dev.skald.core.journal.Head;
+import dev.skald.core.model.SagaModel;
+import dev.skald.core.routing.Address;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A saga's progress. Once it has ended, only its outcome is stored, until that expires. */
+final class SagaRow implements Row {
+  /** Stored by position: add only at the end. */
+  enum Status {
+    RUNNING("running"),
+    /** Past its point of no return. */
+    FINISHING("running"),
+    COMPENSATING("compensating"),
+    COMPLETED("completed"),
+    COMPENSATED("compensated");
+
+    final String label;
+
+    Status(String label) {
+      this.label = label;
+    }
+  }
+
+  private static final Status[] STATUSES = Status.values();
+
+  final Address address;
+  final Key key;
+  long expiresAt = Long.MAX_VALUE;
+  Status status = Status.RUNNING;
+  long fingerprint;
+  Head journal = Head.NONE;
+
+  /** The step that made it undo, and why; or its result as JSON. Empty if there is none. */
+  String failedStep = "";
+
+  String reason = "";
+  byte[] result = Bytes.EMPTY;
+
+  /** Random, so that its steps' keys differ from those of any other saga, even one with this id. */
+  long nonce;
+
+  SagaModel.Terms terms = new SagaModel.Terms(0, 0, 0, false);
+  long startedAt;
+
+  /** When the latest stage, or the undoing, began. */
+  long phaseAt;
+
+  /** The due time of its timer, or 0 if it has none. */
+  long wakeAt;
+
+  /** How many stages have been started, and the bytes of all their messages. */
+  int stages;
+
+  int messageBytes;
+  final List<Branch> branches = new ArrayList<>();
+
+  /** The steps whose signal has come. */
+  final List<Integer> signals = new ArrayList<>(0);
+
+  /** Why its plan can't be run, how often that has been tried, and when to try again. */
+  String stall = "";
+
+  int failures;
+  long retryAt;
+
+  /** Whether it is on the list of troubles. */
+  boolean listed;
+
+  boolean hasCallback;
+  String trace = "";
+
+  SagaRow(Address address, Key key) {
+    this.address = address;
+    this.key = key;
+  }
+
+  boolean ended() {
+    return status == Status.COMPLETED || status == Status.COMPENSATED;
+  }
+
+  long deadline() {
+    return startedAt + terms.deadlineMillis();
+  }
+
+  StepKey keyOf(int branch) {
+    return new StepKey(nonce, branch);
+  }
+
+  /** Why it is stalled, or empty. */
+  String stalled(boolean countingCalls) {
+    for (Branch branch : branches) {
+      if (!branch.stall.isEmpty() && (countingCalls || branch.kind != Branch.Kind.CALL)) {
+        return branch.stall;
+      }
+    }
+    return stall;
+  }
+
+  /** When it next needs attention without any message, or 0. */
+  long nextWake() {
+    long wake = status == Status.RUNNING ? deadline() : Long.MAX_VALUE;
+    wake = stall.isEmpty() ? wake : Math.min(wake, retryAt);
+    for (Branch branch : branches) {
+      wake = branch.timed() ? Math.min(wake, branch.time) : wake;
+    }
+    return ended() || wake == Long.MAX_VALUE ? 0 : Math.max(1, wake);
+  }
+
+  SagaRow restore(Input in) {
+    expiresAt = in.i64();
+    status = in.oneOf(STATUSES);
+    fingerprint = in.i64();
+    journal = Head.read(in);
+    failedStep = in.string();
+    reason = in.string();
+    result = in.bytes();
+    if (ended()) {
+      return this;
+    }
+    nonce = in.i64();
+    terms = SagaModel.Terms.read(in);
+    startedAt = in.varlong();
+    phaseAt = in.varlong();
+    wakeAt = in.varlong();
+    stages = in.varint();
+    messageBytes = in.varint();
+    for (int left = in.count(); left > 0; left--) {
+      branches.add(Branch.read(in));
+    }
+    for (int left = in.count(); left > 0; left--) {
+      signals.add(in.varint());
+    }
+    stall = in.string();
+    failures = in.varint();
+    retryAt = in.varlong();
+    listed = in.bool();
+    hasCallback = in.bool();
+    trace = in.string();
+    return this;
+  }
+
+  @Override
+  public void writeTo(Output out) {
+    journal.writeTo(out.i64(expiresAt).u8(status.ordinal()).i64(fingerprint));
+    out.string(failedStep).string(reason).bytes(result);
+    if (ended()) {
+      return;
+    }
+    terms.writeTo(out.i64(nonce));
+    out.varint(startedAt).varint(phaseAt).varint(wakeAt).varint(stages).varint(messageBytes);
+    out.varint(branches.size());
+    branches.forEach(branch -> branch.writeTo(out));
+    out.varint(signals.size());
+    signals.forEach(out::varint);
+    out.string(stall).varint(failures).varint(retryAt).bool(listed).bool(hasCallback).string(trace);
+  }
+
+  @Override
+  public int weight() {
+    int weight = 64 + result.length;
+    for (Branch branch : branches) {
+      weight += 24 + branch.target.key().length() + branch.stall.length();
+    }
+    return weight;
+  }
+}

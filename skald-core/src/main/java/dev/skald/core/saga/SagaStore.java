@@ -1,0 +1,188 @@
+package dev.skald.core.saga;
+
+import dev.skald.core.channel.ReplyTo;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Troubles;
+import dev.skald.core.journal.Entry;
+import dev.skald.core.journal.Journal;
+import dev.skald.core.model.SagaModel;
+import dev.skald.core.routing.Address;
+import dev.skald.core.state.DueQueue;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a shard's sagas: their progress, input, details, timers and journals. */
+final class SagaStore {
+  /**
+   * What a saga was started with. It is written once, apart from the progress, which changes often.
+   */
+  record Origin(byte[] input, @Nullable ReplyTo replyTo) implements Row {
+    static Origin read(Input in) {
+      return new Origin(in.bytes(), ReplyTo.read(in));
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      ReplyTo.write(replyTo, out.bytes(input));
+    }
+
+    @Override
+    public int weight() {
+      return input.length + (replyTo == null ? 0 : replyTo.body().length);
+    }
+  }
+
+  /** What is needed to resend a branch, undo its call, or read its result. */
+  record Detail(String name, byte[] body, byte[] result) implements Row {
+    static Detail read(Input in) {
+      return new Detail(in.string(), in.bytes(), in.bytes());
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      out.string(name).bytes(body).bytes(result);
+    }
+
+    @Override
+    public int weight() {
+      return body.length + result.length;
+    }
+  }
+
+  private final Context context;
+  private final Rows rows;
+  private final Journal journal;
+  private final DueQueue timers;
+
+  SagaStore(Context context, Journal journal) {
+    this.context = context;
+    this.journal = journal;
+    rows = context.rows;
+    timers = context.newQueue(Table.SAGA_TIMER.key());
+  }
+
+  @Nullable SagaRow load(Address address) {
+    Key key = Key.of(Table.SAGA.key(address));
+    SagaRow saga = rows.get(key, in -> new SagaRow(address, key).restore(in));
+    return saga == null || saga.expiresAt <= context.passed() ? null : saga;
+  }
+
+  /** A new saga, which is not stored until {@link #begin}. */
+  SagaRow draft(Address address, SagaModel.Terms terms, long fingerprint) {
+    SagaRow saga = new SagaRow(address, Key.of(Table.SAGA.key(address)));
+    saga.nonce = context.loop.random().nextLong();
+    saga.terms = terms;
+    saga.fingerprint = fingerprint;
+    saga.startedAt = saga.phaseAt = context.now();
+    return saga;
+  }
+
+  void begin(SagaRow saga, Origin origin) {
+    saga.hasCallback = origin.replyTo() != null;
+    rows.insert(originKey(saga), origin);
+  }
+
+  Origin origin(SagaRow saga) {
+    return rows.require(originKey(saga), Origin::read);
+  }
+
+  /** Saves its progress, and brings its timer and its place among the troubles up to date. */
+  void save(SagaRow saga) {
+    long wake = saga.nextWake();
+    if (wake != saga.wakeAt) {
+      if (saga.wakeAt != 0) {
+        timers.remove(timerKey(saga));
+      }
+      saga.wakeAt = wake;
+      if (wake != 0) {
+        timers.add(timerKey(saga), Row.Raw.EMPTY);
+      }
+    }
+    // A stalled call is listed by itself, with its key.
+    String stalled = saga.ended() ? "" : saga.stalled(false);
+    if (!stalled.isEmpty()) {
+      int failures =
+          saga.branches.stream()
+              .mapToInt(branch -> branch.failures)
+              .reduce(saga.failures, Math::max);
+      context.troubles.report(saga.address, Troubles.Kind.SAGA, "", stalled, failures, Bytes.EMPTY);
+    } else if (saga.listed) {
+      context.troubles.clear(saga.address, Troubles.Kind.SAGA, "");
+    }
+    saga.listed = !stalled.isEmpty();
+    rows.put(saga.key, saga);
+  }
+
+  /** Removes all that only a running saga needs. */
+  void retire(SagaRow saga) {
+    rows.delete(originKey(saga));
+    for (int i = 0; i < saga.branches.size(); i++) {
+      if (saga.branches.get(i).hasDetail) {
+        rows.delete(detailKey(saga, false, i));
+      }
+    }
+    saga.signals.forEach(step -> rows.delete(detailKey(saga, true, step)));
+    saga.expiresAt = context.expiry();
+  }
+
+  void putDetail(SagaRow saga, int index, Detail detail) {
+    Branch branch = saga.branches.get(index);
+    if (branch.hasDetail) {
+      rows.put(detailKey(saga, false, index), detail);
+    } else {
+      rows.insert(detailKey(saga, false, index), detail);
+    }
+    branch.hasDetail = true;
+  }
+
+  Detail detail(SagaRow saga, int branch) {
+    return rows.require(detailKey(saga, false, branch), Detail::read);
+  }
+
+  void putSignal(SagaRow saga, int step, byte[] value) {
+    saga.signals.add(step);
+    rows.insert(detailKey(saga, true, step), new Row.Raw(value));
+  }
+
+  byte[] signal(SagaRow saga, int step) {
+    return rows.require(detailKey(saga, true, step), Row.Raw::read).bytes();
+  }
+
+  void record(SagaRow saga, Entry entry) {
+    saga.journal =
+        journal.append(saga.address, saga.journal, context.env.settings().retention(), entry);
+  }
+
+  @Nullable Address firstDue() {
+    Key key = timers.firstDue(context.passed());
+    return key == null ? null : Address.read(timers.rest(key));
+  }
+
+  long nextDue() {
+    return timers.nextDue();
+  }
+
+  private Key timerKey(SagaRow saga) {
+    return Key.of(saga.address.writeTo(timers.key(saga.wakeAt)));
+  }
+
+  private static Key originKey(SagaRow saga) {
+    return Key.of(Table.SAGA_INPUT.key(saga.address));
+  }
+
+  private static Key detailKey(SagaRow saga, boolean signal, int index) {
+    return Key.of(
+        Table.SAGA_DETAIL
+            .key()
+            .i32(saga.address.hash())
+            .i64(saga.nonce)
+            .bool(signal)
+            .varint(index));
+  }
+}

@@ -1,0 +1,143 @@
+package dev.skald.core.state;
+
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
+import dev.skald.core.wire.Input;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What every replica holds: the store, under the batches applied since its last checkpoint. */
+public final class CommittedState {
+  private static final Key META = Key.of(Table.META.key());
+
+  private final Store store;
+  private Generation active = new Generation(0);
+  private @Nullable Generation checkpointing;
+  private BatchFormat.Header last;
+  private Position applied;
+  private long checkpointed;
+
+  public CommittedState(Store store) {
+    this.store = store;
+    applied = store.position();
+    checkpointed = applied.index();
+    byte[] meta = store.get(META.bytes());
+    last = meta == null ? new BatchFormat.Header(0, 0) : BatchFormat.Header.read(new Input(meta));
+  }
+
+  /** Applies the next log entry, which is a batch unless it is empty. */
+  public void apply(Position position, byte[] batch) {
+    if (batch.length > 0) {
+      Input in = new Input(batch);
+      BatchFormat.Header header = BatchFormat.Header.read(in);
+      if (header.number() != last.number() + 1) {
+        throw new IllegalStateException(
+            "Batch "
+                + header.number()
+                + " at "
+                + position
+                + " does not follow batch "
+                + last.number());
+      }
+      last = header;
+      active.add(batch, in);
+    }
+    applied = position;
+  }
+
+  public long applied() {
+    return applied.index();
+  }
+
+  public long checkpointed() {
+    return checkpointed;
+  }
+
+  /** The latest time that a committed batch knew to have passed. */
+  public long time() {
+    return last.time();
+  }
+
+  long batches() {
+    return last.number();
+  }
+
+  /** The memory held by batches that no checkpoint has begun to save. */
+  public long unsavedBytes() {
+    return active.bytes();
+  }
+
+  /** Starts a checkpoint, and says so, unless one is under way or nothing is new. */
+  public boolean checkpoint(LongConsumer done) {
+    if (checkpointing != null || checkpointed == applied.index()) {
+      return false;
+    }
+    Generation saving = active;
+    Position position = applied;
+    byte[] meta = last.writeTo(Table.META.key()).toBytes();
+    checkpointing = saving;
+    active = new Generation(saving.rows());
+    Store.Changes changes =
+        visitor -> {
+          visitor.visit(meta, 0, 1, 1, meta.length - 1);
+          saving.forEachInKeyOrder(visitor);
+        };
+    store.checkpoint(
+        changes,
+        position,
+        last.time(),
+        () -> {
+          checkpointing = null;
+          checkpointed = position.index();
+          done.accept(checkpointed);
+        });
+    return true;
+  }
+
+  @Nullable Input get(Key key) {
+    Generation.Change change = recent(key);
+    if (change != null) {
+      return change.value();
+    }
+    byte[] stored = store.get(key.bytes());
+    return stored == null ? null : new Input(stored);
+  }
+
+  /** Offers the keys of a range, within one table, that {@code hidden} does not claim. */
+  void collect(FirstKeys keys, Predicate<Key> hidden) {
+    store.scan(
+        keys.from().bytes(),
+        keys.to().bytes(),
+        (bytes, value) -> {
+          Key key = new Key(bytes);
+          if (recent(key) == null && !hidden.test(key)) {
+            keys.offer(key);
+          }
+          return !keys.full();
+        });
+    if (checkpointing != null) {
+      collect(checkpointing, keys, hidden.or(key -> active.find(key) != null));
+    }
+    collect(active, keys, hidden);
+  }
+
+  private static void collect(Generation generation, FirstKeys keys, Predicate<Key> hidden) {
+    generation.forEach(
+        keys.from().bytes()[0],
+        change -> {
+          if (change.valueLength() >= 0
+              && keys.wants(change.batch(), change.keyAt(), change.keyLength())) {
+            Key key = change.key();
+            if (!hidden.test(key)) {
+              keys.offer(key);
+            }
+          }
+        });
+  }
+
+  private Generation.@Nullable Change recent(Key key) {
+    Generation.Change change = active.find(key);
+    return change != null || checkpointing == null ? change : checkpointing.find(key);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.skald.core.state;
+
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows in order of a due time, of which only the first few keys are in memory. A key is the queue's
+ * prefix, the time, and whatever makes it unique.
+ */
+public final class DueQueue {
+  private final Rows rows;
+  private final byte[] prefix;
+  private final Key end;
+  private final int capacity;
+
+  /** Every key before the horizon, apart from those taken. */
+  private final TreeSet<Key> window = new TreeSet<>();
+
+  private final Set<Key> taken = new HashSet<>();
+  private Key horizon;
+
+  public DueQueue(Rows rows, Output prefix, int capacity) {
+    this.rows = rows;
+    this.prefix = prefix.toBytes();
+    this.capacity = capacity;
+    horizon = new Key(this.prefix);
+    end = horizon.endOfPrefix();
+  }
+
+  /** Starts a key. A time before 1970 counts as then. */
+  public Output key(long due) {
+    return new Output(prefix.length + 40).raw(prefix).i64(Math.max(0, due));
+  }
+
+  public long due(Key key) {
+    return Bytes.getLong(key.bytes(), prefix.length);
+  }
+
+  /** Reads what follows the time in a key. */
+  public Input rest(Key key) {
+    return key.from(prefix.length + 8);
+  }
+
+  /** Adds a row under a new key. */
+  public void add(Key key, Row row) {
+    rows.insert(key, row);
+    if (key.compareTo(horizon) < 0) {
+      window.add(key);
+      if (window.size() > capacity) {
+        horizon = window.removeLast();
+      }
+    }
+  }
+
+  /** Adds a row that is being worked on: this leader passes over it, but the next one would not. */
+  public void addTaken(Key key, Row row) {
+    rows.insert(key, row);
+    taken.add(key);
+  }
+
+  public boolean isTaken(Key key) {
+    return taken.contains(key);
+  }
+
+  public void remove(Key key) {
+    rows.delete(key);
+    if (taken.isEmpty() || !taken.remove(key)) {
+      window.remove(key);
+    }
+  }
+
+  /** The first key, if it is due by {@code time}. */
+  public @Nullable Key firstDue(long time) {
+    if (window.isEmpty() && !horizon.equals(end)) {
+      refill();
+    }
+    return !window.isEmpty() && due(window.first()) <= time ? window.first() : null;
+  }
+
+  /** When the first key is due, or the end of time. */
+  public long nextDue() {
+    Key first = firstDue(Long.MAX_VALUE);
+    return first == null ? Long.MAX_VALUE : due(first);
+  }
+
+  private void refill() {
+    int limit = capacity + taken.size();
+    List<Key> keys = rows.keys(horizon, end, limit);
+    horizon = keys.size() < limit ? end : keys.getLast().next();
+    keys.stream().filter(key -> !taken.contains(key)).forEach(window::add);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.skald.core.state;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+
+/** Keeps the least keys of a range, out of those offered in any order. */
+final class FirstKeys {
+  private final TreeSet<Key> keys = new TreeSet<>();
+  private final Key from;
+  private final int limit;
+  private Key to;
+
+  FirstKeys(Key from, Key to, int limit) {
+    this.from = from;
+    this.to = to;
+    this.limit = limit;
+  }
+
+  Key from() {
+    return from;
+  }
+
+  /** Where the range ends. It draws in once there are enough keys. */
+  Key to() {
+    return to;
+  }
+
+  boolean full() {
+    return keys.size() >= limit;
+  }
+
+  boolean wants(byte[] bytes, int at, int length) {
+    return Arrays.compareUnsigned(bytes, at, at + length, to.bytes(), 0, to.bytes().length) < 0
+        && Arrays.compareUnsigned(bytes, at, at + length, from.bytes(), 0, from.bytes().length)
+            >= 0;
+  }
+
+  /** Takes a key that it {@link #wants}. */
+  void offer(Key key) {
+    keys.add(key);
+    if (keys.size() > limit) {
+      keys.pollLast();
+    }
+    if (full()) {
+      to = keys.last();
+    }
+  }
+
+  List<Key> toList() {
+    return List.copyOf(keys);
+  }
+}

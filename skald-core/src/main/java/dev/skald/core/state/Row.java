@@ -1,0 +1,36 @@
+package dev.skald.core.state;
+
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/** A row's value. It is encoded once a batch, as the batch is sealed, however often it changed. */
+public interface Row {
+
+  void writeTo(Output out);
+
+  /** The bytes of whatever in it can be large, for keeping a batch to its size. */
+  default int weight() {
+    return 0;
+  }
+
+  /** A value that is only bytes. */
+  record Raw(byte[] bytes) implements Row {
+    /** The value of a row whose key says it all. */
+    public static final Raw EMPTY = new Raw(Bytes.EMPTY);
+
+    public static Raw read(Input in) {
+      return new Raw(in.raw(in.remaining()));
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      out.raw(bytes);
+    }
+
+    @Override
+    public int weight() {
+      return bytes.length;
+    }
+  }
+}

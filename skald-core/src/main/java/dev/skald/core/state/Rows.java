@@ -1,0 +1,151 @@
+package dev.skald.core.state;
+
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's view of a shard, which runs ahead of the commit. A row that it has changed stays a
+ * live object until its batch commits, so whoever changes what {@link #get} gave must {@link #put}
+ * it.
+ */
+public final class Rows {
+  /** What a change costs beyond its key and its row's own weight, roughly. */
+  private static final int CHANGE_WEIGHT = 24;
+
+  private static final class Slot {
+    final Key key;
+    final long batch;
+    final boolean inserted;
+    @Nullable Row row;
+    int weight;
+
+    Slot(Key key, long batch, boolean inserted) {
+      this.key = key;
+      this.batch = batch;
+      this.inserted = inserted;
+    }
+  }
+
+  private final CommittedState committed;
+  private final Map<Key, Slot> uncommitted = new HashMap<>();
+  private final ArrayDeque<List<Slot>> sealed = new ArrayDeque<>();
+  private final Output batchBuffer = new Output(1024);
+  private final Output rowBuffer = new Output(256);
+  private List<Slot> open = new ArrayList<>();
+  private long batch;
+  private long weight;
+
+  public Rows(CommittedState committed) {
+    this.committed = committed;
+    batch = committed.batches() + 1;
+  }
+
+  /** The open batch's number. */
+  public long batch() {
+    return batch;
+  }
+
+  /** Roughly the bytes of the open batch, or 0 if it is empty. */
+  public long weight() {
+    return weight;
+  }
+
+  @SuppressWarnings("unchecked") // Each table holds one class of row.
+  public <T extends Row> @Nullable T get(Key key, Function<Input, T> reader) {
+    Slot slot = uncommitted.get(key);
+    if (slot != null) {
+      return (T) slot.row;
+    }
+    Input stored = committed.get(key);
+    return stored == null ? null : reader.apply(stored);
+  }
+
+  /** A row that other rows say is there. */
+  public <T extends Row> T require(Key key, Function<Input, T> reader) {
+    T row = get(key, reader);
+    if (row == null) {
+      throw new IllegalStateException("A row is missing: " + HexFormat.of().formatHex(key.bytes()));
+    }
+    return row;
+  }
+
+  public void put(Key key, Row row) {
+    change(key, row, false);
+  }
+
+  /** Puts a row whose key is known not to exist. If it is deleted soon, the store never sees it. */
+  public void insert(Key key, Row row) {
+    change(key, row, true);
+  }
+
+  public void delete(Key key) {
+    change(key, null, false);
+  }
+
+  private void change(Key key, @Nullable Row row, boolean inserted) {
+    Slot slot = uncommitted.get(key);
+    if (slot == null || slot.batch != batch) {
+      slot = new Slot(key, batch, inserted);
+      uncommitted.put(key, slot);
+      open.add(slot);
+    }
+    int rowWeight = CHANGE_WEIGHT + key.bytes().length + (row == null ? 0 : row.weight());
+    weight += rowWeight - slot.weight;
+    slot.weight = rowWeight;
+    slot.row = row;
+  }
+
+  /**
+   * The first {@code limit} keys from {@code from} up to {@code to}, within one table. It looks at
+   * every change since the last checkpoint, so it is no hot path's tool.
+   */
+  public List<Key> keys(Key from, Key to, int limit) {
+    FirstKeys keys = new FirstKeys(from, to, limit);
+    committed.collect(keys, uncommitted::containsKey);
+    for (Slot slot : uncommitted.values()) {
+      if (slot.row != null && keys.wants(slot.key.bytes(), 0, slot.key.bytes().length)) {
+        keys.offer(slot.key);
+      }
+    }
+    return keys.toList();
+  }
+
+  /** The first {@code limit} keys that start with {@code prefix}. */
+  public List<Key> keys(Output prefix, int limit) {
+    Key from = Key.of(prefix);
+    return keys(from, from.endOfPrefix(), limit);
+  }
+
+  /** Closes the open batch, and returns its log entry. {@code time} has certainly passed. */
+  public byte[] seal(long time) {
+    Output out = new BatchFormat.Header(batch++, time).writeTo(batchBuffer.clear());
+    for (Slot slot : open) {
+      if (slot.row != null) {
+        slot.row.writeTo(rowBuffer.clear());
+        out.u8(slot.inserted ? BatchFormat.INSERT : BatchFormat.PUT).bytes(slot.key.bytes());
+        out.varint(rowBuffer.size()).raw(rowBuffer.array(), 0, rowBuffer.size());
+      } else if (!slot.inserted) {
+        out.u8(BatchFormat.DELETE).bytes(slot.key.bytes());
+      }
+    }
+    sealed.add(open);
+    open = new ArrayList<>(open.size());
+    weight = 0;
+    return out.toBytes();
+  }
+
+  /** The oldest sealed batch is now in the committed state. */
+  public void committed() {
+    for (Slot slot : sealed.remove()) {
+      uncommitted.remove(slot.key, slot);
+    }
+  }
+}

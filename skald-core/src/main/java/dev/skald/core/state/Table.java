@@ -1,0 +1,78 @@
+package dev.skald.core.state;
+
+import dev.skald.core.port.Store;
+import dev.skald.core.routing.Address;
+import dev.skald.core.wire.Output;
+
+/** Every kind of row, by the first byte of its key. These numbers are part of the stored format. */
+public enum Table {
+  /** The last batch's number and time. */
+  META(0),
+  /** One batch's journal entries, by retention and batch number. */
+  JOURNAL(Store.JOURNAL_TABLE),
+  /** The answer to a client's call, by object and idempotency key. It expires. */
+  CLIENT_KEY(2),
+  /** A saga's progress or, until it expires, its outcome. */
+  SAGA(Store.LAST_EXPIRING_TABLE),
+  /** An object's state. */
+  OBJECT(4),
+  /** An entry of an object's keyed collection. */
+  COLLECTION(5),
+  /** An object's schedule, by name. */
+  SCHEDULE(6),
+  /** Schedules by due time. */
+  SCHEDULE_TIMER(7),
+  /** What a step did to an object, or the fence that stops it. Freed by the saga's release. */
+  STEP_KEY(8),
+  /** A running saga's input. */
+  SAGA_INPUT(9),
+  /** A running saga's signal, or the message and result of one of its branches. */
+  SAGA_DETAIL(10),
+  /** Running sagas by their next deadline or retry. */
+  SAGA_TIMER(11),
+  /** An outgoing channel's numbers. */
+  CHANNEL(12),
+  /** A parcel of messages that its receiver has not confirmed. */
+  OUTBOX(13),
+  /** An incoming channel's high-water mark. */
+  INBOX_MARK(14),
+  /** An unsettled call to a service, by due time. */
+  CALL(15),
+  /** A service's normal rate, and its count of unsettled calls. */
+  SERVICE(16),
+  /** One sender's parked events at one object. */
+  PARKED_QUEUE(17),
+  /** One parked event. */
+  PARKED_EVENT(18),
+  /** Parked queues by their next try. */
+  PARKED_TIMER(19),
+  /** Work that keeps failing, with the cause. */
+  TROUBLE(20),
+  /** An object or saga whose code never returned. */
+  QUARANTINE(21),
+  /** A deleted object whose collections and schedules are still to be removed. */
+  PURGE(22);
+
+  /** Where the address starts in a key made by {@link #key(Address)}. */
+  public static final int OWNER_AT = 5;
+
+  private final int id;
+
+  Table(int id) {
+    this.id = id;
+  }
+
+  public int id() {
+    return id;
+  }
+
+  /** Starts a key. */
+  public Output key() {
+    return new Output(48).u8(id);
+  }
+
+  /** Starts the key of a row that belongs to one object or saga, and so sorts by its hash. */
+  public Output key(Address owner) {
+    return owner.writeTo(key().i32(owner.hash()));
+  }
+}
