@@ -35,7 +35,6 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Codec<Payment.Charge> CHARGE = Codec.of(Payment.Charge.class);
   private static final Codec<Payment.Refund> REFUND = Codec.of(Payment.Refund.class);
   private static final Codec<Behaviour> BEHAVIOUR = Codec.withDefaults(Behaviour.PERFECT);
-  private static final int MAX_PIPELINED = 4096;
   private static final int LINES_PER_CHUNK = 512;
 
   /** A request's place in the queue of answers. */
@@ -55,10 +54,6 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    if (slots.size() == MAX_PIPELINED) {
-      context.close();
-      return;
-    }
     Slot slot = new Slot();
     slots.add(slot);
     Consumer<Answer> reply =

@@ -12,6 +12,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.net.InetAddress;
@@ -22,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 /** The provider's HTTP server. It asks for no token, so it listens on loopback only. */
 public final class Provider implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 16 << 10;
+  private static final int MAX_PIPELINED = 4096;
   private static final int MAX_LOOPS = 4;
   private static final int BACKLOG = 8192;
 
@@ -57,7 +59,7 @@ public final class Provider implements AutoCloseable {
                     channel
                         .pipeline()
                         .addLast(
-                            new HttpServerCodec(),
+                            new HttpServerCodec(new HttpDecoderConfig(), MAX_PIPELINED),
                             new HttpObjectAggregator(MAX_BODY_BYTES),
                             new Connection(desk));
                   }
