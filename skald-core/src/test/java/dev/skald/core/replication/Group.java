@@ -189,7 +189,7 @@ final class Group {
   }
 
   long diskMicros(Machine machine) {
-    return machine.diskMicros + random.nextInt(mishap() ? 300_000 : machine.diskMicros);
+    return (long) machine.diskMicros + random.nextInt(mishap() ? 300_000 : machine.diskMicros);
   }
 
   void transmit(int from, int to, byte[] frame) {
