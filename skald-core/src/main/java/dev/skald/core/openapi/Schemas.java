@@ -1,0 +1,165 @@
+package dev.skald.core.openapi;
+
+import com.fasterxml.jackson.annotation.JacksonAnnotation;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.skald.core.json.Json;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** JSON Schemas of an application's types. Each record is described once, and referred to. */
+final class Schemas {
+  static final String PREFIX = "#/components/schemas/";
+
+  private static final Map<Class<?>, ObjectNode> SCALARS = new HashMap<>();
+
+  static {
+    scalar("boolean", "", boolean.class, Boolean.class);
+    scalar("integer", "int32", int.class, Integer.class);
+    scalar("integer", "int64", long.class, Long.class);
+    scalar("integer", "int16", short.class, Short.class);
+    scalar("integer", "int8", byte.class, Byte.class);
+    scalar("integer", "", BigInteger.class);
+    scalar("number", "double", double.class, Double.class);
+    scalar("number", "float", float.class, Float.class);
+    scalar("number", "", BigDecimal.class);
+    scalar("string", "", String.class, char.class, Character.class, char[].class);
+    scalar("string", "byte", byte[].class);
+    scalar("string", "date-time", Instant.class, OffsetDateTime.class, ZonedDateTime.class);
+    scalar("string", "date-time-local", LocalDateTime.class);
+    scalar("string", "date", LocalDate.class);
+    scalar("string", "time-local", LocalTime.class);
+    scalar("string", "duration", Duration.class);
+    scalar("string", "time-zone", ZoneId.class);
+    scalar("string", "uuid", UUID.class);
+    scalar("string", "uri-reference", URI.class);
+    scalar("null", "", Void.class);
+  }
+
+  private final ObjectNode components;
+  private final Map<JavaType, String> names = new HashMap<>();
+
+  /** Adds to {@code components}, and keeps clear of the names already there. */
+  Schemas(ObjectNode components) {
+    this.components = components;
+  }
+
+  ObjectNode of(Class<?> type) {
+    return of(Json.mapper().constructType(type));
+  }
+
+  /** A type whose form is not known gets the schema that allows anything. */
+  ObjectNode of(JavaType type) {
+    Class<?> raw = type.getRawClass();
+    ObjectNode scalar = SCALARS.get(raw);
+    if (scalar != null) {
+      return scalar.deepCopy();
+    } else if (raw == Optional.class) {
+      return orNull(of(type.containedTypeOrUnknown(0)));
+    } else if (type.isArrayType() || type.isCollectionLikeType()) {
+      return typed("array").set("items", of(type.getContentType()));
+    } else if (type.isMapLikeType()) {
+      return typed("object").set("additionalProperties", of(type.getContentType()));
+    } else if (raw.isEnum()) {
+      return object().set("enum", Json.tree(Json.write(raw.getEnumConstants())));
+    } else if (raw.isRecord() && !hasOwnFormat(raw)) {
+      return reference(type);
+    }
+    return object().put("description", "A " + raw.getSimpleName() + ", in its own JSON form");
+  }
+
+  private ObjectNode reference(JavaType type) {
+    String name = names.get(type);
+    if (name == null) {
+      name = freeName(type.getRawClass());
+      names.put(type, name); // Before its fields, which may refer to it.
+      describe(type, components.putObject(name));
+    }
+    return object().put("$ref", PREFIX + name);
+  }
+
+  private void describe(JavaType type, ObjectNode schema) {
+    ObjectNode properties = schema.put("type", "object").putObject("properties");
+    for (RecordComponent component : type.getRawClass().getRecordComponents()) {
+      JsonProperty renamed = component.getAccessor().getAnnotation(JsonProperty.class);
+      String name =
+          renamed == null || renamed.value().isEmpty() ? component.getName() : renamed.value();
+      ObjectNode field =
+          of(
+              Json.mapper()
+                  .getTypeFactory()
+                  .resolveMemberType(component.getGenericType(), type.getBindings()));
+      boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
+      properties.set(name, nullable ? orNull(field) : field);
+      if (!nullable && component.getType() != Optional.class) {
+        schema.withArrayProperty("required").add(name);
+      }
+    }
+    schema.put("additionalProperties", false);
+  }
+
+  /** Such as {@code Wallet.Deposit}, numbered if another type has that name. */
+  private String freeName(Class<?> type) {
+    String qualified = type.getName();
+    String plain =
+        qualified
+            .substring(qualified.lastIndexOf('.') + 1)
+            .replace('$', '.')
+            .replaceAll("[^A-Za-z0-9._]", "_");
+    String name = plain;
+    for (int n = 2; components.has(name); n++) {
+      name = plain + "-" + n;
+    }
+    return name;
+  }
+
+  /** Whether Jackson's annotations, on it or on an interface of it, do more than rename fields. */
+  private static boolean hasOwnFormat(Class<?> type) {
+    return Stream.<AnnotatedElement[]>of(
+            new Class<?>[] {type}, type.getInterfaces(), type.getDeclaredMethods())
+        .flatMap(Arrays::stream)
+        .flatMap(element -> Arrays.stream(element.getDeclaredAnnotations()))
+        .filter(annotation -> !(annotation instanceof JsonProperty))
+        .anyMatch(a -> a.annotationType().isAnnotationPresent(JacksonAnnotation.class));
+  }
+
+  private static ObjectNode orNull(ObjectNode schema) {
+    ObjectNode either = object();
+    either.putArray("anyOf").add(schema).add(typed("null"));
+    return either;
+  }
+
+  private static void scalar(String type, String format, Class<?>... classes) {
+    for (Class<?> each : classes) {
+      SCALARS.put(each, format.isEmpty() ? typed(type) : typed(type).put("format", format));
+    }
+  }
+
+  static ObjectNode typed(String type) {
+    return object().put("type", type);
+  }
+
+  private static ObjectNode object() {
+    return JsonNodeFactory.instance.objectNode();
+  }
+}

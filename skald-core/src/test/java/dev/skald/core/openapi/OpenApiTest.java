@@ -1,0 +1,161 @@
+package dev.skald.core.openapi;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Named;
+import dev.skald.api.Query;
+import dev.skald.api.Saga;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import dev.skald.api.View;
+import dev.skald.core.json.Codec;
+import dev.skald.core.json.Json;
+import io.swagger.v3.parser.OpenAPIV3Parser;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class OpenApiTest {
+  enum Colour {
+    RED,
+    GREEN
+  }
+
+  record Pair<T>(T first, T second) {}
+
+  record Tree(String label, List<Tree> children, @Nullable Tree twin) {}
+
+  record Everything(
+      @JsonProperty("it's") boolean flag,
+      int small,
+      BigDecimal exact,
+      Colour colour,
+      Optional<String> note,
+      Instant at,
+      LocalDate day,
+      Duration lasting,
+      UUID id,
+      byte[] bytes,
+      Map<String, Long> totals,
+      Pair<Long> numbers,
+      Pair<Tree> trees) {}
+
+  record Shelf(int books) {
+    @Exposed
+    record Put(Everything thing) implements Event<Shelf> {
+      @Override
+      public Shelf apply(Shelf state, Turn<Shelf> turn) {
+        return state;
+      }
+    }
+
+    @Exposed
+    @Named("list")
+    record Browse() implements Query<Shelf, List<Tree>> {
+      @Override
+      public List<Tree> read(Shelf state, View view) {
+        return List.of();
+      }
+    }
+
+    record Hidden(String secret) implements Step<Shelf> {
+      @Override
+      public Shelf apply(Shelf state, Turn<Shelf> turn) {
+        return state;
+      }
+
+      @Override
+      public Shelf undo(Shelf state, Turn<Shelf> turn) {
+        return state;
+      }
+    }
+  }
+
+  private static final App APP =
+      App.named("library")
+          .object("shelf", new Shelf(0))
+          .saga(
+              Saga.of(
+                  "loan",
+                  Tree.class,
+                  plan -> plan.awaitSignal("returned", Colour.class, Duration.ofDays(1))))
+          .saga(
+              Saga.of(
+                  "audit",
+                  Tree.class,
+                  plan ->
+                      plan.internal().step("look", (tree, done) -> new Shelf.Hidden("").to("a"))));
+
+  private final byte[] bytes = OpenApi.of(APP);
+  private final JsonNode api = Json.tree(bytes);
+  private final JsonNode put = api.path("paths").path("/v1/objects/shelf/{key}/put").path("post");
+
+  @Test
+  void swaggersParserFindsNothingWrong() {
+    var parsed = new OpenAPIV3Parser().readContents(new String(bytes, UTF_8));
+    assertThat(parsed.getMessages()).isEmpty();
+    assertThat(parsed.getOpenAPI().getInfo().getTitle()).isEqualTo("library");
+    assertThat(api.findValuesAsString("$ref"))
+        .allMatch(reference -> api.at(reference.substring(1)).isObject());
+  }
+
+  @Test
+  void describesOnlyWhatClientsMayCall() {
+    assertThat(api.findValuesAsString("operationId"))
+        .containsExactlyInAnyOrder(
+            "shelf.get",
+            "shelf.journal",
+            "shelf.call.put",
+            "shelf.call.list",
+            "loan.start",
+            "loan.get",
+            "loan.cancel",
+            "loan.journal",
+            "loan.signal.returned",
+            "audit.get",
+            "audit.cancel",
+            "audit.journal");
+    assertThat(api.toString()).doesNotContain("Hidden");
+  }
+
+  @Test
+  void schemasFollowTheRecords() {
+    JsonNode schemas = api.at("/components/schemas");
+    JsonNode everything = schemas.path("OpenApiTest.Everything");
+    assertThat(everything.path("required").toString())
+        .contains("it's", "small")
+        .doesNotContain("note");
+    assertThat(everything.at("/properties/colour/enum")).hasToString("[\"RED\",\"GREEN\"]");
+    assertThat(schemas.at("/OpenApiTest.Pair/properties/first/format").asString())
+        .isEqualTo("int64");
+    assertThat(schemas.at("/OpenApiTest.Pair-2/properties/first/$ref").asString()).endsWith("Tree");
+    assertThat(schemas.at("/OpenApiTest.Tree/required")).hasToString("[\"label\",\"children\"]");
+  }
+
+  @Test
+  void theServerAcceptsTheExample() {
+    JsonNode example = put.at("/requestBody/content/application~1json/example");
+    Everything thing = Codec.of(Shelf.Put.class).fromClient(Json.write(example)).thing();
+    assertThat(thing.trees().first()).isEqualTo(new Tree("a", List.of(), null));
+  }
+
+  @Test
+  void curlExamplesAreQuotedForAShell() {
+    assertThat(put.path("description").asString())
+        .contains("curl -X POST \"$SKALD_URL/v1/objects/shelf/a/put\"", "Idempotency-Key")
+        .contains("-d '{\"thing\":{\"it'\\''s\":true,");
+  }
+}
