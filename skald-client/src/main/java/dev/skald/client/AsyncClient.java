@@ -1,0 +1,185 @@
+package dev.skald.client;
+
+import dev.skald.api.App;
+import dev.skald.api.Command;
+import dev.skald.api.Event;
+import dev.skald.api.Message;
+import dev.skald.api.Query;
+import dev.skald.api.Saga;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.Catalog;
+import dev.skald.core.model.Handler;
+import dev.skald.core.model.ObjectModel;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Request;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import tools.jackson.databind.JavaType;
+
+/**
+ * The methods of {@link SkaldClient}, returning futures. A future fails with a {@link Refusal} or a
+ * {@link SkaldException}; cancelling it does not withdraw the request.
+ *
+ * <p>An object handles events and commands in the order in which they were passed here, whether or
+ * not the earlier ones have been answered. A method blocks only while the client's queue is full.
+ * Continuations run on the client's threads, and hold up other answers if they block.
+ */
+public final class AsyncClient {
+  private final Catalog catalog;
+  private final Transport transport;
+  private final Budget budget;
+  private final Batcher batcher;
+  private final Requests requests;
+  private final String keyPrefix;
+  private final AtomicLong keys = new AtomicLong();
+
+  AsyncClient(App app, ClientOptions options) {
+    catalog = new Catalog(app);
+    transport = new Transport(options);
+    budget = new Budget(options);
+    batcher = new Batcher(transport, budget);
+    requests = new Requests(transport, budget);
+    byte[] random = new byte[15];
+    new SecureRandom().nextBytes(random);
+    keyPrefix = Base64.getUrlEncoder().encodeToString(random) + ".";
+  }
+
+  public CompletableFuture<Void> send(Event<?> event, String key) {
+    return submit(event, key, freshKey(), true);
+  }
+
+  public CompletableFuture<Void> send(Event<?> event, String key, String idempotencyKey) {
+    return submit(event, key, HttpCall.checkIdempotencyKey(idempotencyKey), false);
+  }
+
+  public <R> CompletableFuture<R> call(Command<?, R> command, String key) {
+    return submit(command, key, freshKey(), true);
+  }
+
+  public <R> CompletableFuture<R> call(Command<?, R> command, String key, String idempotencyKey) {
+    return submit(command, key, HttpCall.checkIdempotencyKey(idempotencyKey), false);
+  }
+
+  /** The query sees every call to its object that was passed here before it. */
+  public <R> CompletableFuture<R> call(Query<?, R> query, String key) {
+    return submit(query, key, "", false);
+  }
+
+  /** The read doesn't wait for unanswered calls. */
+  public <S> CompletableFuture<S> state(Class<S> type, String key) {
+    return requests
+        .send(HttpCall.object("GET", nameOf(type), key))
+        .thenApply(answer -> Json.mapper().treeToValue(answer.path("state"), type));
+  }
+
+  public CompletableFuture<JournalPage> journal(
+      Class<?> type, String key, String cursor, int limit) {
+    return page(HttpCall.object("GET", nameOf(type), key, "journal"), cursor, limit);
+  }
+
+  public CompletableFuture<JournalPage> journal(
+      Saga<?, ?> saga, String id, String cursor, int limit) {
+    return page(HttpCall.saga("GET", saga.name(), id, "journal"), cursor, limit);
+  }
+
+  public <I> CompletableFuture<SagaStatus> start(Saga<I, ?> saga, String id, I input) {
+    return run(saga, id, input, Duration.ZERO);
+  }
+
+  public <I> CompletableFuture<SagaStatus> run(Saga<I, ?> saga, String id, I input, Duration wait) {
+    HttpCall start = HttpCall.saga("PUT", saga.name(), id).withBody(body(input));
+    return requests.await(start, HttpCall.saga("GET", saga.name(), id), wait);
+  }
+
+  public CompletableFuture<SagaStatus> await(Saga<?, ?> saga, String id, Duration wait) {
+    HttpCall read = HttpCall.saga("GET", saga.name(), id);
+    return requests.await(read, read, wait);
+  }
+
+  public CompletableFuture<Optional<SagaStatus>> inspect(Saga<?, ?> saga, String id) {
+    return status(HttpCall.saga("GET", saga.name(), id))
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof SkaldException e && e.status() == 404
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  public CompletableFuture<SagaStatus> signal(
+      Saga<?, ?> saga, String id, String name, Object value) {
+    return status(HttpCall.saga("POST", saga.name(), id, "signals", name).withBody(body(value)));
+  }
+
+  public CompletableFuture<SagaStatus> cancel(Saga<?, ?> saga, String id) {
+    return status(HttpCall.saga("POST", saga.name(), id, "cancel"));
+  }
+
+  void close() {
+    budget.close();
+    transport.close();
+  }
+
+  @SuppressWarnings("NullAway") // An event has no result, which is null in a future of Void.
+  private <R> CompletableFuture<R> submit(
+      Message<?> message, String key, String idempotencyKey, boolean fresh) {
+    Handler handler = catalog.handlerOf(message);
+    if (!handler.exposed()) {
+      throw new IllegalArgumentException(
+          handler.type().getName() + " must be marked @Exposed for a client to send it");
+    }
+    Address.checkKey("An object's key", key);
+    Address address = new Address(handler.owner(), key);
+    JavaType type = handler.resultType();
+    return batcher
+        .submit(
+            new Call(
+                address,
+                handler.name(),
+                body(message),
+                idempotencyKey,
+                fresh,
+                transport.deadline()))
+        .thenApply(result -> type == null ? null : Json.mapper().treeToValue(result, type));
+  }
+
+  private CompletableFuture<SagaStatus> status(HttpCall call) {
+    return requests.send(call).thenApply(SagaStatus::read);
+  }
+
+  private CompletableFuture<JournalPage> page(HttpCall call, String cursor, int limit) {
+    return requests.send(call.page(cursor, limit)).thenApply(JournalPage::read);
+  }
+
+  private String freshKey() {
+    return keyPrefix + Long.toString(keys.incrementAndGet(), Character.MAX_RADIX);
+  }
+
+  private String nameOf(Class<?> stateType) {
+    return catalog.objects().stream()
+        .filter(model -> model.stateType() == stateType)
+        .map(ObjectModel::name)
+        .reduce(
+            (one, other) -> {
+              throw new IllegalArgumentException(
+                  "Both " + one + " and " + other + " have the state " + stateType.getName());
+            })
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "No object type has the state " + stateType.getName()));
+  }
+
+  private static byte[] body(Object value) {
+    byte[] json = Json.write(value);
+    if (json.length > Request.MAX_BODY) {
+      throw new IllegalArgumentException(
+          "A message may have " + Request.MAX_BODY + " bytes of JSON, not " + json.length);
+    }
+    return json;
+  }
+}

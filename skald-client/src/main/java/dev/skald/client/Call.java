@@ -1,0 +1,115 @@
+package dev.skald.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.api.Refusal;
+import dev.skald.core.routing.Address;
+import java.io.ByteArrayOutputStream;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.databind.JsonNode;
+
+/** One message for one object, from when it is queued until it is settled. */
+final class Call {
+  final Address address;
+
+  /** Empty for a query. */
+  final String idempotencyKey;
+
+  /**
+   * Whether its key, once the server knows it, proves that the calls before it were handled. Only a
+   * fresh key does: the caller's own may be known from an earlier try, and a query has none.
+   */
+  final boolean provesOrder;
+
+  final long deadline;
+  final CompletableFuture<JsonNode> result = new CompletableFuture<>();
+
+  /** Its entry in a batch, without the closing brace. */
+  private final byte[] entry;
+
+  /** What this attempt must follow. */
+  String after = "";
+
+  private Answer last = Answer.QUEUED_TOO_LONG;
+  private boolean unknown;
+  private boolean settled;
+
+  Call(Address address, String handler, byte[] body, String key, boolean fresh, long deadline) {
+    this.address = address;
+    this.idempotencyKey = key;
+    this.provesOrder = fresh;
+    this.deadline = deadline;
+    ByteArrayOutputStream out = new ByteArrayOutputStream(body.length + 160);
+    out.writeBytes("{\"body\":".getBytes(UTF_8));
+    out.writeBytes(body);
+    field(out, "type", address.type());
+    field(out, "key", address.key());
+    field(out, "handler", handler);
+    field(out, "idempotencyKey", key);
+    entry = out.toByteArray();
+  }
+
+  int size() {
+    return entry.length;
+  }
+
+  void writeTo(ByteArrayOutputStream out) {
+    out.writeBytes(entry);
+    field(out, "after", after);
+    out.write('}');
+  }
+
+  private static void field(ByteArrayOutputStream out, String name, String value) {
+    if (!value.isEmpty()) {
+      out.writeBytes((",\"" + name + "\":\"").getBytes(UTF_8));
+      out.writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(value));
+      out.write('"');
+    }
+  }
+
+  void heard(Answer answer) {
+    last = answer;
+    unknown |= answer.unknown();
+    settled = !answer.worthRetrying() && !(answer.status() == 412 && !after.isEmpty());
+  }
+
+  void giveUp() {
+    if (last.status() == 412) {
+      last = Answer.QUEUED_TOO_LONG;
+    }
+    settled = true;
+  }
+
+  /** Gives up because running this call could put it ahead of an earlier one. */
+  void abandon() {
+    last = Answer.local(412, "An earlier call to " + address + " has an unknown outcome", false);
+    settled = true;
+  }
+
+  boolean settled() {
+    return settled;
+  }
+
+  /** Whether it ended in an error although it may still take effect. */
+  boolean inDoubt() {
+    return unknown && !idempotencyKey.isEmpty() && !last.succeeded() && failure().outcomeUnknown();
+  }
+
+  /** Runs the caller's continuations, so it must be called with no lock held. */
+  void complete() {
+    if (last.succeeded()) {
+      result.complete(last.body());
+    } else if (last.status() == 422) {
+      result.completeExceptionally(new Refusal(last.detail()));
+    } else if (idempotencyKey.isEmpty()) {
+      result.completeExceptionally(new SkaldException(last.detail(), last.status(), false, ""));
+    } else {
+      result.completeExceptionally(failure());
+    }
+  }
+
+  private SkaldException failure() {
+    return last.failure(unknown, idempotencyKey);
+  }
+}

@@ -1,0 +1,145 @@
+package dev.skald.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * Where a cluster is, and how long and how hard to try it. Start from {@link #of}.
+ *
+ * @param nodes base URLs such as {@code http://10.0.0.1:9010}. The token goes to no other address.
+ * @param token asked before each request, so that it can be replaced while the client runs
+ * @param timeout how long a request is retried
+ * @param attemptTimeout how long one node may take to answer before another is tried
+ * @param maxQueuedBytes the most memory that unanswered requests may hold
+ * @param routeToLeaders whether requests go to the node that leads their shard
+ * @param tls whom to trust for {@code https} URLs; the JVM's default if empty
+ */
+public record ClientOptions(
+    List<URI> nodes,
+    Supplier<String> token,
+    Duration timeout,
+    Duration attemptTimeout,
+    int maxQueuedBytes,
+    boolean routeToLeaders,
+    Optional<SSLContext> tls) {
+
+  public ClientOptions {
+    nodes = nodes.stream().map(ClientOptions::base).distinct().toList();
+    if (nodes.isEmpty()) {
+      throw new IllegalArgumentException("A client needs the URL of at least one node");
+    }
+    if (!isSensible(timeout) || !isSensible(attemptTimeout) || maxQueuedBytes < 1) {
+      throw new IllegalArgumentException(
+          "Time-outs must be from 1 ms to 365 days, and the queue's size positive");
+    }
+  }
+
+  /** Retries for 30 s, gives a node 6 s, queues 64 MiB and routes to leaders. */
+  public static ClientOptions of(List<URI> nodes, String token) {
+    String checked = checkToken(token);
+    return new ClientOptions(
+        nodes,
+        () -> checked,
+        Duration.ofSeconds(30),
+        Duration.ofSeconds(6),
+        64 << 20,
+        true,
+        Optional.empty());
+  }
+
+  public ClientOptions withToken(Supplier<String> token) {
+    return new ClientOptions(
+        nodes, token, timeout, attemptTimeout, maxQueuedBytes, routeToLeaders, tls);
+  }
+
+  public ClientOptions withTimeout(Duration timeout) {
+    return new ClientOptions(
+        nodes, token, timeout, attemptTimeout, maxQueuedBytes, routeToLeaders, tls);
+  }
+
+  public ClientOptions withAttemptTimeout(Duration attemptTimeout) {
+    return new ClientOptions(
+        nodes, token, timeout, attemptTimeout, maxQueuedBytes, routeToLeaders, tls);
+  }
+
+  public ClientOptions withMaxQueuedBytes(int maxQueuedBytes) {
+    return new ClientOptions(
+        nodes, token, timeout, attemptTimeout, maxQueuedBytes, routeToLeaders, tls);
+  }
+
+  public ClientOptions withRouteToLeaders(boolean routeToLeaders) {
+    return new ClientOptions(
+        nodes, token, timeout, attemptTimeout, maxQueuedBytes, routeToLeaders, tls);
+  }
+
+  public ClientOptions withTls(SSLContext tls) {
+    return new ClientOptions(
+        nodes, token, timeout, attemptTimeout, maxQueuedBytes, routeToLeaders, Optional.of(tls));
+  }
+
+  /** Trusts only the certificates in a PEM file, such as the cluster's own authority. */
+  public ClientOptions withAuthority(Path pem) {
+    try {
+      String text = Files.readString(pem).replace("\uFEFF", "");
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(new ByteArrayInputStream(text.getBytes(UTF_8)))) {
+        trusted.setCertificateEntry("authority-" + trusted.size(), certificate);
+      }
+      if (trusted.size() == 0) {
+        throw new IllegalArgumentException(pem + " holds no certificate");
+      }
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(trusted);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return withTls(context);
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalArgumentException(pem + " can't be read as PEM certificates: " + e, e);
+    }
+  }
+
+  /** Drops what an editor adds to a token's file. The JDK would quote a bad token in its error. */
+  static String checkToken(String token) {
+    String bare = token.replace("\uFEFF", "").strip();
+    if (bare.isEmpty() || !bare.chars().allMatch(c -> c > ' ' && c < 127)) {
+      throw new IllegalArgumentException("The token must be one word of printable ASCII");
+    }
+    return bare;
+  }
+
+  private static boolean isSensible(Duration timeout) {
+    return timeout.compareTo(Duration.ofMillis(1)) >= 0 && timeout.toDays() <= 365;
+  }
+
+  private static URI base(URI node) {
+    String scheme = String.valueOf(node.getScheme()).toLowerCase(Locale.ROOT);
+    if (!(scheme.equals("http") || scheme.equals("https"))
+        || node.getHost() == null
+        || node.getRawUserInfo() != null
+        || node.getRawQuery() != null
+        || node.getRawFragment() != null) {
+      throw new IllegalArgumentException(
+          "A node's URL must look like http://HOST:PORT, with no user, query or fragment");
+    }
+    return URI.create(node.toString().replaceAll("/+$", ""));
+  }
+}

@@ -1,0 +1,86 @@
+package dev.skald.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.routing.Address;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One HTTP request, for any node.
+ *
+ * @param path with its query, already encoded
+ * @param hold how long the node is asked to hold its answer for a saga's end
+ * @param hash that of the object or saga that it concerns, or any number
+ */
+public record HttpCall(
+    String method, String path, byte[] body, String idempotencyKey, Duration hold, int hash) {
+
+  /** A request for the path made of {@code segments}, which may hold any text. */
+  public static HttpCall of(String method, String... segments) {
+    return new HttpCall(method, path(segments), new byte[0], "", Duration.ZERO, 0);
+  }
+
+  /** A request to {@code /v1/objects/TYPE/KEY/REST}. */
+  public static HttpCall object(String method, String type, String key, String... rest) {
+    Address.checkKey("An object's key", key);
+    return about(method, "objects", new Address(type, key), rest);
+  }
+
+  /** A request to {@code /v1/sagas/TYPE/ID/REST}. */
+  public static HttpCall saga(String method, String type, String id, String... rest) {
+    Address.checkKey("A saga's id", id);
+    return about(method, "sagas", new Address(type, id), rest);
+  }
+
+  /** Asks for {@code limit} rows from {@code cursor}, which is empty for the first page. */
+  public HttpCall page(String cursor, int limit) {
+    return query("limit", Integer.toString(limit)).query("cursor", cursor);
+  }
+
+  /** Adds a query parameter, unless {@code value} is empty. */
+  public HttpCall query(String name, String value) {
+    if (value.isEmpty()) {
+      return this;
+    }
+    String longer = path + (path.contains("?") ? "&" : "?") + name + "=" + encode(value);
+    return new HttpCall(method, longer, body, idempotencyKey, hold, hash);
+  }
+
+  public HttpCall withBody(byte[] json) {
+    return new HttpCall(method, path, json, idempotencyKey, hold, hash);
+  }
+
+  public HttpCall withIdempotencyKey(String key) {
+    return new HttpCall(method, path, body, checkIdempotencyKey(key), hold, hash);
+  }
+
+  HttpCall withHold(Duration wait) {
+    return new HttpCall(method, path, body, idempotencyKey, wait, hash);
+  }
+
+  private static HttpCall about(String method, String kind, Address address, String... rest) {
+    String path = path("v1", kind, address.type(), address.key()) + path(rest);
+    return new HttpCall(method, path, new byte[0], "", Duration.ZERO, address.hash());
+  }
+
+  /** Allows only keys that read the same in a header as in a batch. */
+  static String checkIdempotencyKey(String key) {
+    Address.checkKey("An idempotency key", key);
+    if (!key.chars().allMatch(c -> c > ' ' && c < 127)) {
+      throw new IllegalArgumentException("An idempotency key must be printable ASCII, no spaces");
+    }
+    return key;
+  }
+
+  private static String path(String... segments) {
+    return Stream.of(segments).map(segment -> "/" + encode(segment)).collect(Collectors.joining());
+  }
+
+  private static String encode(String text) {
+    String encoded = URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    return text.equals(".") || text.equals("..") ? encoded.replace(".", "%2E") : encoded;
+  }
+}

@@ -1,0 +1,138 @@
+package dev.skald.client;
+
+import dev.skald.core.routing.Address;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The unsettled calls to one object, in send order.
+ *
+ * <p>Batches can overtake each other, so each call names its unanswered predecessor, and the server
+ * turns it away if it comes first. After any failure the line waits for all its answers, and starts
+ * again from its oldest call.
+ */
+final class Line {
+  final Address address;
+
+  /** Whether it is in a node's queue. */
+  boolean queued;
+
+  private final Deque<Call> sent = new ArrayDeque<>();
+  private final Deque<Call> waiting = new ArrayDeque<>();
+  private int inFlight;
+  private int failures;
+  private boolean resting;
+  private boolean mustRewind;
+  private boolean mustRest;
+  private boolean inDoubt;
+  private Duration retryAfter = Duration.ZERO;
+
+  private String lastKey = "";
+
+  /** Whether {@code lastKey} stands for all the calls before it, as another batch needs it to. */
+  private boolean chained;
+
+  Line(Address address) {
+    this.address = address;
+  }
+
+  void add(Call call) {
+    waiting.add(call);
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty() && inFlight == 0;
+  }
+
+  int failures() {
+    return failures;
+  }
+
+  boolean canSend() {
+    if (waiting.isEmpty() || resting || mustRewind) {
+      return false;
+    }
+    return inFlight == 0 || (chained && waiting.getFirst().provesOrder);
+  }
+
+  /** Moves calls into {@code batch} while they fit and can keep their order. */
+  void fill(Batch batch) {
+    boolean pipelining = inFlight > 0;
+    lastKey = pipelining ? lastKey : "";
+    while (!waiting.isEmpty() && batch.fits(waiting.getFirst())) {
+      if (pipelining && !waiting.getFirst().provesOrder) {
+        return;
+      }
+      Call call = waiting.removeFirst();
+      call.after = lastKey;
+      lastKey = call.idempotencyKey.isEmpty() ? lastKey : call.idempotencyKey;
+      chained = call.provesOrder;
+      sent.add(call);
+      inFlight++;
+      batch.add(this, call);
+    }
+  }
+
+  void heard(Call call, Answer answer) {
+    inFlight--;
+    call.heard(answer);
+    if (call.settled()) {
+      inDoubt |= call.inDoubt();
+      // A call that failed leaves no key for the next to name.
+      mustRewind |= !answer.succeeded() && answer.status() != 422;
+      failures = mustRest ? failures : 0;
+    } else {
+      mustRewind = true;
+      mustRest |= answer.worthRetrying();
+      retryAfter = answer.retryAfter().compareTo(retryAfter) > 0 ? answer.retryAfter() : retryAfter;
+    }
+    while (!sent.isEmpty() && sent.getFirst().settled()) {
+      sent.removeFirst();
+    }
+  }
+
+  /** Once every answer is in, puts the unsettled calls back. Returns the nanoseconds to rest. */
+  long rewind(long now) {
+    if (inFlight > 0 || !mustRewind) {
+      return 0;
+    }
+    while (!sent.isEmpty()) {
+      Call call = sent.removeLast();
+      if (!call.settled()) {
+        waiting.addFirst(call);
+      }
+    }
+    long rest = 0;
+    if (mustRest && !waiting.isEmpty()) {
+      long left = Math.max(1, waiting.getFirst().deadline - now);
+      rest = Math.min(Backoff.nanos(failures++, retryAfter), left);
+      resting = true;
+    }
+    mustRewind = false;
+    mustRest = false;
+    retryAfter = Duration.ZERO;
+    return rest;
+  }
+
+  void wake() {
+    resting = false;
+  }
+
+  /** Gives up the calls that are out of time, and all behind one that might still take effect. */
+  void expire(long now, List<Call> settled) {
+    while (inFlight == 0 && !waiting.isEmpty()) {
+      Call call = waiting.getFirst();
+      if (now - call.deadline >= 0) {
+        call.giveUp();
+        inDoubt |= call.inDoubt();
+      } else if (inDoubt) {
+        call.abandon();
+      } else {
+        return;
+      }
+      settled.add(waiting.removeFirst());
+    }
+  }
+}

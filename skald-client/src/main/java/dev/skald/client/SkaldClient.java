@@ -1,0 +1,151 @@
+package dev.skald.client;
+
+import dev.skald.api.App;
+import dev.skald.api.Command;
+import dev.skald.api.Event;
+import dev.skald.api.Query;
+import dev.skald.api.Refusal;
+import dev.skald.api.Saga;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * A blocking client for one application. Share one between all threads: calls that are made at the
+ * same time travel together. A request that fails throws {@link SkaldException}.
+ *
+ * <pre>{@code
+ * try (SkaldClient skald = SkaldClient.connect(app, nodes, token)) {
+ *   skald.send(new Wallet.Deposit(500), "alice");
+ *   Wallet wallet = skald.state(Wallet.class, "alice");
+ * }
+ * }</pre>
+ */
+public final class SkaldClient implements AutoCloseable {
+  private final AsyncClient async;
+
+  private SkaldClient(AsyncClient async) {
+    this.async = async;
+  }
+
+  /** A client with the default options. Connections open when they are first needed. */
+  public static SkaldClient connect(App app, List<URI> nodes, String token) {
+    return connect(app, ClientOptions.of(nodes, token));
+  }
+
+  public static SkaldClient connect(App app, ClientOptions options) {
+    return new SkaldClient(new AsyncClient(app, options));
+  }
+
+  /** The same client, returning futures. */
+  public AsyncClient async() {
+    return async;
+  }
+
+  /** Returns once the event's effect on the object {@code key} is durable. */
+  public void send(Event<?> event, String key) throws Refusal {
+    refusable(async.send(event, key));
+  }
+
+  /** Sends under the caller's own key, so that a repeat from any process has no effect. */
+  public void send(Event<?> event, String key, String idempotencyKey) throws Refusal {
+    refusable(async.send(event, key, idempotencyKey));
+  }
+
+  /** Returns the command's result once its effect is durable. */
+  public <R> R call(Command<?, R> command, String key) throws Refusal {
+    return refusable(async.call(command, key));
+  }
+
+  /** Calls under the caller's own key, so that a repeat from any process gets the first answer. */
+  public <R> R call(Command<?, R> command, String key, String idempotencyKey) throws Refusal {
+    return refusable(async.call(command, key, idempotencyKey));
+  }
+
+  /** Runs a linearizable query. */
+  public <R> R call(Query<?, R> query, String key) throws Refusal {
+    return refusable(async.call(query, key));
+  }
+
+  /** An object's state, which reflects every call answered before this one was made. */
+  public <S> S state(Class<S> type, String key) {
+    return join(async.state(type, key));
+  }
+
+  /** Up to {@code limit} entries, from {@link JournalPage#NEWEST} or a page's {@code next}. */
+  public JournalPage journal(Class<?> type, String key, String cursor, int limit) {
+    return join(async.journal(type, key, cursor, limit));
+  }
+
+  /** A page of a saga's journal. */
+  public JournalPage journal(Saga<?, ?> saga, String id, String cursor, int limit) {
+    return join(async.journal(saga, id, cursor, limit));
+  }
+
+  /** Starts a saga, once for each id, and returns when the start is durable. */
+  public <I> SagaStatus start(Saga<I, ?> saga, String id, I input) {
+    return join(async.start(saga, id, input));
+  }
+
+  /** Starts a saga, and returns when it has ended or {@code wait} is over. */
+  public <I> SagaStatus run(Saga<I, ?> saga, String id, I input, Duration wait) {
+    return join(async.run(saga, id, input, wait));
+  }
+
+  /** Returns when a saga has ended or {@code wait} is over. */
+  public SagaStatus await(Saga<?, ?> saga, String id, Duration wait) {
+    return join(async.await(saga, id, wait));
+  }
+
+  /** A saga's status, or nothing if it was never started or has been forgotten. */
+  public Optional<SagaStatus> inspect(Saga<?, ?> saga, String id) {
+    return join(async.inspect(saga, id));
+  }
+
+  /** Gives a saga the value that its step {@code name} waits for. */
+  public SagaStatus signal(Saga<?, ?> saga, String id, String name, Object value) {
+    return join(async.signal(saga, id, name, value));
+  }
+
+  /** Undoes a saga. Fails with status 409 if it has already decided to complete. */
+  public SagaStatus cancel(Saga<?, ?> saga, String id) {
+    return join(async.cancel(saga, id));
+  }
+
+  /** Waits for the requests under way to be answered or to time out, then disconnects. */
+  @Override
+  public void close() {
+    async.close();
+  }
+
+  private static <T> T refusable(CompletableFuture<T> future) throws Refusal {
+    try {
+      return join(future);
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof Refusal refusal) {
+        throw refusal;
+      }
+      throw e;
+    }
+  }
+
+  private static <T> T join(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SkaldException("Interrupted while waiting for an answer", 503, true, "");
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException failure) {
+        // It was made on one of the client's threads, whose stack tells the caller nothing.
+        failure.fillInStackTrace();
+        throw failure;
+      }
+      throw new CompletionException(e.getCause());
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.skald.client;
+
+/** A request that failed, other than by a handler's {@link dev.skald.api.Refusal}. */
+public final class SkaldException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final int status;
+  private final boolean outcomeUnknown;
+  private final String idempotencyKey;
+
+  SkaldException(String message, int status, boolean outcomeUnknown, String idempotencyKey) {
+    super(message + (outcomeUnknown ? advice(idempotencyKey) : ""));
+    this.status = status;
+    this.outcomeUnknown = outcomeUnknown;
+    this.idempotencyKey = idempotencyKey;
+  }
+
+  /** The last HTTP status. It is 503 if no node answered, and 429 if the queue stayed full. */
+  public int status() {
+    return status;
+  }
+
+  /** Whether the request may have taken effect, or may yet. If not, it certainly had none. */
+  public boolean outcomeUnknown() {
+    return outcomeUnknown;
+  }
+
+  /** The key under which a call can safely be repeated. Empty for reads and sagas. */
+  public String idempotencyKey() {
+    return idempotencyKey;
+  }
+
+  private static String advice(String key) {
+    return " (the outcome is unknown: repeat the request"
+        + (key.isEmpty() ? ")" : " with the idempotency key " + key + ")");
+  }
+}

@@ -1,0 +1,181 @@
+package dev.skald.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.Json;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLHandshakeException;
+import tools.jackson.databind.JsonNode;
+
+/** Sends untyped requests to a cluster, and repeats them on other nodes until they are settled. */
+public final class Transport implements AutoCloseable {
+  private final ClientOptions options;
+  private final HttpClient http;
+  private final Router router;
+
+  // Its idle threads end by themselves, so it is never shut down and never rejects a completion.
+  private final Executor executor =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().name("skald-client-", 1).factory());
+
+  public Transport(ClientOptions options) {
+    this.options = options;
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .executor(executor)
+            .connectTimeout(options.attemptTimeout().dividedBy(2));
+    options.tls().ifPresent(builder::sslContext);
+    http = builder.build();
+    router = new Router(options, node -> attempt(node, HttpCall.of("GET", "v1", "routes")));
+  }
+
+  /**
+   * Sends a request that is safe to repeat. Gives the body of a 2xx answer, and otherwise fails
+   * with a {@link SkaldException}.
+   */
+  public CompletableFuture<JsonNode> send(HttpCall call) {
+    return send(call, deadline() + call.hold().toNanos());
+  }
+
+  CompletableFuture<JsonNode> send(HttpCall call, long deadline) {
+    if (System.nanoTime() - deadline > 0) {
+      return CompletableFuture.failedFuture(Answer.QUEUED_TOO_LONG.failure(false, ""));
+    }
+    return send(call, deadline, 0, false);
+  }
+
+  private CompletableFuture<JsonNode> send(
+      HttpCall call, long deadline, int failures, boolean earlierUnknown) {
+    router.refreshIfDue();
+    return attempt(router.pick(call.hash(), failures), call)
+        .thenCompose(
+            answer -> {
+              if (answer.succeeded()) {
+                return CompletableFuture.completedFuture(answer.body());
+              }
+              long wait = Backoff.nanos(failures, answer.retryAfter());
+              if (!answer.worthRetrying() || System.nanoTime() + wait - deadline > 0) {
+                throw call.method().equals("GET")
+                    ? new SkaldException(answer.detail(), answer.status(), false, "")
+                    : answer.failure(earlierUnknown, call.idempotencyKey());
+              }
+              boolean unknown = earlierUnknown || answer.unknown();
+              return sleep(wait).thenCompose(unused -> send(call, deadline, failures + 1, unknown));
+            });
+  }
+
+  /** One attempt on one node. The future never fails. */
+  CompletableFuture<Answer> attempt(int node, HttpCall call) {
+    URI base = options.nodes().get(node);
+    CompletableFuture<HttpResponse<byte[]>> exchange;
+    try {
+      exchange = http.sendAsync(request(base, call), HttpResponse.BodyHandlers.ofByteArray());
+    } catch (RuntimeException e) {
+      return CompletableFuture.supplyAsync(
+          () -> Answer.local(400, "The request could not be made: " + e.getMessage(), false),
+          executor);
+    }
+    // HttpRequest.timeout would stop counting at the headers, and a node can pause after those.
+    return exchange
+        .thenApply(Transport::read)
+        .orTimeout(options.attemptTimeout().plus(call.hold()).toNanos(), TimeUnit.NANOSECONDS)
+        .handleAsync(
+            (answer, failure) -> {
+              router.heardFrom(node, failure == null);
+              if (failure == null) {
+                return answer;
+              }
+              exchange.cancel(true);
+              return unanswered(base, failure);
+            },
+            executor);
+  }
+
+  CompletableFuture<Void> sleep(long nanos) {
+    return CompletableFuture.runAsync(
+        () -> {}, CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, executor));
+  }
+
+  /** When a request that is made now is given up, by {@link System#nanoTime}. */
+  long deadline() {
+    return System.nanoTime() + options.timeout().toNanos();
+  }
+
+  Executor executor() {
+    return executor;
+  }
+
+  Router router() {
+    return router;
+  }
+
+  /** Closes the connections at once. */
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  private HttpRequest request(URI base, HttpCall call) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(base + call.path()))
+            .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()))
+            .header("Authorization", "Bearer " + ClientOptions.checkToken(options.token().get()));
+    if (call.body().length > 0) {
+      request.header("Content-Type", "application/json");
+    }
+    if (!call.idempotencyKey().isEmpty()) {
+      request.header("Idempotency-Key", call.idempotencyKey());
+    }
+    if (call.hold().isPositive()) {
+      request.header("Prefer", "wait=" + call.hold().toSeconds());
+    }
+    return request.build();
+  }
+
+  private static Answer read(HttpResponse<byte[]> response) {
+    int status = response.statusCode();
+    Duration retryAfter =
+        response
+            .headers()
+            .firstValue("Retry-After")
+            .filter(seconds -> seconds.matches("\\d{1,6}"))
+            .map(seconds -> Duration.ofSeconds(Long.parseLong(seconds)))
+            .orElse(Duration.ZERO);
+    try {
+      return Answer.of(status, Json.tree(response.body()), retryAfter);
+    } catch (BadJsonException e) {
+      // Not Skald's own words, so a proxy's 500 or 200 doesn't say what happened behind it.
+      boolean refused = status / 100 == 3 || status / 100 == 4;
+      String detail = response.uri().getAuthority() + " answered " + status + " without JSON";
+      Answer answer = Answer.local(refused ? status : 502, detail, !refused);
+      return new Answer(answer.status(), answer.body(), answer.unknown(), retryAfter);
+    }
+  }
+
+  private static Answer unanswered(URI node, Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return switch (requireNonNull(cause)) {
+      case ConnectException unused -> Answer.local(503, "Could not connect to " + node, false);
+      case HttpConnectTimeoutException unused ->
+          Answer.local(503, "Could not connect to " + node + " in time", false);
+      case SSLHandshakeException e ->
+          Answer.local(503, "TLS with " + node + " failed: " + e.getMessage(), false);
+      case TimeoutException unused -> Answer.local(503, node + " did not answer in time", true);
+      default -> Answer.local(503, "The connection to " + node + " broke: " + cause, true);
+    };
+  }
+}

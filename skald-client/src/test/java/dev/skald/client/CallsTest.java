@@ -1,0 +1,343 @@
+package dev.skald.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.skald.api.Refusal;
+import dev.skald.client.MockCluster.Reply;
+import dev.skald.client.MockCluster.Seen;
+import dev.skald.client.Notebook.Append;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Topology;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class CallsTest {
+  private MockCluster cluster;
+  private ClientOptions options;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new MockCluster();
+    options =
+        ClientOptions.of(cluster.urls(), "\uFEFFsecret\r\n").withTimeout(Duration.ofSeconds(100));
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  private SkaldClient connect() {
+    return SkaldClient.connect(Notebook.APP, options);
+  }
+
+  @Test
+  void resultsHaveTheirDeclaredTypes() throws Refusal {
+    try (SkaldClient client = connect()) {
+      assertThat(client.call(new Append(7), "\"å/")).isEqualTo(1);
+      assertThat(client.call(new Notebook.Numbers(), "\"å/")).containsExactly(7L);
+      assertThat(cluster.seen.getFirst().header("Authorization")).isEqualTo("Bearer secret");
+    }
+  }
+
+  @Test
+  void mistakesAreCaughtBeforeAnythingIsSent() {
+    try (SkaldClient client = connect()) {
+      assertThatThrownBy(() -> client.send(new Notebook.Clear(), "a"))
+          .hasMessageContaining("@Exposed");
+      assertThatThrownBy(() -> client.call(new Append(1), "")).hasMessageContaining("1 to 512");
+      assertThatThrownBy(() -> client.call(new Append(1), "a", "k\r\n"))
+          .hasMessageContaining("ASCII");
+      assertThatThrownBy(() -> client.state(String.class, "a")).hasMessageContaining("String");
+      assertThatThrownBy(() -> ClientOptions.of(cluster.urls(), "top\nsecret"))
+          .hasMessageNotContaining("secret");
+      assertThatThrownBy(() -> ClientOptions.of(List.of(URI.create("localhost:80")), "t"))
+          .hasMessageContaining("http://HOST:PORT");
+      assertThat(cluster.seen).isEmpty();
+    }
+  }
+
+  @Test
+  void callsThatPileUpTravelTogether() {
+    CountDownLatch queued = new CountDownLatch(1);
+    cluster.handler =
+        request -> {
+          queued.await();
+          return cluster.batch(request);
+        };
+    try (SkaldClient client = connect()) {
+      var calls =
+          IntStream.range(0, 6000)
+              .mapToObj(i -> client.async().call(new Append(i), "k" + i))
+              .toList();
+      queued.countDown();
+      assertThat(calls).allSatisfy(call -> assertThat(call.join()).isEqualTo(1));
+    }
+    assertThat(cluster.seen).hasSizeLessThan(60).allMatch(seen -> seen.body().size() <= 1000);
+  }
+
+  @Test
+  void aCallThatOvertakesAnotherIsSentAgainBehindIt() {
+    CountDownLatch overtaken = new CountDownLatch(1);
+    cluster.handler =
+        request -> {
+          if (!request.body().get(0).has("after")) {
+            overtaken.await();
+          }
+          Reply reply = cluster.batch(request);
+          overtaken.countDown();
+          return reply;
+        };
+    try (SkaldClient client = connect()) {
+      client.async().call(new Append(1), "a");
+      client.async().call(new Append(2), "a");
+    }
+    assertThat(cluster.outOfOrder).hasValue(1);
+    assertThat(cluster.numbers("a")).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "2,true", "3,true", "4,true", "1,false", "2,false", "3,false", "4,false"})
+  void everyCallTakesEffectOnceAndInOrderThroughFaults(int seed, boolean lossy) {
+    // A handler throws only where no answer is lost: both at once stop the line, as tested below.
+    int failing = lossy ? MockCluster.REFUSED : MockCluster.BROKEN;
+    Random faults = new Random(seed);
+    List<Seen> delayed = new CopyOnWriteArrayList<>();
+    cluster.entryFault =
+        () -> faults.nextInt(300) > 0 ? 0 : lossy && faults.nextBoolean() ? 503 : 429;
+    cluster.handler =
+        request -> {
+          Thread.sleep(faults.nextInt(4));
+          if (!delayed.isEmpty()) {
+            cluster.batch(delayed.get(faults.nextInt(delayed.size())));
+          }
+          switch (lossy ? faults.nextInt(16) : -1) {
+            case 0 -> cluster.batch(request);
+            case 1 -> delayed.add(request);
+            default -> {
+              return cluster.batch(request);
+            }
+          }
+          return Reply.NONE;
+        };
+    Random random = new Random(seed);
+    Map<String, List<Integer>> expected = new HashMap<>();
+    List<Runnable> checks = new ArrayList<>();
+    try (SkaldClient blocking = connect()) {
+      AsyncClient client = blocking.async();
+      for (int i = 0; i < 2000; i++) {
+        String key = "k" + random.nextInt(8);
+        List<Integer> numbers = expected.computeIfAbsent(key, absent -> new ArrayList<>());
+        int before = numbers.size();
+        int kind = random.nextInt(60);
+        if (kind < 2) {
+          var call = client.call(new Append(kind == 0 ? MockCluster.REFUSED : failing), key);
+          checks.add(
+              () ->
+                  assertThatThrownBy(call::join)
+                      .hasMessageContaining(kind == 0 || lossy ? "422" : "500"));
+        } else if (kind == 2) {
+          var read = client.call(new Notebook.Numbers(), key);
+          checks.add(() -> assertThat(read.join()).hasSizeGreaterThanOrEqualTo(before));
+        } else {
+          numbers.add(i);
+          var call =
+              kind < 6
+                  ? client.call(new Append(i), key, "own-" + i)
+                  : client.call(new Append(i), key);
+          checks.add(() -> assertThat(call.join()).isEqualTo(before + 1));
+        }
+        if (i % 200 == 0) {
+          checks.get(i / 2).run();
+        }
+      }
+    }
+    checks.forEach(Runnable::run);
+    expected.forEach((key, numbers) -> assertThat(cluster.numbers(key)).isEqualTo(numbers));
+  }
+
+  @Test
+  void aRepeatedKeyDoesNotLetLaterCallsJumpTheQueue() throws Exception {
+    try (SkaldClient client = connect()) {
+      client.call(new Append(1), "a", "old");
+      AtomicBoolean first = new AtomicBoolean(true);
+      cluster.entryFault = () -> first.getAndSet(false) ? 429 : 0;
+      client.async().call(new Append(2), "a");
+      client.async().call(new Append(1), "a", "old");
+      client.async().call(new Append(3), "a");
+    }
+    assertThat(cluster.numbers("a")).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void aLostAnswerIsAskedForAgainOnAnotherNode() throws Refusal {
+    cluster.handler =
+        request -> {
+          Reply reply = cluster.batch(request);
+          return cluster.seen.size() == 1 ? Reply.NONE : reply;
+        };
+    try (SkaldClient client = connect()) {
+      assertThat(client.call(new Append(5), "a")).isEqualTo(1);
+    }
+    assertThat(cluster.seen.get(1).node()).isNotEqualTo(cluster.seen.get(0).node());
+    assertThat(cluster.seen.get(1).body()).isEqualTo(cluster.seen.get(0).body());
+  }
+
+  @Test
+  void aSilentNodeAndADeadOneArePassedOver() throws Refusal {
+    cluster.stop(0);
+    cluster.handler =
+        request -> {
+          if (request.node() == 1) {
+            request.exchange().sendResponseHeaders(200, 100);
+            new CountDownLatch(1).await();
+          }
+          return cluster.batch(request);
+        };
+    options = options.withAttemptTimeout(Duration.ofMillis(400));
+    try (SkaldClient client = connect()) {
+      for (int i = 0; i < 12; i++) {
+        assertThat(client.call(new Append(i), "k" + i)).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
+  void retryAfterIsObeyed() throws Refusal {
+    List<Long> times = new CopyOnWriteArrayList<>();
+    cluster.handler =
+        request -> {
+          times.add(System.nanoTime());
+          request.exchange().getResponseHeaders().add("Retry-After", "1");
+          return times.size() == 1 ? Reply.problem(429) : cluster.batch(request);
+        };
+    try (SkaldClient client = connect()) {
+      client.call(new Append(1), "a");
+    }
+    assertThat(Duration.ofNanos(times.get(1) - times.get(0))).isGreaterThan(Duration.ofSeconds(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {401, 429, 500, 503})
+  void aFailureSaysWhetherTheCallMayHaveHadAnEffect(int status) {
+    cluster.handler = request -> Reply.problem(status);
+    options = options.withTimeout(Duration.ofSeconds(1));
+    try (SkaldClient client = connect()) {
+      var failure =
+          catchThrowableOfType(SkaldException.class, () -> client.call(new Append(1), "a", "mine"));
+      assertThat(failure.status()).isEqualTo(status);
+      assertThat(failure.outcomeUnknown()).isEqualTo(status == 503);
+      assertThat(failure.idempotencyKey()).isEqualTo("mine");
+    }
+  }
+
+  @Test
+  void callsBehindOneInDoubtAreNotRun() throws InterruptedException {
+    CountDownLatch queued = new CountDownLatch(1);
+    cluster.handler =
+        request -> {
+          queued.await();
+          return Reply.problem(503);
+        };
+    options = options.withTimeout(Duration.ofSeconds(1));
+    try (SkaldClient client = connect()) {
+      var first = client.async().call(new Append(1), "a");
+      Thread.sleep(1100);
+      var second = client.async().call(new Append(2), "a", "own");
+      queued.countDown();
+      assertThatThrownBy(first::join).hasMessageContaining("the outcome is unknown");
+      assertThatThrownBy(second::join).hasMessageContaining("An earlier call to notebook/a");
+    }
+    assertThat(cluster.seen).hasSize(1);
+  }
+
+  @Test
+  void aHandlerThatThrowsAfterALostAttemptLeavesTheCallInDoubt() {
+    CountDownLatch queued = new CountDownLatch(1);
+    cluster.handler =
+        request -> {
+          queued.await();
+          return cluster.seen.size() == 1 ? Reply.NONE : cluster.batch(request);
+        };
+    try (SkaldClient client = connect()) {
+      var first = client.async().call(new Append(MockCluster.BROKEN), "a");
+      var second = client.async().call(new Append(2), "a", "own");
+      queued.countDown();
+      assertThatThrownBy(first::join).hasMessageContainingAll("500", "the outcome is unknown");
+      assertThatThrownBy(second::join).hasMessageContaining("An earlier call to notebook/a");
+    }
+    assertThat(cluster.numbers("a")).isEmpty();
+  }
+
+  @Test
+  void aFullQueueHoldsTheSenderBack() throws Exception {
+    CountDownLatch release = new CountDownLatch(1);
+    cluster.handler =
+        request -> {
+          release.await();
+          return cluster.batch(request);
+        };
+    options = options.withMaxQueuedBytes(10_000);
+    AtomicInteger accepted = new AtomicInteger();
+    try (SkaldClient client = connect()) {
+      Runnable sendAll =
+          () -> {
+            while (accepted.get() < 100) {
+              client.async().call(new Append(accepted.get()), "a");
+              accepted.incrementAndGet();
+            }
+          };
+      Thread sender = Thread.ofPlatform().start(sendAll);
+      while (sender.getState() != Thread.State.TIMED_WAITING && sender.isAlive()) {
+        Thread.sleep(5);
+      }
+      assertThat(accepted).hasValueLessThan(20);
+      release.countDown();
+      sender.join();
+    }
+    assertThat(cluster.numbers("a")).hasSize(100).isSorted();
+  }
+
+  @Test
+  void callsGoToTheLeaderButNeverToAnAddressThatWasNotGiven() throws Exception {
+    try (MockCluster stranger = new MockCluster();
+        SkaldClient client = connect()) {
+      int half = Topology.HASHES / 2;
+      cluster.leaders =
+          () ->
+              List.of(
+                  Map.of("start", 0, "leader", "http://n2"),
+                  Map.of("start", half, "leader", stranger.urls().getFirst()));
+      // The client learns what each node calls itself in turn, so this takes a few seconds.
+      for (int i = 0, inARow = 0; inARow < 30; i++) {
+        client.call(new Append(1), "k" + i);
+        if (new Address("notebook", "k" + i).hash() < half) {
+          inARow = cluster.seen.getLast().node() == 2 ? inARow + 1 : 0;
+        }
+        Thread.sleep(10);
+      }
+      assertThat(stranger.seen).isEmpty();
+    }
+  }
+}
