@@ -7,6 +7,7 @@ import dev.skald.cli.local.Release;
 import dev.skald.cli.local.RenewCommand;
 import dev.skald.cli.local.UpCommand;
 import dev.skald.cli.local.UpgradeCommand;
+import dev.skald.cli.ops.Ops;
 import dev.skald.cli.project.NewCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,6 +38,7 @@ public final class Main {
             .addSubcommand(new DownCommand())
             .addSubcommand(new UpgradeCommand())
             .addSubcommand(new RenewCommand());
+    Ops.COMMANDS.forEach(root::addSubcommand);
     more.forEach(root::addSubcommand);
     return root.setExpandAtFiles(false)
         .setParameterExceptionHandler(Main::badUsage)

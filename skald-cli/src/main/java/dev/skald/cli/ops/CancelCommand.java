@@ -1,0 +1,23 @@
+package dev.skald.cli.ops;
+
+import dev.skald.client.Transport;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import tools.jackson.databind.JsonNode;
+
+@CommandLine.Command(
+    name = "cancel",
+    description = "Undo a saga, unless it has decided to complete.")
+final class CancelCommand extends ClusterCommand {
+  @Mixin private Subject saga = new Subject();
+
+  @Override
+  JsonNode ask(Transport cluster) {
+    return cluster.send(saga.saga("POST", "cancel")).join();
+  }
+
+  @Override
+  void show(JsonNode status, Screen screen) {
+    SagaCommand.showStatus(saga, status, screen);
+  }
+}

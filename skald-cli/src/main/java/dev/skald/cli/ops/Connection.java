@@ -1,0 +1,91 @@
+package dev.skald.cli.ops;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.client.ClientOptions;
+import dev.skald.client.Transport;
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.Json;
+import dev.skald.node.config.TextFiles;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/** The options that say where a cluster is. A token is never an argument, which others can see. */
+final class Connection {
+  @Option(names = "--dir", paramLabel = "DIR", description = "The folder with cluster.json.")
+  private @Nullable Path dir;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      split = ",",
+      description = "Nodes to ask, in place of those in --dir.")
+  private List<URI> urls = new ArrayList<>();
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "A file whose first line is the token.")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      description = "The PEM certificate to trust for https.")
+  private @Nullable Path authority;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to keep trying (default: 15).")
+  private int timeoutSeconds = 15;
+
+  Transport open() {
+    if (dir == null && (urls.isEmpty() || tokenFile == null)) {
+      throw new IllegalArgumentException("Name the cluster with --dir, or --url and --token-file");
+    }
+    JsonNode cluster = dir == null ? JsonNodeFactory.instance.objectNode() : describedIn(dir);
+    List<URI> nodes =
+        urls.isEmpty()
+            ? cluster
+                .path("nodes")
+                .valueStream()
+                .map(node -> URI.create(node.path("http").asString("")))
+                .toList()
+            : urls;
+    String token =
+        tokenFile == null
+            ? cluster.path("adminToken").asString(cluster.path("token").asString(""))
+            : firstToken(tokenFile);
+    ClientOptions options =
+        ClientOptions.of(nodes, token)
+            .withRouteToLeaders(false)
+            .withTimeout(Duration.ofSeconds(timeoutSeconds));
+    return new Transport(authority == null ? options : options.withAuthority(authority));
+  }
+
+  private static JsonNode describedIn(Path dir) {
+    Path file = dir.resolve("cluster.json");
+    try {
+      return Json.tree(TextFiles.read(file).getBytes(UTF_8));
+    } catch (BadJsonException e) {
+      // The parser's message could quote a token.
+      throw new IllegalArgumentException(file + " is not valid JSON", e);
+    }
+  }
+
+  private static String firstToken(Path file) {
+    return TextFiles.read(file)
+        .lines()
+        .filter(line -> !line.isBlank() && !line.strip().startsWith("#"))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException(file + " holds no token"));
+  }
+}

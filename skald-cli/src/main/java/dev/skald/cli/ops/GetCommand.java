@@ -1,0 +1,21 @@
+package dev.skald.cli.ops;
+
+import dev.skald.client.Transport;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import tools.jackson.databind.JsonNode;
+
+@CommandLine.Command(name = "get", description = "Print an object's state.")
+final class GetCommand extends ClusterCommand {
+  @Mixin private Subject object = new Subject();
+
+  @Override
+  JsonNode ask(Transport cluster) {
+    return cluster.send(object.object("GET")).join();
+  }
+
+  @Override
+  void show(JsonNode answer, Screen screen) {
+    screen.indented(answer.path("state"));
+  }
+}

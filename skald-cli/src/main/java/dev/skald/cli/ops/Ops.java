@@ -1,0 +1,22 @@
+package dev.skald.cli.ops;
+
+import java.util.List;
+
+/** The operator's commands, for the root command to list. */
+public final class Ops {
+  public static final List<Class<?>> COMMANDS =
+      List.of(
+          StatusCommand.class,
+          CallCommand.class,
+          GetCommand.class,
+          JournalCommand.class,
+          SagaCommand.class,
+          RunningCommand.class,
+          StalledCommand.class,
+          RetryCommand.class,
+          CancelCommand.class,
+          ResolveCommand.class,
+          AssumeLostCommand.class);
+
+  private Ops() {}
+}

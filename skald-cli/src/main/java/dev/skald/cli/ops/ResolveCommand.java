@@ -1,0 +1,71 @@
+package dev.skald.cli.ops;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.client.HttpCall;
+import dev.skald.client.Transport;
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+@CommandLine.Command(
+    name = "resolve",
+    description = {
+      "Record the true outcome of an outside call, such as a payment.",
+      "Look it up at the service first. Skald believes you, and this can't be taken back."
+    })
+final class ResolveCommand extends ClusterCommand {
+  @Mixin private Subject owner = new Subject();
+
+  @Parameters(
+      index = "1",
+      paramLabel = "CALL",
+      description = "The call's idempotency key, which skald stalled shows as: call KEY")
+  private String call = "";
+
+  @Option(names = "--applied", description = "The service carried the call out.")
+  private boolean applied;
+
+  @Option(
+      names = "--not-applied",
+      description = "The service did not carry it out, and never will.")
+  private boolean notApplied;
+
+  @Option(
+      names = "--result",
+      paramLabel = "JSON",
+      description = "What the applied call returned, such as '\"ch_17\"'.")
+  private @Nullable String result;
+
+  @Override
+  JsonNode ask(Transport cluster) {
+    if (applied == notApplied || (notApplied && result != null)) {
+      throw new IllegalArgumentException(
+          "Give either --applied, with any --result, or --not-applied");
+    }
+    ObjectNode outcome = JsonNodeFactory.instance.objectNode().put("applied", applied);
+    if (result != null) {
+      try {
+        outcome.set("result", Json.tree(result.getBytes(UTF_8)));
+      } catch (BadJsonException e) {
+        throw new IllegalArgumentException(
+            "--result must be JSON; a string needs its quotes, as in '\"ch_17\"'", e);
+      }
+    }
+    HttpCall resolve =
+        HttpCall.of("POST", "v1", "admin", "resolve", owner.type(), owner.key(), call);
+    return cluster.send(resolve.withBody(Json.write(outcome))).join();
+  }
+
+  @Override
+  void show(JsonNode answer, Screen screen) {
+    screen.line("Recorded the call " + call + (applied ? " as applied." : " as not applied."));
+  }
+}

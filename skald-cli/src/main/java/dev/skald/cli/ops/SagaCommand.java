@@ -1,0 +1,67 @@
+package dev.skald.cli.ops;
+
+import dev.skald.cli.ops.Screen.Column;
+import dev.skald.client.Transport;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@CommandLine.Command(
+    name = "saga",
+    description = "Show a saga's status, and its timeline of steps and undos.")
+final class SagaCommand extends ClusterCommand {
+  private static final int MAX_ENTRIES = 100_000;
+
+  @Mixin private Subject saga = new Subject();
+
+  @Override
+  JsonNode ask(Transport cluster) {
+    ObjectNode answer = (ObjectNode) cluster.send(saga.saga("GET")).join();
+    JsonNode journal =
+        Paging.read(cluster, saga.saga("GET", "journal"), "entries", "", MAX_ENTRIES);
+    answer.putArray("timeline").addAll(journal.path("entries").valueStream().toList().reversed());
+    return answer;
+  }
+
+  @Override
+  void show(JsonNode answer, Screen screen) {
+    showStatus(saga, answer, screen);
+    List<JsonNode> timeline = answer.path("timeline").valueStream().toList();
+    if (timeline.isEmpty()) {
+      return;
+    }
+    JsonNode start = timeline.getFirst().path("time");
+    screen.line("  started: " + Text.time(start));
+    screen.line("");
+    screen.table(
+        timeline,
+        new Column("AFTER", entry -> entry.path("time").asLong() - start.asLong() + " ms"),
+        Column.field("WHAT", "message"),
+        Column.field("WHERE", "sender"),
+        Column.field("OUTCOME", "outcome"),
+        new Column("DETAIL", SagaCommand::detail));
+  }
+
+  private static String detail(JsonNode entry) {
+    return Stream.of(
+            Text.of(entry.path("reason")),
+            Text.brief(entry.path("result")),
+            Text.brief(entry.path("body")))
+        .filter(text -> !text.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  static void showStatus(Subject saga, JsonNode status, Screen screen) {
+    screen.line(saga + " is " + Text.of(status.path("status")));
+    for (String field : List.of("step", "reason", "stalled", "result")) {
+      String value = Text.of(status.path(field));
+      if (!value.isEmpty()) {
+        screen.line("  %-8s %s".formatted(field + ":", value));
+      }
+    }
+  }
+}

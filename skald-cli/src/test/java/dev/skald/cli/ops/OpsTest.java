@@ -1,0 +1,196 @@
+package dev.skald.cli.ops;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.skald.core.json.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+
+/** The commands against one scripted node. The system tests run them on a real cluster. */
+class OpsTest {
+  private record Run(int exit, String out, String err) {}
+
+  /** Clears the screen, sets the title, returns the cursor, and reverses the line. */
+  private static final String HOSTILE = "\u001b[2J\u009b\u001b]0;x\u0007\r\n\u202eé";
+
+  @TempDir Path dir;
+
+  private final Queue<Map.Entry<Integer, String>> answers = new ConcurrentLinkedQueue<>();
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+  private final List<String> headers = new CopyOnWriteArrayList<>();
+  private HttpServer node;
+  private String url;
+
+  @BeforeEach
+  void start() throws IOException {
+    node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/", this::serve);
+    node.start();
+    url = "http://127.0.0.1:" + node.getAddress().getPort();
+    Files.writeString(
+        dir.resolve("cluster.json"),
+        "\uFEFF{\"adminToken\": \"secret\",\r\n\"nodes\": [{\"http\": \"" + url + "\"}]}");
+  }
+
+  @AfterEach
+  void stop() {
+    node.stop(0);
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      requests.add(
+          (exchange.getRequestMethod() + " " + exchange.getRequestURI() + " " + body).strip());
+      headers.add(
+          exchange.getRequestHeaders().getFirst("Authorization")
+              + " "
+              + exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+      var answer = answers.size() > 1 ? answers.remove() : answers.element();
+      exchange.sendResponseHeaders(answer.getKey(), 0);
+      exchange.getResponseBody().write(answer.getValue().getBytes(UTF_8));
+    }
+  }
+
+  /** Scripts an answer, with ' for ". The last one is repeated. */
+  private void answer(int status, String json) {
+    answers.add(Map.entry(status, json.replace('\'', '"').replace("HOSTILE", Text.inert(HOSTILE))));
+  }
+
+  private Run run(String... arguments) {
+    return runAlone(
+        Stream.concat(Stream.of(arguments), Stream.of("--dir", dir.toString()))
+            .toArray(String[]::new));
+  }
+
+  private static Run runAlone(String... arguments) {
+    CommandLine root = new CommandLine(CommandSpec.create());
+    Ops.COMMANDS.forEach(root::addSubcommand);
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int exit = root.setOut(new PrintWriter(out)).setErr(new PrintWriter(err)).execute(arguments);
+    return new Run(exit, out.toString(), err.toString());
+  }
+
+  @Test
+  void textFromUsersCannotControlTheTerminal() {
+    answer(
+        200,
+        """
+        {'stalled': [{'type': 't', 'key': 'HOSTILE', 'reason': 'HOSTILE', 'since': 0}],
+         'state': {'HOSTILE': 'HOSTILE'}, 'status': 'running', 'reason': 'HOSTILE',
+         'entries': [{'time': 0, 'sender': 'HOSTILE', 'body': {'a': 'HOSTILE'}}]}""");
+    for (Run run :
+        List.of(run("stalled"), run("get", "t/k"), run("saga", "t/k"), run("journal", "t/k"))) {
+      assertThat(run.out()).contains("[2J", "é").matches("[ -~é\n]+").doesNotContain("\n\\u202e");
+    }
+    String json = run("stalled", "--json").out();
+    assertThat(json).matches("[ -~]+\n");
+    assertThat(Json.tree(json.getBytes(UTF_8)).at("/stalled/0/key").asString()).isEqualTo(HOSTILE);
+
+    answers.clear();
+    answer(422, "{'detail': 'HOSTILE'}");
+    assertThat(run("call", "t/k", "h").err()).startsWith("skald: refused").matches("[ -~é]+\n");
+  }
+
+  @Test
+  void aCallIsRepeatedUnderOneKey() {
+    answer(503, "{}");
+    answer(200, "{'total': 12345678901234567890.10}");
+    Run run = run("call", "wallet/a/b", "deposit", "{\"amount\":5}", "--json");
+    assertThat(run).isEqualTo(new Run(0, "{\"total\":12345678901234567890.10}\n", ""));
+    assertThat(requests)
+        .hasSize(2)
+        .containsOnly("POST /v1/objects/wallet/a%2Fb/deposit {\"amount\":5}");
+    assertThat(headers.getFirst())
+        .matches("Bearer secret [-0-9a-f]{36}")
+        .isEqualTo(headers.getLast());
+  }
+
+  @Test
+  void anUnknownOutcomeHasItsOwnExitCodeAndNamesTheKey() {
+    answer(503, "{'detail': 'no leader'}");
+    Run run = run("call", "wallet/a", "deposit", "--idempotency-key", "k1", "--timeout", "1");
+    assertThat(run.exit()).isEqualTo(3);
+    assertThat(run.err()).contains("no leader", "idempotency key k1");
+  }
+
+  @Test
+  void aListingJoinsShortPagesAndOwnsUpToMissingShards() {
+    answer(200, "{'sagas': [], 'next': 'c1', 'unavailable': [7]}");
+    answer(200, "{'sagas': [{'type': 't', 'id': '1', 'status': 'running'}], 'next': 'c2'}");
+    Run run = run("running", "--limit", "1");
+    assertThat(requests)
+        .containsExactly(
+            "GET /v1/admin/running?limit=1", "GET /v1/admin/running?limit=1&cursor=c1");
+    assertThat(run.out()).contains("t/1   running", "did not answer: [7]", "--cursor=c2");
+    assertThat(run.exit()).isEqualTo(1);
+  }
+
+  @Test
+  void assumeLostNeedsTheNodesNameTwice() {
+    answer(200, "{'lost': 'n3', 'told': ['n1'], 'unreachable': ['n2']}");
+    for (Run refused :
+        List.of(run("assume-lost", "n3"), run("assume-lost", "n3", "--confirm", "n2"))) {
+      assertThat(refused.exit()).isEqualTo(2);
+      assertThat(refused.err()).contains("can lose acknowledged writes", "--confirm n3");
+    }
+    assertThat(requests).isEmpty();
+    Run run = run("assume-lost", "n3", "--confirm", "n3");
+    assertThat(requests).containsExactly("POST /v1/admin/assume-lost/n3");
+    assertThat(run.out()).contains("to be lost: n1", "can be reached: n2");
+    assertThat(run.exit()).isEqualTo(1);
+  }
+
+  @Test
+  void resolveNeedsExactlyOneOutcome() {
+    answer(200, "{}");
+    assertThat(run("resolve", "t/k", "c").exit()).isEqualTo(2);
+    assertThat(run("resolve", "t/k", "c", "--applied", "--not-applied").exit()).isEqualTo(2);
+    assertThat(run("resolve", "t/k", "c", "--applied", "--result", "ch_1").err())
+        .contains("quotes");
+    assertThat(run("resolve", "t/k", "c", "--applied", "--result", "\"ch_1\"").exit()).isZero();
+    assertThat(requests)
+        .containsExactly("POST /v1/admin/resolve/t/k/c {\"applied\":true,\"result\":\"ch_1\"}");
+  }
+
+  @Test
+  void aTokenFileReadsTheSameHoweverItWasSaved() throws IOException {
+    answer(200, "{'state': {}}");
+    Path file = Files.writeString(dir.resolve("token"), "\uFEFF# admin\r\n\r\n other \r\n");
+    assertThat(runAlone("get", "t/k", "--url", url + "/", "--token-file", file.toString()).exit())
+        .isZero();
+    assertThat(headers).containsExactly("Bearer other null");
+  }
+
+  @Test
+  void mistakesAreNamedWithoutQuotingSecrets() throws IOException {
+    assertThat(runAlone("status").err()).contains("--dir", "--token-file");
+    assertThat(run("get", "wallet").err()).contains("TYPE/KEY");
+    Files.writeString(dir.resolve("cluster.json"), "{\"adminToken\": secret}");
+    assertThat(run("status").err())
+        .contains("not valid JSON")
+        .doesNotContain("secret\n", "secret'");
+    assertThat(requests).isEmpty();
+  }
+}
