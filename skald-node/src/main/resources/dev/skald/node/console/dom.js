@@ -48,10 +48,12 @@ export function table(columns, rows, whenEmpty) {
   return el("div.scroll", el("table", el("thead", el("tr", head)), el("tbody", body)));
 }
 
-export function meter(fraction) {
+/** A bar that covers the fractions `from` to `to` of its track. */
+export function meter(to, from = 0, tone = "") {
   const bar = el("div");
-  bar.style.width = `${Math.round(fraction * 100)}%`;
-  return el("div.meter", bar);
+  bar.style.left = `${Math.round(from * 100)}%`;
+  bar.style.width = `${Math.round((to - from) * 100)}%`;
+  return el(`div.meter.${tone}`, bar);
 }
 
 /**

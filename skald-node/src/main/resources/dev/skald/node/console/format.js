@@ -16,8 +16,6 @@ export const duration = known((ms) => {
   return `${Math.floor(ms / 86_400_000)} days`;
 });
 
-export const millisOf = (time) => new Date(time).getTime();
-
-export const age = (time) => duration(Math.max(0, Date.now() - millisOf(time)));
+export const age = (time) => duration(Math.max(0, Date.now() - time));
 
 export const instant = (time) => new Date(time).toISOString().replace("T", " ").replace("Z", "");

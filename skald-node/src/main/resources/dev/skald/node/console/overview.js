@@ -20,11 +20,11 @@ export function overviewPage({ cluster, history, stalled }) {
     card(title, series.map(([, tone, name]) => legend(tone, name)), chart(title, history.samples, series, format));
   return [
     el("div.tiles",
-      tile("Healthy nodes", `${healthy} of ${cluster.nodes.length}`, `${led.length} of ${shards.length} shards have a leader`, health),
+      tile("Healthy nodes", `${healthy} of ${cluster.nodes.length}`, `${led.length} of ${shards.length} shards led`, health),
       tile("Sagas ended/s", count(now.completed + now.compensated), `${count(now.compensated)} of them undone`),
       tile("Turns/s", count(now.turns), `from ${count(now.requests)} requests/s`),
       tile("Latency, p99", duration(now.p99), `median ${duration(now.p50)}`),
-      tile("Running sagas", count(sum(led, (shard) => shard.gauges.runningSagas)), "started, not yet ended"),
+      tile("Outside calls", count(sum(led, (shard) => shard.gauges.callsInFlight)), "in flight now"),
       tile("Stalled", stalledCount(stalled), "failing, or awaiting you", stalled?.rows.length ? "warn" : "")),
     el("div.columns.three",
       graph("Sagas a second", compact, ["completed", "accent", "completed"], ["compensated", "warn", "undone"]),

@@ -1,7 +1,7 @@
 // A saga's status, and its timeline of steps and undos.
 
 import { list, request } from "./api.js";
-import { badge, card, el, empty, inline, json, muted } from "./dom.js";
+import { badge, card, el, empty, inline, json, meter, muted } from "./dom.js";
 import { count, duration, instant } from "./format.js";
 import { party } from "./object.js";
 import { cancelButton, retryButton, statusBadge } from "./work.js";
@@ -15,7 +15,7 @@ const LOOKS = {
   refused: ["bad", "✕"],
   failed: ["bad", "!"],
   undone: ["warn", "↺"],
-  fenced: ["plain", "–"],
+  dropped: ["plain", "–"],
   decided: ["second", "•", "Decided to complete"],
   compensating: ["warn", "•", "Decided to undo"],
   completed: ["good", "✓", "Completed"],
@@ -42,25 +42,29 @@ export async function sagaPage(type, id) {
         journal.next && muted(`Only the last ${count(MOST_ENTRIES)} entries are shown.`),
         entries.length === 0
           ? empty("Its journal has expired.")
-          : el("ol.timeline", entries.map((entry) => event(entry, entries[0].time)), waiting(saga))),
+          : el("ol.timeline", entries.map(event), waiting(saga))),
       el("div.stack",
         start && card("Input", "", json(start.body)),
         saga.result != null && card("Result", "", json(saga.result)))),
   ];
 }
 
-const item = (time, tone, mark, ...content) =>
-  el("li", el("time", time), el(`span.mark.${tone}`, mark), el("div", content));
+const item = (time, tone, mark, content, bar) =>
+  el("li", el("time", time), el(`span.mark.${tone}`, mark), el("div", content), bar);
 
-function event(entry, since) {
+/** One entry, with a bar for the part of the saga's time that passed since the entry before. */
+function event(entry, i, entries) {
+  const since = entries[0].time;
+  const share = ({ time }) => (time - since) / Math.max(1, entries.at(-1).time - since);
   const [tone, mark, heading] = LOOKS[entry.outcome] ?? ["plain", "•"];
   const title = heading
     ? el("strong", heading)
     : [el("strong", entry.message), party(entry.sender), badge(tone, entry.outcome)];
-  return item(`+${duration(entry.time - since)}`, tone, mark,
+  return item(`+${duration(entry.time - since)}`, tone, mark, [
     el("div.row.wrap", title),
     entry.reason && el("p.reason", entry.reason),
-    !heading && el("p", inline(entry.body), entry.result != null && [" → ", inline(entry.result)]));
+    !heading && el("p", inline(entry.body), entry.result != null && [" → ", inline(entry.result)]),
+  ], i > 0 && meter(share(entry), share(entries[i - 1]), tone));
 }
 
 function waiting({ status, step }) {

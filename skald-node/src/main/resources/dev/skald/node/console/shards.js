@@ -72,7 +72,8 @@ export function shardsPage({ cluster, history }) {
       ["Applied", fromLeader((shard) => shard.applied), "number"],
       ["Spread", lag, "number"],
       ["Checkpointed", fromLeader((shard) => shard.checkpointed), "number"],
-      ["Running sagas", fromLeader((shard) => shard.gauges.runningSagas), "number"],
+      ["Queued requests", fromLeader((shard) => shard.gauges.queuedRequests), "number"],
+      ["Inbox bytes", fromLeader((shard) => shard.gauges.inboxBytes), "number"],
       ["Outbox bytes", fromLeader((shard) => shard.gauges.outboxBytes), "number"],
     ], shardsOf(cluster), "No node has reported a shard.")),
   ];
