@@ -1,8 +1,6 @@
 package dev.skald.tidewell;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedStage;
-import static java.util.concurrent.CompletableFuture.failedStage;
 
 import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
@@ -24,25 +22,25 @@ public record Payments(URI charges, URI refunds) {
       implements ExternalStep<Payments, String> {
     @Override
     public CompletionStage<String> run(Payments payments, Attempt attempt) {
-      return post(payments.charges, this, attempt)
-          .thenCompose(
-              answer ->
-                  switch (answer.status()) {
-                    case 200 -> completedStage(answer.json(Receipt.class).id);
-                    case 402 -> failedStage(new Refusal("the card was declined"));
-                    default -> failedStage(answer.retryLater());
-                  });
+      return attempt.http(
+          post(payments.charges, this, attempt),
+          answer ->
+              switch (answer.status()) {
+                case 200 -> answer.json(Receipt.class).id;
+                case 402 -> throw new Refusal("the card was declined");
+                default -> throw answer.retryLater();
+              });
     }
 
     @Override
     public CompletionStage<?> undo(Payments payments, String chargeId, Attempt attempt) {
-      return post(payments.refunds, new Refund(chargeId), attempt)
-          .thenCompose(
-              answer ->
-                  switch (answer.status()) {
-                    case 200, 400 -> completedStage(chargeId); // 400: it was already refunded.
-                    default -> failedStage(answer.retryLater());
-                  });
+      return attempt.http(
+          post(payments.refunds, new Refund(chargeId), attempt),
+          answer ->
+              switch (answer.status()) {
+                case 200, 400 -> chargeId; // 400: it was already refunded.
+                default -> throw answer.retryLater();
+              });
     }
   }
 
@@ -54,7 +52,7 @@ public record Payments(URI charges, URI refunds) {
     }
   }
 
-  private static CompletionStage<Http.Response> post(URI uri, Object body, Attempt attempt) {
-    return attempt.http(Http.post(uri, body).header("Idempotency-Key", attempt.idempotencyKey()));
+  private static Http.Request post(URI uri, Object body, Attempt attempt) {
+    return Http.post(uri, body).header("Idempotency-Key", attempt.idempotencyKey());
   }
 }
