@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import tools.jackson.core.JacksonException;
 import tools.jackson.dataformat.toml.TomlMapper;
@@ -77,7 +78,17 @@ final class ConfigReader {
         peer(root.table("peer"), nodes.get(node)),
         http(root.table("http"), nodes.get(node)),
         root.has("traces") ? root.parsed("traces", ConfigReader::url) : null,
-        root.table("app").all());
+        app(root.table("app")));
+  }
+
+  /** A line added at the end of the file lands in this table, where it would be ignored. */
+  private static Map<String, String> app(Table table) {
+    for (String key : List.of("loops", "memory", "retention", "handlerTimeout", "retainedLog", "traces")) {
+      if (table.has(key)) {
+        throw table.wrong(key, "belongs at the top of the file, before the first [table]");
+      }
+    }
+    return table.all();
   }
 
   private static List<Member> members(Table root) {

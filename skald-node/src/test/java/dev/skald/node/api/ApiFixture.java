@@ -1,0 +1,88 @@
+package dev.skald.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.Topology;
+import dev.skald.node.TestLoops;
+import dev.skald.node.http.Answer;
+import dev.skald.node.http.HttpServer;
+import dev.skald.node.monitor.RequestMeters;
+import dev.skald.node.security.TokenFile;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The real server and routes, on one loop, over a core that records requests and echoes them. */
+@Timeout(120)
+abstract class ApiFixture {
+  static final String CLIENT = "client-0123456789abcdef";
+  static final String ADMIN = "admin-0123456789abcdef";
+
+  @TempDir Path dir;
+  final TestLoops loops = new TestLoops(1).start();
+  final List<Request> seen = new CopyOnWriteArrayList<>();
+  volatile Function<Request, Response> core = request -> Response.ok(request.body());
+
+  /** The core answers only once this is complete. */
+  volatile CompletableFuture<?> gate = CompletableFuture.completedFuture(null);
+
+  HttpServer server;
+  int port;
+
+  void start(HttpServer.Limits limits, SslContext tls) throws IOException {
+    Guard guard =
+        new Guard(
+            new TokenFile(Files.writeString(dir.resolve("client"), CLIENT)),
+            new TokenFile(Files.writeString(dir.resolve("admin"), ADMIN)));
+    Views namesItself =
+        (Views)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Views.class},
+                (proxy, method, args) ->
+                    method.getName().equals("healthy")
+                        ? true
+                        : CompletableFuture.completedFuture(Answer.json(method.getName())));
+    Core fake =
+        (requests, done) -> {
+          seen.addAll(requests);
+          gate.thenRunAsync(() -> done.accept(requests.stream().map(core).toList()), loops.first());
+        };
+    var meters = new RequestMeters(new SimpleMeterRegistry());
+    server =
+        new HttpServer(
+            loops.all,
+            loop -> new Api(loop, fake, namesItself, Topology.even(1, 40), guard, meters),
+            tls,
+            limits);
+    port = server.listen(new InetSocketAddress(TestLoops.LOOPBACK, 0));
+  }
+
+  @AfterEach
+  void stop() {
+    loops.close();
+  }
+
+  Wire.Reply ask(String line, String token, String body, String... headers) throws IOException {
+    try (Wire wire = new Wire(port)) {
+      return wire.send(Wire.request(line, token, body, headers)).read();
+    }
+  }
+
+  static Response ok(String json) {
+    return Response.ok(json.getBytes(UTF_8));
+  }
+}

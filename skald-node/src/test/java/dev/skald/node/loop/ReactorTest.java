@@ -1,0 +1,183 @@
+package dev.skald.node.loop;
+
+import static dev.skald.node.TestLoops.LOOPBACK;
+import static dev.skald.node.TestLoops.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.node.TestLoops;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class ReactorTest {
+  private final TestLoops loops = new TestLoops(1);
+  private final Reactor loop = loops.first();
+  private final Watchdog watchdog = new Watchdog(loops.all, Duration.ofMillis(200));
+  private final Queue<Runnable> handlers = new ConcurrentLinkedQueue<>();
+  private final List<String> events = new CopyOnWriteArrayList<>();
+
+  @BeforeEach
+  void start() {
+    loop.start(
+        new Reactor.Job() {
+          @Override
+          public boolean work() {
+            Runnable handler = handlers.poll();
+            if (handler != null) {
+              LoopThread.enterUserCode();
+              try {
+                handler.run();
+              } finally {
+                LoopThread.exitUserCode();
+              }
+              events.add("returned");
+            }
+            return handler != null;
+          }
+
+          @Override
+          public void flush() {}
+
+          @Override
+          public void abandonTurn() {
+            events.add("abandoned");
+          }
+        });
+  }
+
+  @AfterEach
+  void stop() {
+    loops.close();
+    watchdog.close();
+  }
+
+  @Test
+  void aSpinningHandlerLosesItsThreadAndTheLoopKeepsItsSocketsAndTimers() throws Exception {
+    var listener =
+        Sockets.listen(
+            loop,
+            new InetSocketAddress(LOOPBACK, 0),
+            channel -> {
+              channel.pipeline().addLast(new Echo());
+              loop.register(channel);
+            });
+    try (Socket socket =
+        new Socket(LOOPBACK, ((InetSocketAddress) listener.localAddress()).getPort())) {
+      socket.getOutputStream().write(1);
+      assertThat(socket.getInputStream().read()).isEqualTo(1);
+      Thread stuck = loop.thread();
+      AtomicBoolean released = new AtomicBoolean();
+      Semaphore entered = new Semaphore(0);
+      handle(
+          () -> {
+            entered.release();
+            while (!released.get()) {
+              Thread.onSpinWait();
+            }
+            events.add("knows it is abandoned: " + LoopThread.callerIsAbandoned());
+          });
+      entered.acquire();
+      loop.after(1, () -> events.add("timer"));
+
+      socket.getOutputStream().write(2);
+      assertThat(socket.getInputStream().read()).isEqualTo(2);
+      eventually(() -> assertThat(events).containsExactly("abandoned", "timer"));
+
+      released.set(true);
+      eventually(() -> assertThat(stuck.getState()).isEqualTo(Thread.State.WAITING));
+      assertThat(events).containsExactly("abandoned", "timer", "knows it is abandoned: true");
+    }
+  }
+
+  @Test
+  void blockedHandlersAreInterruptedOneAfterAnother() {
+    AtomicInteger interrupted = new AtomicInteger();
+    Runnable blocked =
+        () -> {
+          try {
+            new Semaphore(0).acquire();
+          } catch (InterruptedException e) {
+            interrupted.incrementAndGet();
+          }
+        };
+    handle(blocked);
+    handle(blocked);
+    handle(() -> {});
+
+    eventually(() -> assertThat(interrupted).hasValue(2));
+    eventually(() -> assertThat(events).containsExactly("abandoned", "abandoned", "returned"));
+    assertThat(loop.abandonedThreads()).isEqualTo(2);
+  }
+
+  @Test
+  void slowWorkOutsideTheApplicationsCodeIsLeftAlone() throws Exception {
+    handle(() -> {});
+    eventually(() -> assertThat(events).containsExactly("returned"));
+    loop.submit(
+            () -> {
+              Thread.sleep(700);
+              return null;
+            })
+        .sync();
+    assertThat(loop.abandonedThreads()).isZero();
+  }
+
+  @Test
+  void failuresInTasksTimersAndWorkAreFatal() {
+    Runnable broken =
+        () -> {
+          throw new IllegalStateException();
+        };
+    loop.execute(broken);
+    loop.after(1, broken);
+    handle(broken);
+
+    eventually(() -> assertThat(loops.failures).hasSize(3));
+    loops.failures.clear();
+  }
+
+  @Test
+  void tasksFromAnotherLoopWakeItAndKeepTheirOrder() {
+    List<Integer> seen = new CopyOnWriteArrayList<>();
+    try (TestLoops other = new TestLoops(1).start()) {
+      other
+          .first()
+          .execute(() -> IntStream.range(0, 5000).forEach(i -> loop.execute(() -> seen.add(i))));
+      eventually(() -> assertThat(seen).hasSize(5000));
+    }
+    assertThat(seen).isSorted();
+  }
+
+  @Test
+  void anIdleLoopSleeps() throws Exception {
+    handle(() -> Thread.currentThread().interrupt());
+    Thread.sleep(300);
+    assertThat(loop.rounds()).isLessThan(20);
+  }
+
+  private void handle(Runnable handler) {
+    loop.execute(() -> handlers.add(handler));
+  }
+
+  private static final class Echo extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      context.writeAndFlush(bytes);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.skald.node.setup;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.security.Tls;
+import dev.skald.node.security.TokenFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterSetupTest {
+  @TempDir Path dir;
+
+  @Test
+  void aNodesFolderIsWholePrivateAndMovable() throws IOException {
+    Map<String, String> awkward = Map.of("a key", "\"'\\\n[http]");
+    var cluster = ClusterSetup.onLoopback(3, 9000).set("loops", "2").app(awkward).write(dir);
+    Path moved = Files.move(dir.resolve("n2"), dir.resolve("elsewhere"));
+
+    NodeConfig config = NodeConfig.load(moved.resolve("node.toml"));
+    assertThat(Tls.peers(config).self().number()).isEqualTo(1);
+    assertThat(config.data()).isNotEmptyDirectory().startsWith(moved);
+    assertThat(config.loops()).isEqualTo(2);
+    assertThat(config.app()).isEqualTo(awkward);
+    assertThat(new TokenFile(config.http().adminTokens()).first())
+        .isEqualTo(cluster.adminToken())
+        .isNotEqualTo(cluster.token());
+    for (String secret :
+        List.of("n1/node.key", "n1/client.tokens", "n1/admin.tokens", "authority/authority.key")) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dir.resolve(secret))))
+          .isEqualTo("rw-------");
+    }
+  }
+
+  @Test
+  void otherHostsGetHttps() {
+    var hosts = List.of("a.example", "192.0.2.7", "[2001:db8::1]");
+    for (var node : ClusterSetup.onHosts(hosts, 9000).write(dir).nodes()) {
+      assertThat(node.http()).hasScheme("https");
+      assertThat(NodeConfig.load(node.config()).http().tls()).isNotNull();
+    }
+  }
+
+  @Test
+  void mistakesWriteNothingAndAClusterIsNeverOverwritten() {
+    assertThatThrownBy(() -> ClusterSetup.onLoopback(2, 9000)).hasMessageContaining("three");
+    assertThatThrownBy(() -> ClusterSetup.onLoopback(3, 65_530)).hasMessageContaining("no room");
+    assertThatThrownBy(() -> ClusterSetup.onLoopback(1, 9000).set("memory", "lots").write(dir))
+        .hasMessageContaining("memory must be");
+    assertThat(dir).isEmptyDirectory();
+    ClusterSetup.onLoopback(1, 9000).write(dir);
+    assertThatThrownBy(() -> ClusterSetup.onLoopback(1, 9000).write(dir))
+        .hasMessageContaining("exists already");
+  }
+
+  @Test
+  void renewalGivesNewKeysUnderTheSameAuthority() {
+    Path file = ClusterSetup.onLoopback(3, 9000).write(dir).nodes().getLast().config();
+    NodeConfig config = NodeConfig.load(file);
+    var before = Tls.certificate(config.peer().identity().certificate());
+
+    assertThat(ClusterSetup.renewCertificates(dir)).hasSize(6);
+    assertThat(Tls.certificate(config.peer().identity().certificate()).getPublicKey())
+        .isNotEqualTo(before.getPublicKey());
+    assertThat(Tls.peers(config).self().name()).isEqualTo("n3");
+  }
+
+  @Test
+  void aNodeRefusesAnEditedShardCountOrAnothersName() throws IOException {
+    Path file = ClusterSetup.onLoopback(3, 9000).write(dir).nodes().getFirst().config();
+    String text = Files.readString(file);
+    for (String edited :
+        List.of(
+            text.replace("shards = 12", "shards = 24"),
+            text.replace("node = \"n1\"", "node = \"n2\""))) {
+      assertThatThrownBy(() -> Tls.peers(NodeConfig.parse(edited, file)))
+          .hasMessageContaining("but the configuration describes");
+    }
+  }
+
+  @Test
+  void tokensAreReplacedByEditingTheirFileAndABadEditChangesNothing() throws IOException {
+    String old = "0123456789abcdef-old";
+    String fresh = "0123456789abcdef-new";
+    Path file = Files.writeString(dir.resolve("tokens"), old);
+    TokenFile tokens = new TokenFile(file);
+    Map<String, List<String>> edits = new LinkedHashMap<>();
+    edits.put("\uFEFF# both\r\n" + old + "\r\n\r\n " + fresh + " \r\n", List.of(old, fresh));
+    edits.put(fresh, List.of(fresh));
+    edits.put("", List.of(fresh));
+    edits.put(old + "\nshort", List.of(fresh));
+    for (var edit : edits.entrySet()) {
+      Files.writeString(file, edit.getKey());
+      tokens.reload();
+      assertThat(List.of(old, fresh, "short", ""))
+          .filteredOn(token -> tokens.accepts(token.getBytes(US_ASCII)))
+          .isEqualTo(edit.getValue());
+    }
+    assertThatThrownBy(() -> new TokenFile(file))
+        .hasMessageContaining("line 2")
+        .hasMessageNotContaining("short");
+  }
+}
