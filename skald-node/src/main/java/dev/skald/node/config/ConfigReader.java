@@ -83,7 +83,8 @@ final class ConfigReader {
 
   /** A line added at the end of the file lands in this table, where it would be ignored. */
   private static Map<String, String> app(Table table) {
-    for (String key : List.of("loops", "memory", "retention", "handlerTimeout", "retainedLog", "traces")) {
+    for (String key :
+        List.of("loops", "memory", "retention", "handlerTimeout", "retainedLog", "traces")) {
       if (table.has(key)) {
         throw table.wrong(key, "belongs at the top of the file, before the first [table]");
       }

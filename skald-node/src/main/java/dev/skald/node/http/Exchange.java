@@ -81,7 +81,7 @@ final class Exchange {
     this.ended = ended;
     headOnly = head.method().equals(HttpMethod.HEAD);
     oldVersion = !head.protocolVersion().isKeepAliveDefault();
-    keepAlive = !stream && HttpUtil.isKeepAlive(head);
+    keepAlive = stream || HttpUtil.isKeepAlive(head);
     since = desk.seconds;
     client.openRequests++;
     desk.openRequests.incrementAndGet();

@@ -41,7 +41,8 @@ class ConnectionsTest extends ApiFixture {
       for (int i = 0; i < 600; i++) {
         assertThat(wire.read().body()).matches(i % 7 == 6 ? ".*401.*" : "" + i);
       }
-      assertThat(wire.send(Wire.request("HEAD /health", "", "")).readHead().status()).isEqualTo(200);
+      assertThat(wire.send(Wire.request("HEAD /health", "", "")).readHead().status())
+          .isEqualTo(200);
       wire.send(Wire.request(CALL, CLIENT, "1", "Connection: close") + all.substring(0, 500));
       assertThat(wire.read().body()).isEqualTo("1");
       assertThat(wire.closedByServer()).isTrue();
@@ -171,14 +172,18 @@ class ConnectionsTest extends ApiFixture {
   void httpsServesBothVersionsWithTheNodesOwnCertificate(HttpClient.Version version)
       throws Exception {
     var cluster = ClusterSetup.onLoopback(1, 9000).write(dir);
-    start(ROOMY, Tls.clients(NodeConfig.load(cluster.nodes().getFirst().config()).peer().identity()));
+    start(
+        ROOMY, Tls.clients(NodeConfig.load(cluster.nodes().getFirst().config()).peer().identity()));
     var trust =
         SslContextBuilder.forClient()
             .sslProvider(SslProvider.JDK)
             .trustManager(cluster.authority().toFile())
             .build();
     try (HttpClient client =
-        HttpClient.newBuilder().version(version).sslContext(((JdkSslContext) trust).context()).build()) {
+        HttpClient.newBuilder()
+            .version(version)
+            .sslContext(((JdkSslContext) trust).context())
+            .build()) {
       assertThat(call(client, "wrong", "1").get().statusCode()).isEqualTo(401);
       String large = "1".repeat(Request.MAX_BODY);
       assertThat(call(client, CLIENT, large).get().body()).isEqualTo(large);
@@ -195,7 +200,8 @@ class ConnectionsTest extends ApiFixture {
     }
   }
 
-  private CompletableFuture<HttpResponse<String>> call(HttpClient client, String token, String body) {
+  private CompletableFuture<HttpResponse<String>> call(
+      HttpClient client, String token, String body) {
     return client.sendAsync(
         HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + port + "/v1/objects/t/k/h"))
             .header("Authorization", "Bearer " + token)

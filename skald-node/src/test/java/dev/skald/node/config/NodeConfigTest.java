@@ -55,7 +55,8 @@ class NodeConfigTest {
     assertThat(config.settings().retention()).isEqualTo(Duration.ofMinutes(90));
     assertThat(3L * 12 * config.settings().checkpointBytes()).isBetween(256L << 20, 512L << 20);
     assertThat(config.app()).isEqualTo(Map.of("greeting", "héllo", "limit", "5"));
-    assertThatThrownBy(() -> config.app("provider")).hasMessageContaining("\"provider\" under [app]");
+    assertThatThrownBy(() -> config.app("provider"))
+        .hasMessageContaining("\"provider\" under [app]");
   }
 
   @Test

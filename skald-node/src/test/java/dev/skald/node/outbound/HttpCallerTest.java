@@ -67,7 +67,8 @@ class HttpCallerTest {
 
   @Test
   void sendsJsonAndReadsItOnOneConnection() throws Exception {
-    answer = "HTTP/1.1 402 No\r\nRetry-After: 3\r\nContent-Length: 16\r\n\r\n{\"id\":\"c\",\"x\":1}";
+    answer =
+        "HTTP/1.1 402 No\r\nRetry-After: 3\r\nContent-Length: 16\r\n\r\n{\"id\":\"c\",\"x\":1}";
     Http.Request request = Http.post(uri.resolve("/é?a=b"), new Charge("é")).header("Key", "é");
     Http.Response response = send(request).get();
     send(request).get();
@@ -127,7 +128,8 @@ class HttpCallerTest {
     answer = "";
     var calls = IntStream.range(0, 8).mapToObj(i -> caller.send(Http.get(uri), 500)).toList();
     for (var call : calls) {
-      assertThatThrownBy(call.toCompletableFuture()::get).hasCauseInstanceOf(TimeoutException.class);
+      assertThatThrownBy(call.toCompletableFuture()::get)
+          .hasCauseInstanceOf(TimeoutException.class);
     }
     eventually(() -> assertThat(closed).hasValue(opened.get()));
     answer = OK;
@@ -202,7 +204,8 @@ class HttpCallerTest {
               return 1;
             },
             50);
-    assertThatThrownBy(endless.toCompletableFuture()::get).hasCauseInstanceOf(TimeoutException.class);
+    assertThatThrownBy(endless.toCompletableFuture()::get)
+        .hasCauseInstanceOf(TimeoutException.class);
     interrupted.acquire();
   }
 
