@@ -20,6 +20,7 @@ import dev.skald.node.security.Tls;
 import dev.skald.node.security.TokenFile;
 import dev.skald.node.storage.NodeStorage;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -95,8 +96,10 @@ final class Node {
             clientTls,
             HttpServer.Limits.of(http.maxConnections(), config.httpMemory()));
 
-    reactors.forEach(r -> r.execute(host.worker(r.index())::start));
+    // Each start is queued before any loop runs, so that no frame comes ahead of it.
+    var starts = reactors.stream().map(r -> r.submit(host.worker(r.index())::start)).toList();
     reactors.forEach(r -> loops.get(r.index()).start(host.worker(r.index())));
+    starts.forEach(Future::syncUninterruptibly);
     uri = listen(transport);
     cleanUp.push(keepHouse(peerTls.expires())::shutdownNow);
     addMeters(transport.counters(), peerTls.expires());

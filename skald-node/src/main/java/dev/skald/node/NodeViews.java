@@ -123,32 +123,27 @@ final class NodeViews implements Views {
   }
 
   @Override
-  public CompletableFuture<Answer> routes() {
-    return fromStatus(
-        held -> {
-          ObjectNode view = object().put("self", members.get(self).http().toString());
-          ArrayNode shards = view.putArray("shards");
-          for (ShardSpec shard : topology.shards()) {
-            shards
-                .addObject()
-                .put("start", shard.id())
-                .put("end", shard.end())
-                .put("leader", leader(shard, held).map(m -> m.http().toString()).orElse(null));
-          }
-          return Answer.json(view);
-        });
+  public Answer routes() {
+    ObjectNode view = object().put("self", members.get(self).http().toString());
+    ArrayNode shards = view.putArray("shards");
+    for (ShardSpec shard : topology.shards()) {
+      shards
+          .addObject()
+          .put("start", shard.id())
+          .put("end", shard.end())
+          .put("leader", leader(shard).map(m -> m.http().toString()).orElse(null));
+    }
+    return Answer.json(view);
   }
 
   @Override
-  public CompletableFuture<Answer> locate(Address address) {
+  public Answer locate(Address address) {
     ShardSpec shard = topology.shardOf(address.hash());
-    return fromStatus(
-        held ->
-            Answer.json(
-                object()
-                    .put("shard", shard.id())
-                    .put("leader", leader(shard, held).map(Member::name).orElse(null))
-                    .putPOJO("nodes", shard.nodes().stream().map(this::name).toList())));
+    return Answer.json(
+        object()
+            .put("shard", shard.id())
+            .put("leader", leader(shard).map(Member::name).orElse(null))
+            .putPOJO("nodes", shard.nodes().stream().map(this::name).toList()));
   }
 
   @Override
@@ -189,14 +184,8 @@ final class NodeViews implements Views {
     return Answer.json(view);
   }
 
-  /** For a shard that this node holds no copy of, the preferred leader is the best guess. */
-  private Optional<Member> leader(ShardSpec shard, List<ShardStatus> held) {
-    int leader =
-        held.stream()
-            .filter(status -> status.shard() == shard.id())
-            .mapToInt(ShardStatus::leader)
-            .findAny()
-            .orElse(shard.nodes().getFirst());
+  private Optional<Member> leader(ShardSpec shard) {
+    int leader = node.host.leaderOf(shard.id());
     return leader < 0 ? Optional.empty() : Optional.of(members.get(leader));
   }
 

@@ -78,7 +78,7 @@ public final class Api implements Router {
     add(POST, "v1/sagas/*/*/signals/*", CLIENT, in -> ask(in, Op.SIGNAL, 2, in.segment(5), 0));
     add(POST, "v1/sagas/*/*/cancel", CLIENT, in -> ask(in, Op.CANCEL, 2, "", 0));
     add(GET, "v1/openapi.json", CLIENT, in -> later(views::openApi));
-    add(GET, "v1/routes", CLIENT, in -> later(views::routes));
+    add(GET, "v1/routes", CLIENT, in -> now(views.routes()));
 
     add(GET, "health", ANYONE, in -> now(health()));
     add(GET, "", ANYONE, in -> now(new Answer(302, new byte[0], Map.of("location", "/console"))));
@@ -184,7 +184,7 @@ public final class Api implements Router {
   }
 
   private Action locate(Incoming in) {
-    return later(() -> views.locate(new Address(in.segment(3), in.segment(4))));
+    return now(views.locate(new Address(in.segment(3), in.segment(4))));
   }
 
   private Answer health() {

@@ -14,9 +14,9 @@ public interface Views {
 
   CompletableFuture<Answer> cluster();
 
-  CompletableFuture<Answer> routes();
+  Answer routes();
 
-  CompletableFuture<Answer> locate(Address address);
+  Answer locate(Address address);
 
   CompletableFuture<Answer> metrics();
 
