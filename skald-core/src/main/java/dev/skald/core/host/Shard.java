@@ -17,13 +17,14 @@ import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,9 @@ final class Shard implements Replica.Owner {
 
   /** The preferred leader gets its shard back once it has been fit for this long. */
   private static final long REBALANCE_MILLIS = 2000;
+
+  /** Code that no other leader has found to hang in this time is given another chance here. */
+  private static final long HUNG_MEMORY_MILLIS = 60_000;
 
   private final Environment env;
   private final ShardSpec spec;
@@ -57,8 +61,8 @@ final class Shard implements Replica.Owner {
   private int successor = Replica.NOBODY;
   private long preferredUnfitAt;
 
-  /** Whose code hung, until its quarantine has committed. */
-  private final Set<Address> hung = new LinkedHashSet<>();
+  /** Whose code hung here and when, until any leader has committed its quarantine. */
+  private final Map<Address, Long> hung = new LinkedHashMap<>();
 
   private int term;
   private boolean closed;
@@ -173,6 +177,9 @@ final class Shard implements Replica.Owner {
   public void apply(Position position, byte[] payload) {
     state.apply(position, payload);
     checkpointer.applied();
+    if (!hung.isEmpty()) {
+      hung.keySet().removeIf(owner -> state.contains(Key.of(Table.QUARANTINE.key(owner))));
+    }
     if (proposing && payload.length > 0) {
       proposing = false;
       counters.add(Counters.Count.BATCHES, 1);
@@ -197,10 +204,7 @@ final class Shard implements Replica.Owner {
   private void openLeader() {
     Context context = new Context(env, spec, loop, state, clock, counters);
     Leader opened = new Leader(context);
-    for (Address owner : hung) {
-      opened.quarantine(owner);
-      context.afterEventualCommit(() -> hung.remove(owner));
-    }
+    hung.keySet().forEach(opened::quarantine);
     leader = opened;
   }
 
@@ -234,7 +238,7 @@ final class Shard implements Replica.Owner {
   void abandonTurn() {
     Address culprit = leader == null ? null : leader.running();
     if (culprit != null) {
-      hung.add(culprit);
+      hung.put(culprit, loop.millis());
       closeLeader(env.node());
       if (!proposing) {
         openLeader();
@@ -262,6 +266,9 @@ final class Shard implements Replica.Owner {
 
   void tick(boolean retiring) {
     checkpointer.tick();
+    if (!hung.isEmpty()) {
+      hung.values().removeIf(since -> loop.millis() - since > HUNG_MEMORY_MILLIS);
+    }
     if (leader != null) {
       leader.tick();
       if (successor == Replica.NOBODY) {

@@ -156,7 +156,11 @@ public final class Leader {
     gauges.put("callsInFlight", (long) calls.inFlight());
     gauges.put("callsPaced", calls.pacing() ? 1L : 0L);
     gauges.put("uncommittedBytes", context.rows.weight());
-    long nextDue = Math.min(calls.nextDue(), Math.min(objects.nextDue(), sagas.nextDue()));
+    long nextWorkDue = Math.min(calls.nextDue(), Math.min(objects.nextWorkDue(), sagas.nextDue()));
+    if (nextWorkDue != Long.MAX_VALUE) {
+      gauges.put("nextWorkDue", nextWorkDue);
+    }
+    long nextDue = Math.min(nextWorkDue, objects.nextScheduleDue());
     if (nextDue != Long.MAX_VALUE) {
       gauges.put("nextDue", nextDue);
     }

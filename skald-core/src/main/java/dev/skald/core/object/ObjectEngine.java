@@ -72,8 +72,13 @@ public final class ObjectEngine {
     purger.run();
   }
 
-  public long nextDue() {
-    return Math.min(schedules.nextDue(), Math.min(events.nextDue(), purger.nextDue()));
+  public long nextScheduleDue() {
+    return schedules.nextDue();
+  }
+
+  /** When a parked event or a deletion is next worked on. */
+  public long nextWorkDue() {
+    return Math.min(events.nextDue(), purger.nextDue());
   }
 
   public void retrySchedule(Troubles.Trouble trouble) {

@@ -95,6 +95,10 @@ public final class CommittedState {
     return true;
   }
 
+  public boolean contains(Key key) {
+    return get(key) != null;
+  }
+
   @Nullable Input get(Key key) {
     Generation.Change change = recent(key);
     if (change != null) {
