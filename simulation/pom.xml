@@ -18,6 +18,38 @@
       <groupId>dev.skald</groupId>
       <artifactId>tidewell</artifactId>
       <version>${project.version}</version>
+      <exclusions>
+        <!-- Real sockets, files and logging have no part in a simulation. -->
+        <exclusion>
+          <groupId>dev.skald</groupId>
+          <artifactId>skald-node</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+      <version>4.7.7</version>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <!-- The class path for bin/simulate. -->
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -4,13 +4,14 @@ import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Event;
 import dev.skald.api.Message;
-import dev.skald.api.Named;
 import dev.skald.api.ObjectType;
 import dev.skald.api.Query;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Catalog;
+import dev.skald.core.model.Handler;
 import dev.skald.core.port.Settings;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
@@ -54,6 +55,7 @@ public final class Sim {
   private static final Settings CRAMPED = new Settings(Settings.DEFAULT.retention(), 8 << 10, 64);
 
   private final Cluster cluster;
+  private final Catalog catalog;
   private final Caller caller;
   private final Pace pace;
   private final Nemesis nemesis;
@@ -63,6 +65,7 @@ public final class Sim {
 
   private Sim(Cluster cluster, Set<Fault> faults) {
     this.cluster = cluster;
+    catalog = new Catalog(cluster.app());
     caller = new Caller(cluster);
     pace = new Pace(cluster);
     random = cluster.newRandom();
@@ -243,19 +246,9 @@ public final class Sim {
   }
 
   private byte[] handle(Message<?> message, String key) throws Refusal {
-    Named named = message.getClass().getAnnotation(Named.class);
-    String simple = message.getClass().getSimpleName();
-    String name =
-        named != null
-            ? named.value()
-            : Character.toLowerCase(simple.charAt(0)) + simple.substring(1);
+    Handler handler = catalog.handlerOf(message);
     Request request =
-        Request.call(
-            typeName(Json.typeArgument(message.getClass(), Message.class, 0).getRawClass()),
-            key,
-            name,
-            Json.write(message),
-            "call-" + ++calls);
+        Request.call(handler.owner(), key, handler.name(), Json.write(message), "call-" + ++calls);
     Response response = caller.ask(request);
     return switch (response.status()) {
       case 200 -> response.body();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.testkit.storage.SimStorage;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
  */
 public final class Nemesis {
   private static final long DAY_MILLIS = 86_400_000;
+  private static final long DISK_WATCH_MILLIS = 50;
 
   private final Cluster cluster;
   private final Timeline time;
@@ -29,7 +31,7 @@ public final class Nemesis {
   private final List<Fault> faults;
   private final long meanGapMillis;
   private final Map<Fault, Integer> injected = new EnumMap<>(Fault.class);
-  private final Set<Runnable> repairs = new LinkedHashSet<>();
+  private final List<Runnable> repairs = new ArrayList<>();
   private final Set<Node> badDisks = new LinkedHashSet<>();
   private final Map<Node, SimStorage.Image> copies = new HashMap<>();
 
@@ -59,6 +61,7 @@ public final class Nemesis {
   public void start() {
     if (!faults.isEmpty()) {
       strikeLater(++round);
+      List.copyOf(badDisks).forEach(node -> watchDisk(node, round, true));
     }
   }
 
@@ -128,7 +131,6 @@ public final class Nemesis {
   }
 
   private boolean stop(Node node, Consumer<Node> how) {
-    forgetRepairedDisks();
     how.accept(node);
     if (random.nextBoolean()) {
       raiseAlarm(node);
@@ -219,7 +221,7 @@ public final class Nemesis {
     }
     cluster.trace().note(() -> node + "'s disk has a bit flipped while it runs");
     flip.accept(node.disk());
-    badDisks.add(node);
+    distrustDisk(node);
     return true;
   }
 
@@ -230,17 +232,28 @@ public final class Nemesis {
     stop(node, random.nextBoolean() ? Node::crash : Node::losePower);
     cluster.trace().note(() -> node + "'s disk " + what);
     spoil.accept(node.disk());
-    badDisks.add(node);
+    distrustDisk(node);
     return true;
   }
 
   private boolean mayLoseDisk(Node node) {
-    forgetRepairedDisks();
     return badDisks.stream().noneMatch(other -> arePeers(node, other));
   }
 
-  private void forgetRepairedDisks() {
-    badDisks.removeIf(node -> node.healthy() && !node.disk().holdsDamage());
+  private void distrustDisk(Node node) {
+    if (badDisks.add(node)) {
+      watchDisk(node, round, true);
+    }
+  }
+
+  /** A node's health lags a tick behind its finding of damage, so it counts only a look later. */
+  private void watchDisk(Node node, int ownRound, boolean wasDamaged) {
+    boolean damaged = node.disk().holdsDamage();
+    if (!wasDamaged && !damaged && node.healthy()) {
+      badDisks.remove(node);
+    } else if (round == ownRound) {
+      time.afterMillis(DISK_WATCH_MILLIS, () -> watchDisk(node, ownRound, damaged));
+    }
   }
 
   private boolean fillDisk(Node node) {
@@ -319,9 +332,8 @@ public final class Nemesis {
 
   /** Runs {@code repair} after a delay, or on healing if that comes first. */
   private void later(long millis, Runnable repair) {
-    Runnable once = repair::run;
-    repairs.add(once);
-    time.afterMillis(millis, () -> repair(once));
+    repairs.add(repair);
+    time.afterMillis(millis, () -> repair(repair));
   }
 
   private void repair(Runnable repair) {

@@ -161,7 +161,7 @@ public final class Network {
   }
 
   private long delayMicros() {
-    long usual = latencyMicros + random.nextInt(latencyMicros);
+    long usual = random.nextLong(latencyMicros, 2L * latencyMicros);
     return happens(weather.delay) ? usual + random.nextLong(weather.delayMillis * 1000) : usual;
   }
 

@@ -1,0 +1,74 @@
+package dev.skald.simulation;
+
+import dev.skald.core.port.Settings;
+import dev.skald.core.wire.Bytes;
+import dev.skald.testkit.cluster.Fault;
+import dev.skald.testkit.cluster.Layout;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * What one seed does. Each seed leaves out some loads and faults at random, because a bug that
+ * needs two of them to meet is rarely hit when all are mixed.
+ *
+ * @param callLimit as for {@link World#start}
+ * @param throwChance that a handler throws a few times
+ * @param hangChance that a handler hangs a few times
+ * @param providerTrouble the share of requests that the provider mistreats
+ */
+record Recipe(
+    Layout layout,
+    Set<Fault> faults,
+    long faultGapMillis,
+    long millis,
+    int operations,
+    int callLimit,
+    double throwChance,
+    double hangChance,
+    double providerTrouble) {
+
+  static Recipe of(long seed) {
+    RandomGenerator random = new SplittableRandom(Bytes.mix(seed));
+    int nodes = nodes(random);
+    int shards = nodes <= 5 ? random.nextInt(1, nodes + 2) : random.nextInt(nodes / 3, nodes + 1);
+    Settings settings =
+        new Settings(
+            Duration.ofHours(random.nextBoolean() ? 2 : 24),
+            1 << random.nextInt(11, 18),
+            2 << random.nextInt(6));
+    Set<Fault> faults = EnumSet.noneOf(Fault.class);
+    double share = random.nextDouble(0.15, 0.8);
+    for (Fault fault : Fault.values()) {
+      if (random.nextDouble() < share) {
+        faults.add(fault);
+      }
+    }
+    int scale = random.nextInt(100) == 0 ? 5 : 1;
+    return new Recipe(
+        new Layout(nodes, random.nextInt(1, 4), shards, settings),
+        faults,
+        random.nextLong(300, 3600) / Math.max(3, nodes / 2),
+        random.nextLong(2000, 9000) * scale,
+        random.nextInt(30, 200) * scale,
+        random.nextInt(4) == 0 ? random.nextInt(2, 20) : 0,
+        random.nextBoolean() ? 0 : random.nextDouble(0.15),
+        random.nextInt(8) > 0 ? 0 : random.nextDouble(0.02),
+        random.nextBoolean() ? 0 : random.nextDouble(0.5));
+  }
+
+  private static int nodes(RandomGenerator random) {
+    int roll = random.nextInt(1000);
+    if (roll < 50) {
+      return 1;
+    }
+    if (roll < 830) {
+      return 3;
+    }
+    return roll < 970
+        ? random.nextInt(4, 6)
+        : roll < 995 ? random.nextInt(6, 13) : random.nextInt(13, 51);
+  }
+}

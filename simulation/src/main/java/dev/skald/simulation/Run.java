@@ -1,0 +1,169 @@
+package dev.skald.simulation;
+
+import dev.skald.simulation.check.FinalState;
+import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.check.Violation;
+import dev.skald.simulation.load.AlarmLoad;
+import dev.skald.simulation.load.CheckoutLoad;
+import dev.skald.simulation.load.Client;
+import dev.skald.simulation.load.CustomerLoad;
+import dev.skald.simulation.load.Dice;
+import dev.skald.simulation.load.Load;
+import dev.skald.simulation.load.Operator;
+import dev.skald.simulation.load.Provider;
+import dev.skald.simulation.load.RelayLoad;
+import dev.skald.simulation.load.ShelfLoad;
+import dev.skald.simulation.load.TapeLoad;
+import dev.skald.simulation.load.TripLoad;
+import dev.skald.testkit.cluster.Fault;
+import dev.skald.testkit.cluster.Nemesis;
+import dev.skald.testkit.cluster.Pace;
+import dev.skald.testkit.cluster.Timeline;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: load under faults, then healing, then the audit. */
+final class Run {
+  private static final long CLIENT_PATIENCE_MILLIS = 120_000;
+  private static final long REBALANCING_MILLIS = 5000;
+
+  /** Less than any recipe's retention, so that no saga is forgotten before it is seen to end. */
+  private static final Duration SLICE = Duration.ofMinutes(30);
+
+  /** What a seed came to. The hash is of its whole trace. */
+  record Verdict(long seed, @Nullable Violation violation, long hash, Map<Fault, Integer> faults) {}
+
+  private final Recipe recipe;
+  private final World world;
+  private final Timeline time;
+  private final RandomGenerator random;
+  private final Nemesis nemesis;
+  private final Operator operator;
+
+  private Run(Recipe recipe, World world) {
+    this.recipe = recipe;
+    this.world = world;
+    time = world.time();
+    random = world.cluster().newRandom();
+    nemesis = new Nemesis(world.cluster(), recipe.faults(), recipe.faultGapMillis());
+    operator = new Operator(world.client(), world.cluster());
+  }
+
+  /** {@code reader}, if any, takes the trace. */
+  static Verdict of(long seed, @Nullable Consumer<String> reader) {
+    Recipe recipe = Recipe.of(seed);
+    if (reader != null) {
+      reader.accept(recipe.toString());
+    }
+    try {
+      Run run = new Run(recipe, World.start(recipe.layout(), seed, recipe.callLimit(), reader));
+      run.play();
+      return new Verdict(seed, null, run.world.cluster().trace().hash(), run.nemesis.injected());
+    } catch (Violation e) {
+      return new Verdict(seed, e, 0, Map.of());
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      return new Verdict(
+          seed, new Violation(Invariant.NO_INTERNAL_ERROR, e.toString(), e), 0, Map.of());
+    }
+  }
+
+  private void play() {
+    List<Load> loads = chooseLoads();
+    if (recipe.hangChance() > 0) {
+      operator.arrive();
+    }
+    upsetProvider();
+    nemesis.start();
+    drive(loads);
+    nemesis.heal();
+    world.provider().setMoods(() -> Provider.Mood.NORMAL);
+    finishWork(loads);
+    if (recipe.hangChance() > 0) {
+      releaseQuarantines();
+    }
+    FinalState.check(world.cluster());
+    loads.forEach(Load::audit);
+  }
+
+  /**
+   * A replica that saw a handler hang quarantines its object when it next leads, so that comes
+   * first.
+   */
+  private void releaseQuarantines() {
+    time.runFor(REBALANCING_MILLIS);
+    operator.leave();
+  }
+
+  private List<Load> chooseLoads() {
+    Client client = world.client();
+    Dice dice =
+        new Dice(world.cluster().newRandom(), client, recipe.throwChance(), recipe.hangChance());
+    List<Supplier<Load>> kinds =
+        List.of(
+            () -> new CheckoutLoad(client, dice, time, world.provider()),
+            () -> new TripLoad(client, dice, time, world.provider(), world.post()),
+            () -> new TapeLoad(client, dice),
+            () -> new CustomerLoad(client, dice, time),
+            () -> new RelayLoad(client, dice),
+            () -> new AlarmLoad(client, dice, time),
+            () -> new ShelfLoad(client, dice));
+    int certain = random.nextInt(3);
+    List<Load> loads = new ArrayList<>();
+    for (int i = 0; i < kinds.size(); i++) {
+      if (i == certain || random.nextInt(5) < 2) {
+        loads.add(kinds.get(i).get());
+      }
+    }
+    return loads;
+  }
+
+  private void upsetProvider() {
+    List<Provider.Mood> bad = List.copyOf(EnumSet.range(Provider.Mood.SLOW, Provider.Mood.LATE));
+    world.provider().setLateMillis(random.nextLong(1, 15_000));
+    world
+        .provider()
+        .setMoods(
+            () ->
+                random.nextDouble() < recipe.providerTrouble()
+                    ? bad.get(random.nextInt(bad.size()))
+                    : Provider.Mood.NORMAL);
+  }
+
+  /** Spreads the operations over the recipe's time, some alone and some in bursts. */
+  private void drive(List<Load> loads) {
+    int left = recipe.operations();
+    while (left > 0) {
+      int burst = random.nextInt(8) == 0 ? random.nextInt(2, 16) : 1;
+      long at = random.nextLong(recipe.millis() * 1000);
+      for (int i = 0; i < burst; i++, left--) {
+        time.afterMicros(at + random.nextInt(5000), loads.get(random.nextInt(loads.size()))::act);
+      }
+    }
+    time.runFor(recipe.millis() + 5);
+  }
+
+  private void finishWork(List<Load> loads) {
+    world.awaitHealth();
+    Invariant.EVERYTHING_ENDS.require(
+        time.runUntil(world.client()::idle, CLIENT_PATIENCE_MILLIS),
+        () -> "Clients still get no outcome: " + world.cluster().describe());
+    time.awaitArrivals();
+    // With one node down and a clock a day fast, a delay rightly starts a day late.
+    int slices = nemesis.injected().containsKey(Fault.CLOCK_STEP) ? 50 : 1;
+    Pace pace = new Pace(world.cluster());
+    boolean drained = false;
+    for (int i = 0; i < slices && !drained; i++) {
+      drained = pace.drain(SLICE);
+      loads.forEach(Load::catchUp);
+    }
+    Invariant.EVERYTHING_ENDS.require(drained, () -> "Work is left: " + world.cluster().describe());
+    time.awaitArrivals();
+  }
+}

@@ -1,0 +1,139 @@
+package dev.skald.simulation;
+
+import dev.skald.simulation.check.Violation;
+import dev.skald.testkit.cluster.Fault;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The program behind {@code bin/simulate}. */
+@Command(
+    name = "simulate",
+    description = "Runs whole clusters under seeded faults, and checks every promise.",
+    showDefaultValues = true,
+    sortOptions = false)
+public final class Simulate implements Callable<Integer> {
+  private static final int FAILURES_SHOWN = 40;
+
+  @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run.")
+  long seeds = 1000;
+
+  @Option(names = "--first", paramLabel = "S", description = "The first seed.")
+  long first = 1;
+
+  @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")
+  int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--keep-going", description = "Don't stop at the first failure.")
+  boolean keepGoing;
+
+  @Option(
+      names = "--replay",
+      paramLabel = "S",
+      description = "Run only this seed, and print its trace.")
+  @Nullable Long replay;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
+  boolean help;
+
+  private final AtomicLong started = new AtomicLong();
+  private final NavigableMap<Long, Violation> failures = new TreeMap<>();
+  private final Map<Fault, Long> faults = new EnumMap<>(Fault.class);
+  private long finished;
+  private long hash;
+  private long cpuNanos;
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new Simulate()).execute(args));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (replay != null) {
+      return replay(replay);
+    }
+    if (seeds < 1 || threads < 1) {
+      System.err.println("--seeds and --threads must be at least 1");
+      return CommandLine.ExitCode.USAGE;
+    }
+    long start = System.nanoTime();
+    List<Thread> workers = new ArrayList<>();
+    for (int i = 0; i < Math.min(threads, seeds); i++) {
+      workers.add(Thread.ofPlatform().start(this::work));
+    }
+    for (Thread worker : workers) {
+      worker.join();
+    }
+    return report((System.nanoTime() - start) / 1e9);
+  }
+
+  private static int replay(long seed) {
+    Run.Verdict verdict = Run.of(seed, System.out::println);
+    Violation violation = verdict.violation();
+    if (violation != null) {
+      violation.printStackTrace(System.out);
+      return 1;
+    }
+    System.out.printf("Seed %d passed. Trace hash %016x%n", seed, verdict.hash());
+    return 0;
+  }
+
+  private void work() {
+    boolean more = true;
+    for (long n = started.getAndIncrement(); more && n < seeds; n = started.getAndIncrement()) {
+      long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+      Run.Verdict verdict = Run.of(first + n, null);
+      more = count(verdict, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - before);
+    }
+  }
+
+  /** Says whether to go on. */
+  private synchronized boolean count(Run.Verdict verdict, long nanos) {
+    cpuNanos += nanos;
+    hash += verdict.hash();
+    verdict.faults().forEach((fault, times) -> faults.merge(fault, (long) times, Long::sum));
+    Violation violation = verdict.violation();
+    if (violation != null) {
+      failures.put(verdict.seed(), violation);
+    }
+    if (++finished % 10_000 == 0) {
+      System.out.printf("%d seeds, %d failed%n", finished, failures.size());
+    }
+    return keepGoing || failures.isEmpty();
+  }
+
+  private synchronized int report(double seconds) {
+    failures.entrySet().stream()
+        .limit(FAILURES_SHOWN)
+        .forEach(
+            failure ->
+                System.out.printf(
+                    "Seed %d: %.300s%n", failure.getKey(), headline(failure.getValue())));
+    System.out.println("Faults injected: " + faults);
+    System.out.printf(
+        "%d seeds passed and %d failed in %.0f s, at %.0f ms of CPU each. Trace hash %016x%n",
+        finished - failures.size(), failures.size(), seconds, cpuNanos / 1e6 / finished, hash);
+    if (!failures.isEmpty()) {
+      System.out.println("See what happened with: bin/simulate --replay " + failures.firstKey());
+    }
+    // A thread that died, as of lack of memory, leaves seeds that neither passed nor failed.
+    return failures.isEmpty() && finished == seeds ? 0 : 1;
+  }
+
+  private static String headline(Violation violation) {
+    return String.valueOf(violation.getMessage()).lines().findFirst().orElse("");
+  }
+}

@@ -1,0 +1,51 @@
+package dev.skald.simulation;
+
+import dev.skald.api.App;
+import dev.skald.api.Service;
+import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.lab.Lab;
+import dev.skald.simulation.lab.Post;
+import dev.skald.simulation.load.Client;
+import dev.skald.simulation.load.Provider;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Timeline;
+import dev.skald.tidewell.Tidewell;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster that runs Tidewell and the lab, with its services and a client. */
+record World(Cluster cluster, Client client, Provider provider, Post post) {
+  private static final long RECOVERY_MILLIS = 60_000;
+
+  /**
+   * Returns once every node is healthy.
+   *
+   * @param callLimit the most calls in flight to each service, or 0; ten times that may go a second
+   */
+  static World start(Layout layout, long seed, int callLimit, @Nullable Consumer<String> reader) {
+    Post post = new Post();
+    App app =
+        Lab.addTo(
+            Tidewell.app(Provider.ADDRESS, 10 * callLimit, callLimit),
+            Service.of("post", Post.class, post).withLimits(10 * callLimit, callLimit));
+    Cluster cluster = new Cluster(app, layout, seed, reader);
+    Lab.open(cluster.time());
+    LogWatch.watch(cluster);
+    World world = new World(cluster, new Client(cluster), new Provider(cluster), post);
+    world.awaitHealth();
+    return world;
+  }
+
+  Timeline time() {
+    return cluster.time();
+  }
+
+  void awaitHealth() {
+    for (long waited = 0; !cluster.healthy(); waited += 10) {
+      Invariant.EVERYTHING_ENDS.require(
+          waited < RECOVERY_MILLIS, () -> "Not healthy: " + cluster.describe());
+      time().runFor(10);
+    }
+  }
+}

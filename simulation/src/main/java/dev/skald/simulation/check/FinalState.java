@@ -1,0 +1,116 @@
+package dev.skald.simulation.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.host.ShardStatus;
+import dev.skald.core.port.Store;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Node;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+
+/** Looks at the disks of a cluster whose work has all ended. */
+public final class FinalState {
+  private static final long CHECKPOINT_MILLIS = 60_000;
+
+  /** Every other table, including any added later, must end empty. */
+  private static final Set<Table> LASTING =
+      EnumSet.of(
+          Table.META,
+          Table.JOURNAL,
+          Table.CLIENT_KEY,
+          Table.SAGA,
+          Table.OBJECT,
+          Table.COLLECTION,
+          Table.CHANNEL,
+          Table.INBOX_MARK,
+          Table.SERVICE);
+
+  private FinalState() {}
+
+  /** Checks that replicas agree, and that nothing is left behind. */
+  public static void check(Cluster cluster) {
+    awaitCheckpoints(cluster);
+    for (ShardSpec shard : cluster.topology().shards()) {
+      Node first = cluster.node(shard.nodes().getFirst());
+      for (int index : shard.nodes()) {
+        requireContained(cluster, shard, first, cluster.node(index));
+        requireContained(cluster, shard, cluster.node(index), first);
+      }
+      for (byte[] key : first.disk().rows(shard.id()).keySet()) {
+        Invariant.NOTHING_LEFT_BEHIND.require(
+            LASTING.contains(tableOf(key)),
+            () -> "Shard " + shard.id() + " still has " + describe(key));
+      }
+    }
+  }
+
+  /**
+   * Waits until all running replicas have saved all that they applied, so that a store is the whole
+   * state.
+   */
+  public static void awaitCheckpoints(Cluster cluster) {
+    for (long waited = 0; !allSaved(cluster); waited += 500) {
+      Invariant.EVERYTHING_ENDS.require(
+          waited < CHECKPOINT_MILLIS, () -> "Replicas never come to rest: " + cluster.describe());
+      cluster.time().runFor(500);
+    }
+  }
+
+  private static boolean allSaved(Cluster cluster) {
+    Map<Integer, Long> applied = new HashMap<>();
+    for (Node node : cluster.nodes()) {
+      List<ShardStatus> replicas = cluster.status(node);
+      if (node.up() && replicas.size() < cluster.topology().shardsOn(node.index()).size()) {
+        return false;
+      }
+      for (ShardStatus replica : replicas) {
+        if (replica.checkpointed() < replica.applied()
+            || applied.computeIfAbsent(replica.shard(), unused -> replica.applied())
+                != replica.applied()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Each store drops expired rows when it likes, so only those may be missing. */
+  private static void requireContained(Cluster cluster, ShardSpec shard, Node one, Node other) {
+    NavigableMap<byte[], byte[]> theirs = other.disk().rows(shard.id());
+    one.disk()
+        .rows(shard.id())
+        .forEach(
+            (key, value) -> {
+              boolean expired =
+                  key[0] >= Store.JOURNAL_TABLE
+                      && key[0] <= Store.LAST_EXPIRING_TABLE
+                      && Bytes.getLong(value, 0) <= cluster.time().trueMillis();
+              byte[] twin = theirs.get(key);
+              Invariant.REPLICAS_AGREE.require(
+                  twin == null ? expired : Arrays.equals(value, twin),
+                  () -> one + " and " + other + " differ in " + describe(key));
+            });
+  }
+
+  private static Table tableOf(byte[] key) {
+    for (Table table : Table.values()) {
+      if (table.id() == key[0]) {
+        return table;
+      }
+    }
+    throw Invariant.NO_INTERNAL_ERROR.broken("A row is in the unknown table " + key[0]);
+  }
+
+  private static String describe(byte[] key) {
+    return tableOf(key) + " " + new String(key, UTF_8).replaceAll("[^!-~]", ".");
+  }
+}

@@ -1,0 +1,49 @@
+package dev.skald.simulation.check;
+
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What must hold in every run. The first five are the five promises. */
+public enum Invariant {
+  /** An acknowledged write or saga start is never lost. */
+  ACKNOWLEDGED_IS_DURABLE,
+  /** A saga ends all applied or all undone, and money and stock are conserved. */
+  SAGAS_ARE_ATOMIC,
+  /** A step, an undo, a callback or an outside call takes effect at most once. */
+  STEPS_APPLY_ONCE,
+  /** An object handles each sender's events once, in the order sent. */
+  SENDER_ORDER,
+  /** A schedule fires once, and neither it nor a deadline comes early. */
+  SCHEDULES_ONCE_NEVER_EARLY,
+  /** A read shows all that was answered before it began, and nothing that is later lost. */
+  LINEARIZABLE_READS,
+  /** A request that was only ever answered 429, 422 or 500 did nothing. */
+  REFUSALS_HAVE_NO_EFFECT,
+  /** A repeat under one key has no effect, and gets the first answer. */
+  REPEATS_ARE_HARMLESS,
+  /** Once the faults are over, every node recovers and all work ends. */
+  EVERYTHING_ENDS,
+  /** A shard's replicas end with the same rows. */
+  REPLICAS_AGREE,
+  /** No step key, fence, parcel, call, parked message or timer outlives its work. */
+  NOTHING_LEFT_BEHIND,
+  /** The core throws nothing, answers in time and as documented, and Raft logs no error. */
+  NO_INTERNAL_ERROR;
+
+  /** Throws a {@link Violation} unless {@code holds}. */
+  public void require(boolean holds, Supplier<String> evidence) {
+    if (!holds) {
+      throw broken(evidence.get());
+    }
+  }
+
+  /** Throws a {@link Violation} unless the two are equal. */
+  public void requireEqual(String what, @Nullable Object actual, @Nullable Object expected) {
+    require(Objects.equals(actual, expected), () -> what + " is " + actual + ", not " + expected);
+  }
+
+  public Violation broken(String evidence) {
+    return new Violation(this, evidence, null);
+  }
+}

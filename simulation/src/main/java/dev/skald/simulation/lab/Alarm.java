@@ -1,0 +1,90 @@
+package dev.skald.simulation.lab;
+
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Recurrence;
+import dev.skald.api.Turn;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Knows which schedules it has set, and notes any that fires early, twice or after its removal. */
+public record Alarm(Map<String, Armed> armed, int rings, List<String> wrong) {
+  /**
+   * A schedule, told from others of its name by {@code token}, that must not ring before {@code
+   * due}.
+   */
+  public record Armed(int token, long due, long period, int ringsLeft) {}
+
+  /** Sets or replaces a schedule that rings once, at {@code at} in epoch milliseconds. */
+  @Exposed
+  public record Once(String name, int token, long at, Flaw flaw) implements Event<Alarm> {
+    @Override
+    public Alarm apply(Alarm alarm, Turn<Alarm> turn) {
+      turn.schedule(name, Instant.ofEpochMilli(at), new Ring(name, token, flaw));
+      return alarm.with(name, new Armed(token, at, 0, 1));
+    }
+  }
+
+  /** Sets or replaces a schedule that rings every {@code period} milliseconds, so many times. */
+  @Exposed
+  public record Repeat(String name, int token, long period, int times, Flaw flaw)
+      implements Event<Alarm> {
+    @Override
+    public Alarm apply(Alarm alarm, Turn<Alarm> turn) {
+      turn.schedule(name, Recurrence.every(Duration.ofMillis(period)), new Ring(name, token, flaw));
+      return alarm.with(name, new Armed(token, turn.now().toEpochMilli() + period, period, times));
+    }
+  }
+
+  /** Cancels a schedule, if it is there. */
+  @Exposed
+  public record Disarm(String name) implements Event<Alarm> {
+    @Override
+    public Alarm apply(Alarm alarm, Turn<Alarm> turn) {
+      turn.cancel(name);
+      return alarm.with(name, null);
+    }
+  }
+
+  /** Deletes the alarm with its schedules, unless that would destroy evidence. */
+  @Exposed
+  public record Scrap() implements Event<Alarm> {
+    @Override
+    public Alarm apply(Alarm alarm, Turn<Alarm> turn) {
+      if (alarm.wrong.isEmpty()) {
+        turn.delete();
+      }
+      return alarm;
+    }
+  }
+
+  /** One occurrence. */
+  public record Ring(String name, int token, Flaw flaw) implements Event<Alarm> {
+    @Override
+    public Alarm apply(Alarm alarm, Turn<Alarm> turn) {
+      Armed set = alarm.armed.get(name);
+      if (set == null || set.token != token) {
+        return alarm.blame(name + " #" + token + " rang, but is not set");
+      }
+      long early = set.due - Lab.time().trueMillis();
+      Alarm next = early > 0 ? alarm.blame(name + " rang " + early + " ms early") : alarm;
+      Armed rest = new Armed(token, set.due + set.period, set.period, set.ringsLeft - 1);
+      if (rest.ringsLeft == 0 && set.period > 0) {
+        turn.cancel(name);
+      }
+      Map<String, Armed> armed = Lab.with(next.armed, name, rest.ringsLeft == 0 ? null : rest);
+      return flaw.pass(new Alarm(armed, next.rings + 1, next.wrong));
+    }
+  }
+
+  private Alarm with(String name, @Nullable Armed set) {
+    return new Alarm(Lab.with(armed, name, set), rings, wrong);
+  }
+
+  private Alarm blame(String what) {
+    return new Alarm(armed, rings, Lab.with(wrong, what));
+  }
+}

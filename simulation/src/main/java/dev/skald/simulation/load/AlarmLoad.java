@@ -1,0 +1,53 @@
+package dev.skald.simulation.load;
+
+import dev.skald.api.Event;
+import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.lab.Alarm;
+import dev.skald.testkit.cluster.Timeline;
+import java.util.List;
+
+/** Sets, replaces and cancels schedules, and deletes their objects. */
+public final class AlarmLoad implements Load {
+  private final Client client;
+  private final Dice dice;
+  private final Timeline time;
+  private final List<String> alarms;
+  private final List<String> names;
+  private int tokens;
+
+  public AlarmLoad(Client client, Dice dice, Timeline time) {
+    this.client = client;
+    this.dice = dice;
+    this.time = time;
+    alarms = dice.keys("a", 4);
+    names = dice.keys("s", 12);
+  }
+
+  @Override
+  public void act() {
+    client.persist(client.call("alarm", dice.pick(alarms), message(dice.pick(names))));
+  }
+
+  private Event<Alarm> message(String name) {
+    int roll = dice.between(1, 100);
+    if (roll <= 65) {
+      long at = time.trueMillis() + dice.between(-100, dice.pick(List.of(300, 4000, 300_000)));
+      return new Alarm.Once(name, ++tokens, at, dice.flaw());
+    }
+    if (roll <= 85) {
+      return new Alarm.Repeat(
+          name, ++tokens, dice.between(5, 1000), dice.between(1, 4), dice.flaw());
+    }
+    return roll <= 97 ? new Alarm.Disarm(name) : new Alarm.Scrap();
+  }
+
+  @Override
+  public void audit() {
+    for (String key : alarms) {
+      Alarm alarm = client.state("alarm", key, Alarm.class);
+      Invariant.SCHEDULES_ONCE_NEVER_EARLY.require(
+          alarm.wrong().isEmpty() && alarm.armed().isEmpty(),
+          () -> "alarm/" + key + " is " + alarm);
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package dev.skald.simulation.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.api.Message;
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.check.Violation;
+import dev.skald.testkit.cluster.Cluster;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** Sends requests to nodes picked at random, and knows how many are still under way. */
+public final class Client {
+  private static final long PATIENCE_MILLIS = 120_000;
+
+  private final Cluster cluster;
+  private final RandomGenerator random;
+  private int open;
+  private int names;
+
+  public Client(Cluster cluster) {
+    this.cluster = cluster;
+    random = cluster.newRandom();
+  }
+
+  /** Whether nothing is in flight or waiting to be sent. */
+  public boolean idle() {
+    return open == 0;
+  }
+
+  /** A name that has not been used in this run. */
+  public String newName(String prefix) {
+    return prefix + ++names;
+  }
+
+  /** A call with an idempotency key of its own. */
+  public Request call(String type, String key, Message<?> message) {
+    return call(type, key, message, newName("k"));
+  }
+
+  public static Request call(String type, String key, Message<?> message, String idempotencyKey) {
+    String name = message.getClass().getSimpleName();
+    String handler = Character.toLowerCase(name.charAt(0)) + name.substring(1);
+    return Request.call(type, key, handler, Json.write(message), idempotencyKey);
+  }
+
+  /** One attempt. */
+  public void once(List<Request> batch, Consumer<List<Response>> done) {
+    open++;
+    cluster
+        .node(random.nextInt(cluster.nodes().size()))
+        .submit(
+            batch,
+            responses -> {
+              open--;
+              done.accept(responses);
+            });
+  }
+
+  /** One attempt. */
+  public void once(Request request, Consumer<Response> done) {
+    once(List.of(request), responses -> done.accept(responses.getFirst()));
+  }
+
+  /** Repeats a request until it gets an answer that a repeat would not change. */
+  public void persist(Request request, Consumer<Response> done) {
+    once(
+        request,
+        response -> {
+          if (worthRepeating(response)) {
+            soon(() -> persist(request, done));
+          } else {
+            done.accept(response);
+          }
+        });
+  }
+
+  /** Repeats a request until it is answered, which must be with success. */
+  public void persist(Request request) {
+    persist(request, response -> requireSuccess(request, response));
+  }
+
+  /** As {@link #persist}, while time passes. */
+  public Response ask(Request request) {
+    return ask(List.of(request)).getFirst();
+  }
+
+  /** Asks many things at once, of which none may depend on another. */
+  public List<Response> ask(List<Request> requests) {
+    Response[] responses = new Response[requests.size()];
+    int[] missing = {requests.size()};
+    for (int i = 0; i < requests.size(); i++) {
+      int place = i;
+      persist(
+          requests.get(i),
+          response -> {
+            responses[place] = response;
+            missing[0]--;
+          });
+    }
+    Invariant.EVERYTHING_ENDS.require(
+        cluster.time().runUntil(() -> missing[0] == 0, PATIENCE_MILLIS),
+        () -> "No outcome for " + requests.get(Arrays.asList(responses).indexOf(null)).address());
+    return List.of(responses);
+  }
+
+  /** The body of the answer, which must be a success. */
+  public JsonNode askOk(Request request) {
+    return Json.tree(requireSuccess(request, ask(request)).body());
+  }
+
+  public <S> S state(String type, String key, Class<S> stateType) {
+    return states(type, List.of(key), stateType).getFirst();
+  }
+
+  public <S> List<S> states(String type, List<String> keys, Class<S> stateType) {
+    List<Request> reads = keys.stream().map(key -> Request.of(Request.Op.READ, type, key)).toList();
+    List<Response> answers = ask(reads);
+    return IntStream.range(0, keys.size())
+        .mapToObj(i -> stateOf(requireSuccess(reads.get(i), answers.get(i)), stateType))
+        .toList();
+  }
+
+  public static <S> S stateOf(Response read, Class<S> stateType) {
+    return Json.mapper().treeToValue(Json.tree(read.body()).path("state"), stateType);
+  }
+
+  /** Runs {@code task} after a client's usual pause before a repeat. */
+  public void soon(Runnable task) {
+    later(random.nextLong(1, 2L << random.nextInt(4, 10)), task);
+  }
+
+  public void later(long millis, Runnable task) {
+    open++;
+    cluster
+        .time()
+        .afterMillis(
+            millis,
+            () -> {
+              open--;
+              task.run();
+            });
+  }
+
+  static boolean worthRepeating(Response response) {
+    return response.status() == 429 || response.status() == 503 || response.status() == 500;
+  }
+
+  static Response requireSuccess(Request request, Response response) {
+    if (response.status() >= 300) {
+      throw unexpected(request, response);
+    }
+    return response;
+  }
+
+  static Violation unexpected(Request request, Response response) {
+    return Invariant.NO_INTERNAL_ERROR.broken(
+        "%s %s %s was answered %d %s"
+            .formatted(
+                request.op(),
+                request.address(),
+                request.name(),
+                response.status(),
+                new String(response.body(), UTF_8)));
+  }
+}

@@ -1,0 +1,67 @@
+package dev.skald.simulation.load;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.testkit.cluster.Cluster;
+import tools.jackson.databind.JsonNode;
+
+/** Looks for stalled work, and tries it again: only that frees an object whose handler hung. */
+public final class Operator {
+  private final Client client;
+  private final Cluster cluster;
+  private boolean onDuty;
+
+  public Operator(Client client, Cluster cluster) {
+    this.client = client;
+    this.cluster = cluster;
+  }
+
+  /** The request that lists a shard's stalled work. */
+  public static Request listStalled(ShardSpec shard) {
+    return Request.of(Request.Op.STALLED, "", Integer.toString(shard.id()))
+        .with("", new byte[0], 100);
+  }
+
+  /** Makes a round every second, until {@link #leave}. */
+  public void arrive() {
+    onDuty = true;
+    round();
+  }
+
+  /** Goes off duty, after freeing the objects that are still in quarantine. */
+  public void leave() {
+    onDuty = false;
+    for (ShardSpec shard : cluster.topology().shards()) {
+      for (JsonNode stalled : client.askOk(listStalled(shard)).path("stalled")) {
+        if (stalled.path("what").asString().equals("handler")) {
+          client.askOk(retry(stalled));
+        }
+      }
+    }
+  }
+
+  private void round() {
+    if (!onDuty) {
+      return;
+    }
+    for (ShardSpec shard : cluster.topology().shards()) {
+      Request list = listStalled(shard);
+      client.once(
+          list,
+          response -> {
+            if (!Client.worthRepeating(response)) {
+              Json.tree(Client.requireSuccess(list, response).body())
+                  .path("stalled")
+                  .forEach(stalled -> client.once(retry(stalled), answer -> {}));
+            }
+          });
+    }
+    cluster.time().afterMillis(1000, this::round);
+  }
+
+  private static Request retry(JsonNode stalled) {
+    return Request.of(
+        Request.Op.RETRY, stalled.path("type").asString(), stalled.path("key").asString());
+  }
+}

@@ -1,0 +1,203 @@
+package dev.skald.simulation.load;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Tape;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends and reads, with and without keys, alone and in batches. A tape's final order shows
+ * whether the history was linearizable.
+ */
+public final class TapeLoad implements Load {
+  /** What clients have been told of one tape. */
+  private static final class History {
+    final String key;
+    final List<Write> writes = new ArrayList<>();
+    final List<List<Integer>> reads = new ArrayList<>();
+    int knownLength;
+
+    History(String key) {
+      this.key = key;
+    }
+  }
+
+  /** One append, through all its attempts. */
+  private static final class Write {
+    final History tape;
+    final Tape.Append append;
+    final Request request;
+    final int lengthBefore;
+    @Nullable Write previousInBatch;
+    boolean mayHaveApplied;
+    boolean failed;
+    int position;
+
+    Write(History tape, Tape.Append append, String idempotencyKey) {
+      this.tape = tape;
+      this.append = append;
+      request = Client.call("tape", tape.key, append, idempotencyKey);
+      lengthBefore = tape.knownLength;
+    }
+
+    @Override
+    public String toString() {
+      return "mark " + append.mark() + " of tape/" + tape.key;
+    }
+  }
+
+  private final Client client;
+  private final Dice dice;
+  private final List<History> tapes;
+  private int marks;
+
+  public TapeLoad(Client client, Dice dice) {
+    this.client = client;
+    this.dice = dice;
+    tapes = dice.keys("t", 3).stream().map(History::new).toList();
+  }
+
+  @Override
+  public void act() {
+    if (dice.chance(0.5)) {
+      read(dice.pick(tapes));
+      return;
+    }
+    boolean keyed = dice.chance(0.75);
+    List<Write> batch = new ArrayList<>();
+    for (int size = dice.chance(0.7) ? 1 : dice.between(2, 6); size > 0; size--) {
+      Write write = newWrite(keyed);
+      for (Write earlier : batch) {
+        if (earlier.tape == write.tape && !earlier.append.refuse()) {
+          write.previousInBatch = earlier;
+        }
+      }
+      batch.add(write);
+    }
+    send(batch, keyed);
+    if (keyed && dice.chance(0.2)) {
+      client.later(dice.chance(0.5) ? 0 : dice.between(1, 3000), () -> send(batch, true));
+    }
+  }
+
+  private Write newWrite(boolean keyed) {
+    String padding = "x".repeat(dice.chance(0.2) ? dice.between(1, 3000) : 0);
+    Tape.Append append = new Tape.Append(++marks, dice.chance(0.05), dice.flaw(), padding);
+    Write write = new Write(dice.pick(tapes), append, keyed ? client.newName("k") : "");
+    write.tape.writes.add(write);
+    return write;
+  }
+
+  private void send(List<Write> batch, boolean keyed) {
+    client.once(
+        batch.stream().map(write -> write.request).toList(),
+        responses -> {
+          for (int i = 0; i < batch.size(); i++) {
+            record(batch.get(i), responses.get(i));
+          }
+          if (keyed && responses.stream().anyMatch(Client::worthRepeating) && dice.chance(0.8)) {
+            client.soon(() -> send(batch, true));
+          } else if (keyed && batch.getFirst().position > 0 && dice.chance(0.05)) {
+            misuseKey(batch.getFirst());
+          }
+        });
+  }
+
+  private void record(Write write, Response response) {
+    switch (response.status()) {
+      case 200 -> {
+        int position = Json.tree(response.body()).asInt();
+        Invariant.REPEATS_ARE_HARMLESS.require(
+            write.position == 0 || write.position == position,
+            () -> write + " was answered " + write.position + ", then " + position);
+        write.position = position;
+        write.mayHaveApplied = true;
+        write.tape.knownLength = Math.max(write.tape.knownLength, position);
+      }
+      case 503 -> write.mayHaveApplied |= !write.append.refuse();
+      case 500 -> write.failed = true;
+      case 429 -> {}
+      default -> {
+        if (response.status() != 422 || !write.append.refuse()) {
+          throw Client.unexpected(write.request, response);
+        }
+      }
+    }
+  }
+
+  private void misuseKey(Write write) {
+    Tape.Append other = new Tape.Append(-write.append.mark(), false, Flaw.NONE, "");
+    client.persist(
+        Client.call("tape", write.tape.key, other, write.request.idempotencyKey()),
+        response ->
+            Invariant.REPEATS_ARE_HARMLESS.requireEqual(
+                "The answer to another body under the key of " + write, response.status(), 409));
+  }
+
+  private void read(History tape) {
+    int known = tape.knownLength;
+    boolean query = dice.chance(0.3);
+    Request request =
+        query
+            ? Client.call("tape", tape.key, new Tape.Peek(), "")
+            : Request.of(Request.Op.READ, "tape", tape.key);
+    client.once(
+        request,
+        response -> {
+          if (Client.worthRepeating(response)) {
+            return;
+          }
+          Client.requireSuccess(request, response);
+          List<Integer> seen =
+              (query
+                      ? Json.read(response.body(), Tape.class)
+                      : Client.stateOf(response, Tape.class))
+                  .marks();
+          Invariant.LINEARIZABLE_READS.require(
+              seen.size() >= known,
+              () -> "tape/" + tape.key + " showed " + seen.size() + " marks after " + known);
+          tape.reads.add(seen);
+          tape.knownLength = Math.max(tape.knownLength, seen.size());
+        });
+  }
+
+  @Override
+  public void audit() {
+    for (History tape : tapes) {
+      List<Integer> all = client.state("tape", tape.key, Tape.class).marks();
+      tape.writes.forEach(write -> audit(write, all));
+      for (List<Integer> seen : tape.reads) {
+        Invariant.LINEARIZABLE_READS.require(
+            seen.size() <= all.size() && all.subList(0, seen.size()).equals(seen),
+            () -> "tape/" + tape.key + " showed " + seen + ", but ended as " + all);
+      }
+    }
+  }
+
+  private static void audit(Write write, List<Integer> all) {
+    int place = all.indexOf(write.append.mark()) + 1;
+    Invariant.REPEATS_ARE_HARMLESS.require(
+        all.lastIndexOf(write.append.mark()) + 1 == place, () -> write + " is twice in " + all);
+    Invariant.ACKNOWLEDGED_IS_DURABLE.require(
+        write.position == 0 || write.position == place,
+        () -> write + " was acknowledged at " + write.position + " of " + all);
+    if (place == 0) {
+      return;
+    }
+    Invariant.REFUSALS_HAVE_NO_EFFECT.require(write.mayHaveApplied, () -> write + " is in " + all);
+    Invariant.LINEARIZABLE_READS.require(
+        place > write.lengthBefore, () -> write + " went before what preceded it: " + all);
+    Write previous = write.previousInBatch;
+    // A call that fails is over, and an unknown outcome without a key may hide such a failure.
+    if (previous != null && !previous.failed && previous.append.flaw().times() == 0) {
+      Invariant.SENDER_ORDER.require(
+          all.subList(0, place).contains(previous.append.mark()),
+          () -> write + " overtook " + previous + " of its batch: " + all);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Request;
+import dev.skald.simulation.load.Provider;
+import dev.skald.simulation.load.Provider.Mood;
+import dev.skald.tidewell.Checkout;
+import dev.skald.tidewell.Order;
+import dev.skald.tidewell.Stock;
+import dev.skald.tidewell.Wallet;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** A charge whose outcome is unknown ends as one charge with an order, or as neither. */
+class UnknownChargeTest {
+  private static final String ID = "order";
+
+  @Test
+  void aChargeThatTimesOutAndLandsLaterIsMadeOnce() {
+    Stage.play(
+        3,
+        stage -> {
+          stage.provider.setLateMillis(20_000);
+          buy(stage, () -> stage.provider.calls() == 1 ? Mood.LATE : Mood.NORMAL);
+          assertBought(stage);
+          assertThat(stage.provider.calls()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void aChargeThatLandsAfterTheDeadlineIsFoundAndRefunded() {
+    Stage.play(
+        3,
+        stage -> {
+          stage.provider.setLateMillis(45_000);
+          buy(stage, () -> stage.provider.calls() == 1 ? Mood.LATE : Mood.FAIL_BEFORE);
+          stage.time.runFor(50_000);
+          stage.blackout();
+          assertStalledWithStockReturned(stage, "500");
+          assertThat(stage.provider.charges(ID)).singleElement().matches(Provider.Charge::stands);
+
+          stage.provider.setMoods(() -> Mood.NORMAL);
+          assertNotBought(stage);
+        });
+  }
+
+  @Test
+  void a409Or429OnARetrySettlesNothing() {
+    Stage.play(
+        3,
+        stage -> {
+          Iterator<Mood> script =
+              List.of(Mood.DROP_REPLY, Mood.CONFLICT, Mood.BUSY, Mood.CONFLICT).iterator();
+          buy(stage, () -> script.hasNext() ? script.next() : Mood.NORMAL);
+          assertBought(stage);
+          assertThat(stage.provider.calls()).isEqualTo(5);
+        });
+  }
+
+  @Test
+  void aStored500StallsTheSagaUntilAnOperatorRecordsTheTruth() {
+    Stage.play(
+        3,
+        stage -> {
+          buy(stage, () -> stage.provider.calls() == 1 ? Mood.STORE_FAILURE : Mood.NORMAL);
+          stage.time.runFor(90_000);
+          assertStalledWithStockReturned(stage, "500");
+
+          resolveAsApplied(stage);
+          assertNotBought(stage);
+        });
+  }
+
+  @Test
+  void aCallIsNotRepeatedOnceTheProviderMayHaveForgottenItsKey() {
+    Stage.play(
+        3,
+        stage -> {
+          stage.provider.setKeyLifetime(Duration.ofHours(24));
+          buy(stage, () -> stage.provider.calls() == 1 ? Mood.DROP_REPLY : Mood.FAIL_BEFORE);
+          for (int hour = 0; hour < 22; hour++) {
+            stage.time.runFor(2000);
+            stage.time.skip(Duration.ofHours(1).toMillis());
+          }
+          stage.time.runFor(2000);
+          int calls = stage.provider.calls();
+          stage.provider.setMoods(() -> Mood.NORMAL);
+          stage.time.skip(Duration.ofHours(3).toMillis());
+          stage.blackout();
+          stage.time.runFor(30_000);
+          assertThat(stage.provider.calls()).isEqualTo(calls);
+          assertStalledWithStockReturned(stage, "key");
+
+          resolveAsApplied(stage);
+          assertNotBought(stage);
+        });
+  }
+
+  private static void buy(Stage stage, Supplier<Mood> moods) {
+    stage.provider.setMoods(moods);
+    stage.start(Checkout.SAGA, ID, stage.cart("tea", "ada", 100));
+  }
+
+  private static void resolveAsApplied(Stage stage) {
+    byte[] truth =
+        Json.write(Map.of("applied", true, "result", stage.provider.charges(ID).getFirst().id()));
+    String key = stage.provider.keys(ID).iterator().next();
+    assertThat(stage.stalled()).contains(key);
+    stage.client.askOk(Request.of(Request.Op.RESOLVE, "checkout", ID).with(key, truth, 0));
+  }
+
+  private static void assertStalledWithStockReturned(Stage stage, String reason) {
+    JsonNode report = stage.report(Checkout.SAGA, ID);
+    assertThat(report.path("status").asString()).isEqualTo("compensating");
+    assertThat(report.path("stalled").toString()).contains(reason);
+    assertThat(stage.client.state("stock", "tea", Stock.class)).isEqualTo(new Stock(5, 0));
+  }
+
+  private static void assertBought(Stage stage) {
+    assertThat(stage.awaitEnd(Checkout.SAGA, ID)).isEqualTo("completed");
+    stage.finish();
+    assertThat(stage.provider.keys(ID)).hasSize(1);
+    assertThat(stage.provider.charges(ID)).singleElement().matches(Provider.Charge::stands);
+    assertThat(stage.client.state("order", ID, Order.class).shipment().chargeId())
+        .isEqualTo(stage.provider.charges(ID).getFirst().id());
+  }
+
+  private static void assertNotBought(Stage stage) {
+    assertThat(stage.awaitEnd(Checkout.SAGA, ID)).isEqualTo("compensated");
+    stage.finish();
+    assertThat(stage.provider.keys(ID)).hasSize(1);
+    assertThat(stage.provider.charges(ID)).singleElement().matches(charge -> !charge.stands());
+    assertThat(stage.client.state("order", ID, Order.class).shipment()).isNull();
+    assertThat(stage.client.state("wallet", "ada", Wallet.class)).isEqualTo(new Wallet(100, 0));
+  }
+}

@@ -1,0 +1,84 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.simulation.lab.Alarm;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Tape;
+import dev.skald.simulation.lab.Trip;
+import dev.skald.testkit.cluster.Node;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** One wrong clock, on each node in turn, while the leader dies and returns. */
+class WrongClockTest {
+  private static final long PUNCTUAL_MILLIS = 500;
+
+  @Test
+  void aClockADayFastMakesNothingEarlyAcrossAFailover() {
+    onEachNode(Duration.ofDays(1));
+  }
+
+  @Test
+  void aClockTenMinutesSlowMakesNothingEarlyOrLateAcrossAFailover() {
+    onEachNode(Duration.ofMinutes(-10));
+  }
+
+  private static void onEachNode(Duration error) {
+    for (int node = 0; node < 3; node++) {
+      int wrong = node;
+      Stage.play(1, stage -> failOver(stage, stage.cluster.node(wrong), error));
+    }
+  }
+
+  private static void failOver(Stage stage, Node wrong, Duration error) {
+    wrong.setClockError(error.toMillis());
+    stage.time.runFor(4000);
+    long start = stage.time.trueMillis();
+    Request keyed = stage.client.call("tape", "t", new Tape.Append(1, false, Flaw.NONE, ""));
+    stage.client.askOk(keyed);
+    stage.call("alarm", "a", new Alarm.Once("while down", 1, start + 4000, Flaw.NONE));
+    stage.call("alarm", "a", new Alarm.Once("when back", 2, start + 15_000, Flaw.NONE));
+    stage.start(Trip.APPROVED, "waits", Stage.trip(Trip.Leg.to("x"), Trip.Leg.to("x")));
+    stage.await(() -> !stage.effects("x").isEmpty());
+
+    Node leader = stage.leader(0);
+    leader.crash();
+    stage.others(leader).forEach(node -> node.suspect(leader.index()));
+    runUntil(stage, start + Trip.SIGNAL_TIMEOUT.toMillis() - 100);
+    Response report =
+        stage.cluster.ask(
+            stage.others(leader).getFirst(), Request.of(Request.Op.SAGA, "approvedTrip", "waits"));
+    assertThat(Json.tree(report.body()).path("status").asString()).isEqualTo("running");
+
+    runUntil(stage, start + 4000 + PUNCTUAL_MILLIS);
+    if (wrong.index() == leader.index() || error.isPositive()) {
+      assertThat(rings(stage)).isEqualTo(1);
+    }
+    leader.start();
+    runUntil(stage, start + 15_000 - PUNCTUAL_MILLIS);
+    assertThat(rings(stage)).isEqualTo(1);
+    runUntil(stage, start + 15_000 + PUNCTUAL_MILLIS);
+    assertThat(rings(stage)).isEqualTo(2);
+    assertThat(stage.status(Trip.APPROVED, "waits")).isEqualTo("compensated");
+
+    stage.finish();
+    assertThat(stage.client.askOk(keyed).asInt()).isEqualTo(1);
+    assertThat(stage.marks("t")).containsExactly(1);
+    assertThat(stage.client.state("alarm", "a", Alarm.class))
+        .isEqualTo(new Alarm(Map.of(), 2, List.of()));
+  }
+
+  private static void runUntil(Stage stage, long millis) {
+    stage.time.runFor(Math.max(0, millis - stage.time.trueMillis()));
+  }
+
+  private static int rings(Stage stage) {
+    return stage.client.state("alarm", "a", Alarm.class).rings();
+  }
+}
