@@ -54,7 +54,7 @@ public final class Overload extends Scenario {
           card.figure("offered", Math.rint(load.offeredRate(span)), "/s");
           card.atLeast(
               "finished, of the capacity", 100 * load.finishedRate(span) / capacity, "%", 90);
-          card.figure("refused or never sent", (double) load.refusedCount(span), "");
+          card.atLeast("refused or never sent", (double) load.refusedCount(span), "", 1);
           card.atMost("accepted, and not finished", (double) load.droppedCount(span), "", 0);
           card.figure("p99 wait of the finished", load.finishedWaitMillis(span, 99), "ms");
           card.atMost(

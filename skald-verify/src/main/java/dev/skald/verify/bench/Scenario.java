@@ -39,7 +39,10 @@ public abstract class Scenario extends Checking {
   /** The most that the slowest 1% may wait beyond the provider's own time. */
   static final double P99_MILLIS = 100;
 
-  private static final int PLOT_POINTS = 300;
+  /** Not scaled: with fewer, the provider's latency would be the limit. */
+private static final int FLAT_OUT_CLIENTS = 8000;
+
+private static final int PLOT_POINTS = 300;
 
   @Option(
       names = "--cpus",
@@ -180,7 +183,7 @@ public abstract class Scenario extends Checking {
   final double measureCapacity(Trial trial, Checkouts mix) {
     mark(trial, "flat out");
     Progress progress = trial.engine().progress();
-    trial.engine().flatOut(Math.min(8000, scaled(8000)), mix);
+    trial.engine().flatOut(FLAT_OUT_CLIENTS, mix);
     Pause.seconds(4);
     long before = progress.ended();
     Pause.seconds(6);

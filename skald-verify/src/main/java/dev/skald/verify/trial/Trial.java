@@ -137,7 +137,7 @@ public final class Trial implements AutoCloseable {
     drain();
     engine.finishHistory();
     Findings findings;
-    try (Reader reader = new Reader(cluster.target(), threads())) {
+    try (Reader reader = new Reader(cluster.target(), 2 * threads())) {
       findings =
           new Audit(reader::get, new Audit.Options(PATIENCE, oneIn, sagasExpire), timeline)
               .run(new History(List.of(history())), cluster.provider()::ledger);
