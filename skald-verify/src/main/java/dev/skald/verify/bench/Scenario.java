@@ -40,9 +40,9 @@ public abstract class Scenario extends Checking {
   static final double P99_MILLIS = 100;
 
   /** Not scaled: with fewer, the provider's latency would be the limit. */
-private static final int FLAT_OUT_CLIENTS = 8000;
+  private static final int FLAT_OUT_CLIENTS = 8000;
 
-private static final int PLOT_POINTS = 300;
+  private static final int PLOT_POINTS = 300;
 
   @Option(
       names = "--cpus",

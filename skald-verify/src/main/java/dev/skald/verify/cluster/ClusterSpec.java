@@ -15,6 +15,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param port the first port to use, or 0 to find free ones
  * @param cpus for each node, a CPU list as {@code taskset} takes it; or empty
  * @param relayed whether the nodes reach each other through a {@link Network}
+ * @param keep whether to leave the folder behind, however the run ends
  * @param initOptions more options for {@code skald init}
  */
 public record ClusterSpec(
@@ -24,6 +25,7 @@ public record ClusterSpec(
     int port,
     List<String> cpus,
     boolean relayed,
+    boolean keep,
     List<String> initOptions) {
   private static final int LOWEST_PORT = 15_000;
 

@@ -20,6 +20,9 @@ public final class LocalOptions {
   @Option(names = "--seed", description = "Seeds the load and the faults (default: a fresh one).")
   private long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
 
+  @Option(names = "--keep", description = "Keeps the logs, data and history of a good run too.")
+  private boolean keep;
+
   public long seed() {
     return seed;
   }
@@ -30,6 +33,6 @@ public final class LocalOptions {
       throw new IllegalStateException("Run this through bin/skald, which sets skald.launcher");
     }
     return new ClusterSpec(
-        List.of(launcher), parent.toAbsolutePath(), nodes, port, cpus, relayed, initOptions);
+        List.of(launcher), parent.toAbsolutePath(), nodes, port, cpus, relayed, keep, initOptions);
   }
 }

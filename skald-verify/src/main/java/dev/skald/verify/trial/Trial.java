@@ -59,7 +59,7 @@ public final class Trial implements AutoCloseable {
           throw e;
         }
       } finally {
-        if (verdict.compareTo(Verdict.BROKEN) >= 0 && !cluster.stopping()) {
+        if ((spec.keep() || verdict.compareTo(Verdict.BROKEN) >= 0) && !cluster.stopping()) {
           cluster.keepFolder();
           out.println("The logs, data and history are kept in " + cluster.folder());
         }
