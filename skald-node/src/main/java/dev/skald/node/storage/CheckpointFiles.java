@@ -31,6 +31,7 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
   private final Path stem;
   private final RocksSettings settings;
   private final TableWriter.Buffers buffers;
+  private final KeyFilter filter;
   private final List<TableWriter> writers = new ArrayList<>();
   private final TableWriter rows;
 
@@ -44,8 +45,9 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
   private byte[] lastJournalKey = Bytes.EMPTY;
   private long journalExpiry;
 
-  CheckpointFiles(Path stem, RocksSettings settings, TableWriter.Buffers buffers)
+  CheckpointFiles(Path stem, RocksSettings settings, TableWriter.Buffers buffers, KeyFilter filter)
       throws RocksDBException {
+    this.filter = filter;
     this.stem = stem;
     this.settings = settings;
     this.buffers = buffers;
@@ -100,6 +102,9 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
       } else {
         deleteExpiredBefore(bytes, keyAt, keyLength);
         rows.write(bytes, keyAt, keyLength, valueAt, valueLength);
+        if (valueLength >= 0) {
+          filter.add(bytes, keyAt, keyLength);
+        }
       }
     } catch (RocksDBException e) {
       throw new Failed(e);

@@ -17,6 +17,7 @@ import org.rocksdb.RocksDBException;
 final class Checkpointer {
   private final RocksSettings settings;
   private final Semaphore builders;
+  private final KeyFilter filter;
   private final TableWriter.Buffers buffers = new TableWriter.Buffers();
   private final ByteBuffer sink = ByteBuffer.allocateDirect(256 << 10);
   private final JournalFiles journal = new JournalFiles();
@@ -25,7 +26,8 @@ final class Checkpointer {
           .mapToObj(RowSweeper::new)
           .toList();
 
-  Checkpointer(RocksSettings settings, Semaphore builders) {
+  Checkpointer(RocksSettings settings, Semaphore builders, KeyFilter filter) {
+    this.filter = filter;
     this.settings = settings;
     this.builders = builders;
   }
@@ -36,9 +38,10 @@ final class Checkpointer {
     // This comes first, because it may free the room that the rest needs.
     List<byte[]> expiredNotes = journal.expire(database, time);
     journal.joinSmallFiles(database);
-    try (CheckpointFiles files = new CheckpointFiles(stem, settings, buffers)) {
+    try (CheckpointFiles files = new CheckpointFiles(stem, settings, buffers, filter)) {
       builders.acquireUninterruptibly();
       try {
+        filter.refresh(database);
         List<byte[]> expiredRows = new ArrayList<>();
         for (RowSweeper sweeper : sweepers) {
           expiredRows.addAll(sweeper.sweep(database, time));

@@ -115,6 +115,10 @@ final class Database implements AutoCloseable {
     }
   }
 
+  long estimatedRows() throws RocksDBException {
+    return rocks.getLongProperty(rows, "rocksdb.estimate-num-keys");
+  }
+
   /** Whether so many files wait for compaction that reads would become slow. */
   boolean isFarBehind() throws RocksDBException {
     int files = Integer.parseInt(rocks.getProperty(rows, "rocksdb.num-files-at-level0"));

@@ -26,6 +26,7 @@ final class LiveDatabase {
 
   private final StoreFolder folder;
   private final RocksSettings settings;
+  private final KeyFilter filter;
 
   /** Null only if no database could be created or opened at all. */
   private @Nullable Database database;
@@ -35,8 +36,9 @@ final class LiveDatabase {
   private boolean stopped;
   private volatile boolean damaged;
 
-  LiveDatabase(StoreFolder folder, RocksSettings settings) {
+  LiveDatabase(StoreFolder folder, RocksSettings settings, KeyFilter filter) {
     this.folder = folder;
+    this.filter = filter;
     this.settings = settings;
   }
 
@@ -98,8 +100,12 @@ final class LiveDatabase {
   }
 
   synchronized byte @Nullable [] get(byte[] key) {
+    boolean absent =
+        empty
+            || key[0] == Database.OWN_TABLE
+            || (key[0] != Store.JOURNAL_TABLE && filter.rulesOut(key));
     try {
-      return empty || key[0] == Database.OWN_TABLE ? null : open().get(key);
+      return absent ? null : open().get(key);
     } catch (RocksDBException e) {
       throw unreadable(e);
     }
@@ -162,6 +168,7 @@ final class LiveDatabase {
         }
         close();
         if (folder.isStaged()) {
+          filter.forget();
           replaced = folder.switchToStaged();
           damaged = false;
         }

@@ -62,7 +62,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
    * Locks the folder and recovers its log. An empty folder opens as a lost disk.
    *
    * @param onlyCopy whether there are no peers, so that damage can't be repaired
-   * @param memoryBytes the size of the cache that the stores share
+   * @param memoryBytes what the stores may take, outside the heap, for their cache and filters
    * @param retainedLogBytes how much of the log to keep for peers that lag
    */
   public static NodeStorage open(

@@ -11,6 +11,7 @@ import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
@@ -22,6 +23,8 @@ import org.rocksdb.Options;
  * The options and the cache that a node's stores share. journal/store-layout.md has the reasons.
  */
 final class RocksSettings implements AutoCloseable {
+  private static final int USUAL_STORES = 12;
+
   final DBOptions database;
   final ColumnFamilyOptions rows;
   final ColumnFamilyOptions journal;
@@ -31,9 +34,14 @@ final class RocksSettings implements AutoCloseable {
   final IngestExternalFileOptions ingestion;
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
+  private long filterMemoryLeft;
+  private final long filterMemory;
 
   RocksSettings(long memoryBytes) {
-    Cache cache = own(new HyperClockCache(Math.max(memoryBytes, 8 << 20), 0, -1, false));
+    filterMemoryLeft = memoryBytes / 4;
+    filterMemory = filterMemoryLeft / USUAL_STORES;
+    Cache cache =
+        own(new HyperClockCache(Math.max(memoryBytes - filterMemoryLeft, 8 << 20), 0, -1, false));
     database =
         own(new DBOptions())
             .setCreateMissingColumnFamilies(false)
@@ -52,18 +60,17 @@ final class RocksSettings implements AutoCloseable {
             .setKeepLogFileNum(2);
     CompactionOptionsUniversal tiers =
         own(new CompactionOptionsUniversal())
-            .setMinMergeWidth(6)
-            .setSizeRatio(50)
-            .setMaxSizeAmplificationPercent(150);
+            .setMinMergeWidth(8)
+            .setSizeRatio(10)
+            .setMaxSizeAmplificationPercent(200);
+    BloomFilter bloom = own(new BloomFilter(10));
+    // Large files have partitioned filters and indexes, so that a cache miss costs one block.
     rows =
         family(
-                table(cache)
-                    .setFilterPolicy(own(new BloomFilter(12)))
+                rowTable(cache, bloom)
                     .setPartitionFilters(true)
-                    .setIndexType(IndexType.kTwoLevelIndexSearch)
-                    .setPinL0FilterAndIndexBlocksInCache(true))
+                    .setIndexType(IndexType.kTwoLevelIndexSearch))
             .setCompressionType(CompressionType.NO_COMPRESSION)
-            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(tiers)
             .setNumLevels(20)
@@ -74,12 +81,17 @@ final class RocksSettings implements AutoCloseable {
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setLevelCompactionDynamicLevelBytes(false)
             .setDisableAutoCompactions(true);
-    rowFiles =
-        own(new Options(database, rows))
-            .setBottommostCompressionType(CompressionType.NO_COMPRESSION);
+    rowFiles = own(new Options(database, rows)).setTableFormatConfig(rowTable(cache, bloom));
     journalFiles = own(new Options(database, journal));
     fileWriting = own(new EnvOptions(database));
     ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
+  }
+
+  /** Stores beyond the usual number get ever smaller filters, so that the total is bounded. */
+  synchronized KeyFilter newKeyFilter() {
+    int bytes = Math.clamp(Math.min(filterMemory, filterMemoryLeft / 2), 4 << 10, 1 << 30);
+    filterMemoryLeft -= bytes;
+    return new KeyFilter(bytes);
   }
 
   @Override
@@ -99,6 +111,15 @@ final class RocksSettings implements AutoCloseable {
         .setLevel0StopWritesTrigger(1000)
         .setSoftPendingCompactionBytesLimit(0)
         .setHardPendingCompactionBytesLimit(0);
+  }
+
+  private static BlockBasedTableConfig rowTable(Cache cache, BloomFilter bloom) {
+    return table(cache)
+        .setFilterPolicy(bloom)
+        .setBlockSize(8 << 10)
+        .setBlockRestartInterval(8)
+        .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
+        .setPinL0FilterAndIndexBlocksInCache(true);
   }
 
   private static BlockBasedTableConfig table(Cache cache) {

@@ -53,8 +53,9 @@ final class RocksStore implements Store {
     this.threads = threads;
     this.loop = loop;
     worker = threads.pool("store", 1);
-    live = new LiveDatabase(folder, settings);
-    checkpointer = new Checkpointer(settings, threads.builders);
+    KeyFilter filter = settings.newKeyFilter();
+    live = new LiveDatabase(folder, settings, filter);
+    checkpointer = new Checkpointer(settings, threads.builders, filter);
     exportSource =
         new SnapshotExport.Source(settings, threads.pool("export", 1), loop, this::exportFailed);
     try {

@@ -118,6 +118,22 @@ class RocksStoreTest extends StoreContract {
     }
   }
 
+  @Test
+  void everyRowIsFoundWhileTheKeyFilterIsRebuilt() {
+    Rows rows = new Rows();
+    for (int i = 0; i < 70_000; i++) {
+      rows.put(key(4, i), value(i, 8));
+    }
+    save(store, rows, 0);
+    restart();
+    for (int round = 0; round < 4; round++) {
+      Rows more = new Rows().put(key(0, round), value(round, 8));
+      save(store, more, 0);
+      rows.map.putAll(more.map);
+      assertThat(rows.map.keySet()).allMatch(key -> store.get(key) != null);
+    }
+  }
+
   private List<Path> tables() throws IOException {
     Path folder = data.resolve("stores/0");
     return Folders.names(folder).stream()

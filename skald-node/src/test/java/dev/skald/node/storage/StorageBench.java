@@ -109,7 +109,7 @@ final class StorageBench {
         Store.Changes changes = changes(round, round + lifetime);
         Position position = new Position(1, round);
         loop.finish(done -> store.checkpoint(changes, position, position.index(), done));
-        for (int i = 0; round > rounds / 2 && i < 1000; i++, gets++) {
+        for (int i = 0; round > rounds * 5 / 6 && i < 12_000; i++, gets++) {
           getNanos[0] += timeGet(store, Rows.key(2, -1 - random.nextInt(OBJECTS)));
           getNanos[1] += timeGet(store, Rows.key(4, random.nextInt(OBJECTS)));
         }
@@ -149,7 +149,7 @@ final class StorageBench {
   }
 
   private NodeStorage open() {
-    return NodeStorage.open(folder, "bench", 0, false, 96 << 20, 2L << 30);
+    return NodeStorage.open(folder, "bench", 0, false, 1L << 30, 2L << 30);
   }
 
   private static long timeGet(Store store, byte[] key) {

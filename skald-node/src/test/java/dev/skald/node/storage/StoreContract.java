@@ -123,6 +123,7 @@ abstract class StoreContract {
 
     assertThat(transfer(export, bytes -> bytes)).isTrue();
     assertThat(scan(peer, START, END)).isEqualTo(then);
+    assertThat(peer.get(key(4, 7))).isEqualTo(value(7, 100));
     restart();
     assertThat(peer.position()).isEqualTo(export.position());
     save(peer, new Rows(), 0);
