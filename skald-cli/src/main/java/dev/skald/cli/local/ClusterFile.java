@@ -109,6 +109,13 @@ record ClusterFile(
         dir, UnaryOperator.identity(), old -> JavaCommand.withClasspath(old, classpath));
   }
 
+  ClusterFile withNode(Node changed) {
+    List<Node> all =
+        nodes.stream().map(node -> node.name.equals(changed.name) ? changed : node).toList();
+    return new ClusterFile(
+        version, dir, token, adminToken, authority, separateHosts, all, provider);
+  }
+
   private ClusterFile movedTo(String newDir) {
     UnaryOperator<String> move =
         path -> path.replace(dir + File.separator, newDir + File.separator);

@@ -29,9 +29,12 @@ public final class UpgradeCommand extends FolderCommand {
       libraries.requireClass(JavaCommand.mainClassOf(before.nodes().getFirst().command()));
       String installed = libraries.installIn(Path.of(before.dir()));
       ClusterFile after = before.withClasspath(installed);
+      ClusterFile soFar = before;
       for (int i = 0; i < after.nodes().size(); i++) {
         if (local.startedByUp(before.nodes().get(i))) {
           replace(local, before.nodes().get(i), after.nodes().get(i));
+          soFar = soFar.withNode(after.nodes().get(i));
+          soFar.write(); // If a later node fails, this one must not restart on the old code.
         }
       }
       after.write();

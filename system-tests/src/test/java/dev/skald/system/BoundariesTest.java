@@ -1,0 +1,162 @@
+package dev.skald.system;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.net.URI;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which code may use which. */
+class BoundariesTest {
+  private static final JavaClasses SKALD =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("dev.skald");
+  private static final String CORE = "dev.skald.core..";
+
+  /** Without one, an async method runs on the common pool's threads. */
+  private static final DescribedPredicate<JavaAccess<?>> TAKES_AN_EXECUTOR =
+      DescribedPredicate.describe(
+          "it takes an executor",
+          access -> access.getTarget().getFullName().endsWith(".Executor)"));
+
+  @Test
+  void packagesFormNoCycle() {
+    slices().matching("dev.skald.(**)").should().beFreeOfCycles().check(SKALD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "api, api",
+    "core, api core",
+    "node, api core node",
+    "client, api core client",
+    "testkit, api core testkit",
+    "cli, api core node client cli"
+  })
+  void aModuleOfTheRuntimeUsesOnlyThoseBelowIt(String module, String allowed) {
+    String[] packages =
+        Stream.of(allowed.split(" "))
+            .map(name -> "dev.skald." + name + "..")
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage("dev.skald." + module + "..")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("dev.skald..").and(not(resideInAnyPackage(packages))))
+        .check(SKALD);
+  }
+
+  @Test
+  void theApiAndTidewellsDomainNeedOnlyTheJdk() {
+    classes()
+        .that()
+        .resideInAnyPackage("dev.skald.api", "dev.skald.tidewell")
+        .and()
+        .doNotBelongToAnyOf(dev.skald.tidewell.Main.class)
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage("java..", "org.jspecify..", "dev.skald.api", "dev.skald.tidewell")
+        .check(SKALD);
+  }
+
+  @Test
+  void onlyReplicationSeesMicroRaft() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.skald.core.replication..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.microraft..")
+        .check(SKALD);
+  }
+
+  @Test
+  void theCoreHasNoSocketsOrFiles() {
+    noClasses()
+        .that()
+        .resideInAPackage(CORE)
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(
+                    "java.net..",
+                    "javax.net..",
+                    "java.nio.file..",
+                    "java.nio.channels..",
+                    "io.netty..",
+                    "org.rocksdb..")
+                .and(not(belongToAnyOf(URI.class))))
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.io\\.(RandomAccess)?File.*")
+        .check(SKALD);
+  }
+
+  @Test
+  void theCoreStartsNoThreadsAndNeverSleeps() {
+    noClasses()
+        .that()
+        .resideInAPackage(CORE)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.(lang\\.Thread|util\\.Timer|util\\.concurrent\\."
+                + "(Executors|ForkJoinPool|\\w*ThreadPoolExecutor|locks\\.LockSupport))")
+        .orShould()
+        .accessTargetWhere(
+            named("java\\.util\\.concurrent\\.Completa?\\w+\\.(\\w+Timeout|delayedExecutor)"))
+        .orShould()
+        .accessTargetWhere(named("java\\..*Async").and(not(TAKES_AN_EXECUTOR)))
+        .orShould()
+        .accessTargetWhere(named("java\\..*\\.(parallel|parallelStream|sleep)"))
+        .check(SKALD);
+  }
+
+  @Test
+  void theCoreReadsNoClockAndNoUnseededRandomness() {
+    noClasses()
+        .that()
+        .resideInAPackage(CORE)
+        .should()
+        .accessTargetWhere(named("java\\.lang\\.System\\.(currentTimeMillis|nanoTime)"))
+        .orShould()
+        .accessTargetWhere(named("java\\.time\\.\\w+\\.(now|system\\w*)"))
+        .orShould()
+        .accessTargetWhere(named("java\\.(lang\\.Math\\.random|util\\.UUID\\.randomUUID)"))
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching(".*\\.(ThreadLocalRandom|SecureRandom)")
+        .check(SKALD);
+  }
+
+  @Test
+  void nothingUsesJavaSerialization() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.io\\.Object(In|Out)putStream")
+        .check(SKALD);
+  }
+
+  private static DescribedPredicate<JavaAccess<?>> named(String pattern) {
+    Pattern names = Pattern.compile(pattern);
+    return DescribedPredicate.describe(
+        "the target matches " + pattern,
+        access ->
+            names.matcher(access.getTargetOwner().getName() + "." + access.getName()).matches());
+  }
+}
