@@ -8,9 +8,11 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -151,6 +153,37 @@ class CodecTest {
     assertThat(new String(codec.write(mixed), UTF_8)).contains("\"made_at\":\"1970-");
     assertThat(codec.fromClient(codec.write(mixed))).isEqualTo(mixed);
     assertThat(codec.fromStore(Json.write(mixed))).isEqualTo(mixed);
+  }
+
+  @Test
+  void damagedJsonIsRefusedInOurWordsOrSurvivesBeingStored() {
+    byte[] clean =
+        json(
+            "{'made_at':'2030-01-01T00:00:00Z','colour':'RED','shapes':{'\\ud83d\\ude00':{'@type':'Circle','radius':1.5e9}},"
+                + "'box':{'content':{'sku':'é\\n','quantity':12}},'one':{'@type':'Dot'}}");
+    byte[] likely = json("{}[]:,'\\-.e09 tn");
+    Codec<Mixed> codec = Codec.of(Mixed.class);
+    SplittableRandom random = new SplittableRandom(1);
+    int accepted = 0;
+    for (int round = 0; round < 30_000; round++) {
+      byte[] body =
+          Arrays.copyOf(clean, round % 8 == 0 ? random.nextInt(clean.length) + 1 : clean.length);
+      for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
+        body[random.nextInt(body.length)] =
+            random.nextBoolean() ? likely[random.nextInt(likely.length)] : (byte) random.nextInt();
+      }
+      Mixed read;
+      try {
+        Json.fingerprint(body);
+        read = codec.fromClient(body);
+      } catch (BadJsonException e) {
+        assertThat(e.getMessage()).doesNotContain("java", "jackson", "CodecTest");
+        continue;
+      }
+      assertThat(codec.fromStore(codec.write(read))).isEqualTo(read);
+      accepted++;
+    }
+    assertThat(accepted).isPositive();
   }
 
   @Test
