@@ -5,6 +5,7 @@ import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.ShardClock;
 import dev.skald.core.leader.Leader;
+import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
@@ -25,6 +26,7 @@ import dev.skald.core.wire.Output;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,7 @@ final class Shard implements Replica.Owner {
   private final Log log;
   private final Store store;
   private final Counters counters;
+  private final Consumer<DamagedException> onDamage;
   private final ShardClock clock;
   private final Replica replica;
   private CommittedState state;
@@ -67,7 +70,15 @@ final class Shard implements Replica.Owner {
   private int term;
   private boolean closed;
 
-  Shard(Environment env, ShardSpec spec, Loop loop, Log log, Store store, Counters counters) {
+  Shard(
+      Environment env,
+      ShardSpec spec,
+      Loop loop,
+      Log log,
+      Store store,
+      Counters counters,
+      Consumer<DamagedException> onDamage) {
+    this.onDamage = onDamage;
     this.env = env;
     this.spec = spec;
     this.loop = loop;
@@ -175,6 +186,21 @@ final class Shard implements Replica.Owner {
 
   @Override
   public void apply(Position position, byte[] payload) {
+    reportingDamage(() -> applyEntry(position, payload));
+  }
+
+  /**
+   * The replica also calls back from timers and disk callbacks, where nobody else would catch it.
+   */
+  private void reportingDamage(Runnable readsTheStore) {
+    try {
+      readsTheStore.run();
+    } catch (DamagedException damage) {
+      onDamage.accept(damage);
+    }
+  }
+
+  private void applyEntry(Position position, byte[] payload) {
     state.apply(position, payload);
     checkpointer.applied();
     if (!hung.isEmpty()) {
@@ -198,7 +224,7 @@ final class Shard implements Replica.Owner {
     stopLeading(env.node());
     leadingTerm = term;
     preferredUnfitAt = loop.millis();
-    openLeader();
+    reportingDamage(this::openLeader);
   }
 
   private void openLeader() {
@@ -260,8 +286,11 @@ final class Shard implements Replica.Owner {
   public void restored() {
     LOG.info("Shard {} was rebuilt from a peer's snapshot.", spec.id());
     stopLeading(Replica.NOBODY);
-    state = new CommittedState(store);
-    checkpointer = newCheckpointer(state);
+    reportingDamage(
+        () -> {
+          state = new CommittedState(store);
+          checkpointer = newCheckpointer(state);
+        });
   }
 
   void tick(boolean retiring) {

@@ -45,7 +45,7 @@ final class ShardSlot {
 
   void open() {
     try {
-      Shard opened = new Shard(env, spec, loop, log, store, counters);
+      Shard opened = new Shard(env, spec, loop, log, store, counters, this::rebuild);
       shard = opened;
       opened.replica().start();
       assumedLost.forEach(opened.replica()::assumeLost);
@@ -68,7 +68,9 @@ final class ShardSlot {
     try {
       return shard != null && question.test(shard);
     } catch (DamagedException damage) {
-      rebuild(damage);
+      if (shard != null) {
+        rebuild(damage);
+      }
       return false;
     }
   }
