@@ -48,11 +48,11 @@ record Recipe(
     }
     int scale = random.nextInt(100) == 0 ? 5 : 1;
     return new Recipe(
-        new Layout(nodes, random.nextInt(1, 4), shards, settings),
+        new Layout(nodes, random.nextInt(1, 4), shards, settings, random.nextInt(3) == 0),
         faults,
         random.nextLong(300, 3600) / Math.max(3, nodes / 2),
         random.nextLong(2000, 9000) * scale,
-        random.nextInt(30, 200) * scale,
+        random.nextInt(20, 150) * scale,
         random.nextInt(4) == 0 ? random.nextInt(2, 20) : 0,
         random.nextBoolean() ? 0 : random.nextDouble(0.15),
         random.nextInt(8) > 0 ? 0 : random.nextDouble(0.02),

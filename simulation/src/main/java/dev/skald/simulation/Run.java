@@ -80,6 +80,7 @@ final class Run {
       operator.arrive();
     }
     upsetProvider();
+    nemesis.setOmen(() -> burst(loads, 0, random.nextInt(6)));
     nemesis.start();
     drive(loads);
     nemesis.heal();
@@ -109,7 +110,7 @@ final class Run {
         List.of(
             () -> new CheckoutLoad(client, dice, time, world.provider()),
             () -> new TripLoad(client, dice, time, world.provider(), world.post()),
-            () -> new TapeLoad(client, dice),
+            () -> new TapeLoad(client, dice, time, recipe.layout().settings().retention()),
             () -> new CustomerLoad(client, dice, time),
             () -> new RelayLoad(client, dice),
             () -> new AlarmLoad(client, dice, time),
@@ -140,13 +141,19 @@ final class Run {
   private void drive(List<Load> loads) {
     int left = recipe.operations();
     while (left > 0) {
-      int burst = random.nextInt(8) == 0 ? random.nextInt(2, 16) : 1;
-      long at = random.nextLong(recipe.millis() * 1000);
-      for (int i = 0; i < burst; i++, left--) {
-        time.afterMicros(at + random.nextInt(5000), loads.get(random.nextInt(loads.size()))::act);
-      }
+      int size = random.nextInt(8) == 0 ? random.nextInt(2, 16) : 1;
+      burst(loads, random.nextLong(recipe.millis()), size);
+      left -= size;
     }
-    time.runFor(recipe.millis() + 5);
+    time.runFor(recipe.millis());
+  }
+
+  private void burst(List<Load> loads, long afterMillis, int size) {
+    for (int i = 0; i < size; i++) {
+      world
+          .client()
+          .later(afterMillis + random.nextInt(4), loads.get(random.nextInt(loads.size()))::act);
+    }
   }
 
   private void finishWork(List<Load> loads) {

@@ -43,9 +43,9 @@ class FailingHandlersTest {
     Stage.play(
         1,
         stage -> {
-          stage.call("relay", "ann", new Relay.Emit("hub", 3, Flaw.throwing("poison", 9)));
-          stage.call("relay", "ann", new Relay.Emit("hub", 2, Flaw.NONE));
-          stage.call("relay", "bob", new Relay.Emit("hub", 4, Flaw.NONE));
+          stage.call("relay", "ann", new Relay.Emit("hub", 3, Flaw.throwing("poison", 9), 0));
+          stage.call("relay", "ann", new Relay.Emit("hub", 2, Flaw.NONE, 0));
+          stage.call("relay", "bob", new Relay.Emit("hub", 4, Flaw.NONE, 0));
           stage.time.runFor(1000);
           stage.blackout();
           assertThat(stage.client.state("relay", "hub", Relay.class).heard())
@@ -63,7 +63,7 @@ class FailingHandlersTest {
     Stage.play(
         1,
         stage -> {
-          stage.call("relay", "ann", new Relay.Emit("hub", 3, Flaw.hanging("loop", ALWAYS)));
+          stage.call("relay", "ann", new Relay.Emit("hub", 3, Flaw.hanging("loop", ALWAYS), 0));
           stage.await(() -> stage.stalled().contains("did not return"));
           int hangs = Lab.runs("loop");
           assertThat(hangs).as("hangs, of which each replica may have one").isBetween(1, 3);
@@ -87,7 +87,7 @@ class FailingHandlersTest {
     Stage.play(
         1,
         stage -> {
-          stage.call("relay", "ann", new Relay.Emit("hub", 1, Flaw.hanging("loop", ALWAYS)));
+          stage.call("relay", "ann", new Relay.Emit("hub", 1, Flaw.hanging("loop", ALWAYS), 0));
           stage.await(() -> stage.stalled().contains("did not return"));
           stage.time.runFor(5000);
           Lab.mend("loop");

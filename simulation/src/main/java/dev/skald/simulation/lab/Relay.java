@@ -8,21 +8,22 @@ import java.util.Map;
 
 /** Numbers the events that it sends to each relay, and notes any that it hears out of turn. */
 public record Relay(Map<String, Integer> sent, Map<String, Integer> heard, List<String> wrong) {
-  /** Sends {@code count} events. The first of them has the flaw. */
+  /** Sends {@code count} events, with so many bytes of padding. The first of them has the flaw. */
   @Exposed
-  public record Emit(String to, int count, Flaw flaw) implements Event<Relay> {
+  public record Emit(String to, int count, Flaw flaw, int padding) implements Event<Relay> {
     @Override
     public Relay apply(Relay relay, Turn<Relay> turn) {
       int before = relay.sent.getOrDefault(to, 0);
       for (int i = 1; i <= count; i++) {
-        turn.send(new Hear(turn.key(), before + i, i == 1 ? flaw : Flaw.NONE), to);
+        turn.send(
+            new Hear(turn.key(), before + i, i == 1 ? flaw : Flaw.NONE, "x".repeat(padding)), to);
       }
       return new Relay(Lab.with(relay.sent, to, before + count), relay.heard, relay.wrong);
     }
   }
 
   /** One numbered event. */
-  public record Hear(String from, int number, Flaw flaw) implements Event<Relay> {
+  public record Hear(String from, int number, Flaw flaw, String padding) implements Event<Relay> {
     @Override
     public Relay apply(Relay relay, Turn<Relay> turn) {
       int last = relay.heard.getOrDefault(from, 0);

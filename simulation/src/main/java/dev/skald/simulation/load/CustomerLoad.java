@@ -5,7 +5,11 @@ import dev.skald.simulation.check.Invariant;
 import dev.skald.testkit.cluster.Timeline;
 import dev.skald.tidewell.Customer;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Tidewell's ordered events, batched or pipelined and then forwarded, and its reminders. */
 public final class CustomerLoad implements Load {
@@ -14,6 +18,8 @@ public final class CustomerLoad implements Load {
     final String customer;
     final boolean pipelined;
     final List<Request> waiting = new ArrayList<>();
+    final Set<String> handled = new HashSet<>(List.of(""));
+    final Map<String, Request> tooEarly = new HashMap<>();
     boolean sending;
     String lastKey = "";
     long events;
@@ -72,6 +78,7 @@ public final class CustomerLoad implements Load {
             "customer", sender.customer, new Customer.Track(++sender.events, sender.friend()));
     if (sender.pipelined) {
       pipeline(
+          sender,
           new Request(
               call.op(),
               call.type(),
@@ -88,14 +95,26 @@ public final class CustomerLoad implements Load {
     }
   }
 
-  private void pipeline(Request call) {
+  /** A call that comes too early is sent again once the one before it is acknowledged. */
+  private void pipeline(Sender sender, Request call) {
+    boolean mustBeInTurn = sender.handled.contains(call.after());
     client.persist(
         call,
         response -> {
-          if (response.status() == 412) {
-            client.later(dice.between(100, 1500), () -> pipeline(call));
-          } else {
+          if (response.status() != 412) {
             Client.requireSuccess(call, response);
+            sender.handled.add(call.idempotencyKey());
+            Request next = sender.tooEarly.remove(call.idempotencyKey());
+            if (next != null) {
+              pipeline(sender, next);
+            }
+          } else if (mustBeInTurn) {
+            throw Invariant.ACKNOWLEDGED_IS_DURABLE.broken(
+                "The key " + call.after() + " is forgotten");
+          } else if (sender.handled.contains(call.after())) {
+            pipeline(sender, call);
+          } else {
+            sender.tooEarly.put(call.after(), call);
           }
         });
   }

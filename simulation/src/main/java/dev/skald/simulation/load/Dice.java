@@ -44,6 +44,11 @@ public final class Dice {
     return hangChance > 0;
   }
 
+  /** A number of bytes: mostly none, and now and then enough to fill a batch. */
+  int padding() {
+    return chance(0.2) ? between(1, chance(0.02) ? 600_000 : 3000) : 0;
+  }
+
   /** Usually none. */
   Flaw flaw() {
     if (chance(hangChance)) {

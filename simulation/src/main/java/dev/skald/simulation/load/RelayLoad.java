@@ -23,7 +23,11 @@ public final class RelayLoad implements Load {
   public void act() {
     String from = dice.pick(relays);
     Relay.Emit emit =
-        new Relay.Emit(dice.pick(relays), dice.between(1, dice.chance(0.05) ? 40 : 3), dice.flaw());
+        new Relay.Emit(
+            dice.pick(relays),
+            dice.between(1, dice.chance(0.05) ? 40 : 3),
+            dice.flaw(),
+            dice.padding() / 8);
     emitted.merge(List.of(from, emit.to()), emit.count(), Integer::sum);
     client.persist(client.call("relay", from, emit));
   }

@@ -6,9 +6,12 @@ import dev.skald.core.routing.Response;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;
+import dev.skald.testkit.cluster.Timeline;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Appends and reads, with and without keys, alone and in batches. A tape's final order shows
@@ -53,10 +56,14 @@ public final class TapeLoad implements Load {
 
   private final Client client;
   private final Dice dice;
+  private final Timeline time;
+  private final Duration retention;
   private final List<History> tapes;
   private int marks;
 
-  public TapeLoad(Client client, Dice dice) {
+  public TapeLoad(Client client, Dice dice, Timeline time, Duration retention) {
+    this.time = time;
+    this.retention = retention;
     this.client = client;
     this.dice = dice;
     tapes = dice.keys("t", 3).stream().map(History::new).toList();
@@ -86,7 +93,7 @@ public final class TapeLoad implements Load {
   }
 
   private Write newWrite(boolean keyed) {
-    String padding = "x".repeat(dice.chance(0.2) ? dice.between(1, 3000) : 0);
+    String padding = "x".repeat(dice.padding());
     Tape.Append append = new Tape.Append(++marks, dice.chance(0.05), dice.flaw(), padding);
     Write write = new Write(dice.pick(tapes), append, keyed ? client.newName("k") : "");
     write.tape.writes.add(write);
@@ -171,12 +178,34 @@ public final class TapeLoad implements Load {
     for (History tape : tapes) {
       List<Integer> all = client.state("tape", tape.key, Tape.class).marks();
       tape.writes.forEach(write -> audit(write, all));
+      auditJournal(tape.key, all);
       for (List<Integer> seen : tape.reads) {
         Invariant.LINEARIZABLE_READS.require(
             seen.size() <= all.size() && all.subList(0, seen.size()).equals(seen),
             () -> "tape/" + tape.key + " showed " + seen + ", but ended as " + all);
       }
     }
+  }
+
+  /** The journal must tell the same story, as far back as it is kept. */
+  private void auditJournal(String key, List<Integer> all) {
+    List<Integer> told = new ArrayList<>();
+    String cursor = "";
+    do {
+      JsonNode page =
+          client.askOk(Request.of(Request.Op.JOURNAL, "tape", key).with(cursor, new byte[0], 20));
+      for (JsonNode entry : page.path("entries")) {
+        if (entry.path("outcome").asString().equals("applied")) {
+          told.add(entry.path("body").path("mark").asInt());
+        }
+      }
+      cursor = page.path("next").asString("");
+    } while (!cursor.isEmpty());
+    boolean allKept =
+        time.trueMillis() - Timeline.START.toEpochMilli() < retention.toMillis() - 60_000;
+    int forgotten = allKept ? 0 : Math.max(0, all.size() - told.size());
+    Invariant.ACKNOWLEDGED_IS_DURABLE.requireEqual(
+        "The journal of tape/" + key, told.reversed(), all.subList(forgotten, all.size()));
   }
 
   private static void audit(Write write, List<Integer> all) {

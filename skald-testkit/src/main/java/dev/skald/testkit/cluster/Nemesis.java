@@ -38,6 +38,7 @@ public final class Nemesis {
   /** Until when each node's wrong time may still be on its way to a peer. */
   private final long[] clockWrongUntilMicros;
 
+  private Runnable omen = () -> {};
   private int round;
 
   /** Does nothing until {@link #start}. */
@@ -56,6 +57,13 @@ public final class Nemesis {
   /** How often each fault has struck. */
   public Map<Fault, Integer> injected() {
     return Collections.unmodifiableMap(injected);
+  }
+
+  /**
+   * Runs {@code omen} a few milliseconds before each strike, to give the fault some work to hit.
+   */
+  public void setOmen(Runnable omen) {
+    this.omen = omen;
   }
 
   public void start() {
@@ -77,13 +85,18 @@ public final class Nemesis {
         (long) (random.nextExponential() * meanGapMillis * 1000),
         () -> {
           if (round == ownRound) {
-            Fault fault = faults.get(random.nextInt(faults.size()));
-            if (inject(fault, anyNode())) {
-              injected.merge(fault, 1, Integer::sum);
-            }
+            omen.run();
+            time.afterMicros(random.nextLong(250L << random.nextInt(8)), () -> strike(ownRound));
             strikeLater(ownRound);
           }
         });
+  }
+
+  private void strike(int ownRound) {
+    Fault fault = faults.get(random.nextInt(faults.size()));
+    if (round == ownRound && inject(fault, anyNode())) {
+      injected.merge(fault, 1, Integer::sum);
+    }
   }
 
   private boolean inject(Fault fault, Node node) {

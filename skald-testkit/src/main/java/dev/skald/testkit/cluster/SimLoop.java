@@ -26,6 +26,11 @@ final class SimLoop implements Loop {
   private final int wakeMicros;
   private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
   private final Runnable round = this::round;
+
+  /** The longest that a handler takes. Some loops are slow enough to run out of time in a round. */
+  private final int handlerMicros;
+
+  private long busyUntilMicros;
   private @Nullable Worker worker;
   private boolean roundDue;
   private boolean hung;
@@ -39,6 +44,7 @@ final class SimLoop implements Loop {
     originNanos = random.nextLong(-1L << 60, 1L << 60);
     // Some loops take each event alone, and others find several waiting when they wake.
     wakeMicros = random.nextBoolean() ? 0 : random.nextInt(400);
+    handlerMicros = cluster.layout().slowHandlers() ? 2 << random.nextInt(8, 14) : 0;
   }
 
   void start(Worker worker) {
@@ -60,7 +66,7 @@ final class SimLoop implements Loop {
   void take(Runnable event) {
     if (worker != null) {
       inbox.add(event);
-      if (wakeMicros == 0 && !roundDue) {
+      if (wakeMicros == 0 && !roundDue && busyUntilMicros <= time.micros()) {
         round();
       } else {
         wake(wakeMicros);
@@ -71,7 +77,7 @@ final class SimLoop implements Loop {
   private void wake(long delayMicros) {
     if (!roundDue) {
       roundDue = true;
-      time.afterMicros(delayMicros, round);
+      time.afterMicros(Math.max(delayMicros, busyUntilMicros - time.micros()), round);
     }
   }
 
@@ -114,7 +120,7 @@ final class SimLoop implements Loop {
 
   @Override
   public long nanos() {
-    return originNanos + time.micros() * 1000;
+    return originNanos + Math.max(time.micros(), busyUntilMicros) * 1000;
   }
 
   @Override
@@ -154,6 +160,9 @@ final class SimLoop implements Loop {
   @Override
   public void exitUserCode() {
     inUserCode = false;
+    if (handlerMicros > 0 && random.nextInt(4) == 0) {
+      busyUntilMicros = Math.max(time.micros(), busyUntilMicros) + random.nextInt(handlerMicros);
+    }
     Hang.throwIfWanted();
   }
 

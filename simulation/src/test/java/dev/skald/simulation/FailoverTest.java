@@ -1,0 +1,72 @@
+package dev.skald.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.testkit.cluster.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Every shard serves again within 2 s of virtual time, whichever way a node fails. */
+class FailoverTest {
+  private static final int SHARDS = 6;
+
+  @Test
+  void afterAKill() {
+    Stage.play(SHARDS, stage -> assertServesAgain(stage, Node::losePower));
+  }
+
+  @Test
+  void afterAPause() {
+    Stage.play(SHARDS, stage -> assertServesAgain(stage, Node::pause));
+  }
+
+  @Test
+  void afterACut() {
+    Stage.play(
+        SHARDS,
+        stage -> assertServesAgain(stage, node -> stage.network.isolate(List.of(node.index()))));
+  }
+
+  @Test
+  void afterANodeGoesDeaf() {
+    Stage.play(
+        SHARDS,
+        stage -> assertServesAgain(stage, node -> stage.network.cut(List.of(1, 2), List.of(0))));
+  }
+
+  @Test
+  void afterANodeGoesMute() {
+    Stage.play(
+        SHARDS,
+        stage -> assertServesAgain(stage, node -> stage.network.cut(List.of(0), List.of(1, 2))));
+  }
+
+  /** Each checkout needs several shards, and the channels between them. */
+  private static void assertServesAgain(Stage stage, Consumer<Node> fault) {
+    List<Request> checkouts = new ArrayList<>();
+    for (int shard = 0; shard < SHARDS; shard++) {
+      Object cart =
+          stage.cart(
+              stage.keyOn((shard + 1) % SHARDS, "stock"),
+              stage.keyOn((shard + 2) % SHARDS, "wallet"),
+              100);
+      checkouts.add(
+          Request.start("checkout", stage.keyOn(shard, "checkout"), Json.write(cart), 10_000));
+    }
+    List<Response> answers = new ArrayList<>();
+
+    fault.accept(stage.cluster.node(0));
+    stage.cluster.node(1).submit(checkouts, answers::addAll);
+    stage.time.runFor(2000);
+
+    assertThat(answers)
+        .hasSize(SHARDS)
+        .allMatch(answer -> new String(answer.body(), UTF_8).contains("completed"));
+  }
+}
