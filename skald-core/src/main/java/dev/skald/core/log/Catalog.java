@@ -35,6 +35,9 @@ final class Catalog {
   private final Map<Integer, ShardIndex> shards = new TreeMap<>();
   private long allowance;
 
+  /** Never falls, or damage that one start passed over could cut the log at a later one. */
+  private long neededFrom;
+
   Catalog(long retained) {
     this.retained = retained;
     this.allowance = retained;
@@ -51,11 +54,12 @@ final class Catalog {
   /** The record that must start {@code next}. */
   synchronized Write opening(Segment next) {
     Segment previous = segments.peekLast();
-    long neededFrom = next.sequence;
+    long oldest = next.sequence;
     for (ShardIndex shard : shards.values()) {
       Segment needed = shard.oldestNeeded();
-      neededFrom = needed == null ? neededFrom : Math.min(neededFrom, needed.sequence);
+      oldest = needed == null ? oldest : Math.min(oldest, needed.sequence);
     }
+    neededFrom = Math.max(neededFrom, oldest);
     Output out = new Output(256);
     out.i64(previous == null ? 0 : previous.salt).i32(previous == null ? 0 : previous.end);
     out.i64(neededFrom).varint(shards.size());
@@ -69,6 +73,7 @@ final class Catalog {
     if (previous != null) {
       previous.end = opening.previousEnd();
     }
+    neededFrom = opening.neededFrom();
     Input in = opening.shards();
     for (int left = in.count(); left > 0; left--) {
       shard(in.i32()).restore(in, previous);
@@ -114,6 +119,9 @@ final class Catalog {
 
   /** Notes how far a store has got, and says whether there may be something to trim. */
   synchronized boolean release(ShardIndex shard, long checkpointed, long wanted) {
+    if (shard.checkpointed == checkpointed && shard.wanted == wanted) {
+      return false;
+    }
     shard.checkpointed = checkpointed;
     shard.wanted = wanted;
     shard.holdsBackTrimming = shard.holdsBackTrimming && holdsBackTrimming(shard);

@@ -6,12 +6,15 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Trims the log and gets segments ready in the background, so that the writer never creates,
  * renames or grows a file unless it has outrun this.
  */
 final class SegmentPool {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentPool.class);
   private static final String FREE = ".free";
   private static final String NEW = "new" + FREE;
   private static final int READY = 2;
@@ -115,6 +118,9 @@ final class SegmentPool {
         trouble = null;
       }
     } catch (IOException e) {
+      if (trouble == null) {
+        LOG.error("The log can't get a new segment ready: {}", e.getMessage());
+      }
       trouble = "the log can't start a new segment: " + e.getMessage();
       synchronized (this) {
         again = true;

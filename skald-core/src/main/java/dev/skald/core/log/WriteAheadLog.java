@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +19,7 @@ public final class WriteAheadLog {
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
 
   private final ShardLog.Shared shared;
-  private final @Nullable String damage;
+
   private final Map<Integer, ShardLog> logs = new HashMap<>();
   private final List<SyncNotifier> notifiers = new CopyOnWriteArrayList<>();
 
@@ -34,7 +33,7 @@ public final class WriteAheadLog {
       Disk disk, LogLimits limits, LogThreads threads, RandomGenerator random, boolean onlyCopy)
       throws IOException {
     Catalog catalog = new Catalog(limits.retained());
-    damage = new Recovery(disk, onlyCopy).recoverInto(catalog);
+    String damage = new Recovery(disk, onlyCopy).recoverInto(catalog);
     if (damage != null) {
       LOG.error("DAMAGE: {}. What came after is set aside, and peers will supply it", damage);
     }
@@ -77,11 +76,6 @@ public final class WriteAheadLog {
       notifierFor(loop).add(log);
     }
     return log;
-  }
-
-  /** Describes the damage that cut the log short at start-up, if any did. */
-  public @Nullable String damage() {
-    return damage;
   }
 
   /** Closes the files, once the threads have stopped. Writes not yet synced may be lost. */

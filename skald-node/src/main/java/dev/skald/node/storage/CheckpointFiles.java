@@ -65,6 +65,10 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
     } catch (Failed e) {
       throw e.failure;
     }
+  }
+
+  /** Completes and syncs the files. */
+  void finish() throws RocksDBException {
     finishJournalFile();
     for (byte[] key : expired) {
       rows.delete(key);

@@ -50,6 +50,7 @@ final class Checkpointer {
       } finally {
         builders.release();
       }
+      files.finish();
       warm(files.rowFile());
       List<String> journalFiles = new ArrayList<>();
       for (Path file : files.journalFiles()) {

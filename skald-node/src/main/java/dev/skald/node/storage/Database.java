@@ -122,7 +122,11 @@ final class Database implements AutoCloseable {
   /** Whether so many files wait for compaction that reads would become slow. */
   boolean isFarBehind() throws RocksDBException {
     int files = Integer.parseInt(rocks.getProperty(rows, "rocksdb.num-files-at-level0"));
-    return files >= MOST_UNMERGED_FILES && rocks.getLongProperty("rocksdb.background-errors") == 0;
+    return files >= MOST_UNMERGED_FILES;
+  }
+
+  boolean compactionHasFailed() throws RocksDBException {
+    return rocks.getLongProperty("rocksdb.background-errors") > 0;
   }
 
   @Override

@@ -63,8 +63,8 @@ final class FileDisk implements Disk {
   }
 
   @Override
-  public long freeBytes() throws IOException {
-    return Files.getFileStore(folder).getUsableSpace();
+  public long freeBytes() {
+    return folder.toFile().getUsableSpace();
   }
 
   @Override

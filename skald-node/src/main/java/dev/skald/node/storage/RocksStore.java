@@ -142,9 +142,13 @@ final class RocksStore implements Store {
     Database database = live.forWriting();
     // Holding checkpoints back slows the shard, which leaves compaction the CPU that it needs.
     for (int polls = 0; polls < MOST_COMPACTION_POLLS && database.isFarBehind(); polls++) {
+      if (database.compactionHasFailed()) {
+        live.reopenIfStuck();
+        break;
+      }
       threads.pause(COMPACTION_POLL_MILLIS);
     }
-    checkpointer.save(database, folder.newScratchPath(), changes, position, time);
+    checkpointer.save(live.forWriting(), folder.newScratchPath(), changes, position, time);
     saved = position;
   }
 

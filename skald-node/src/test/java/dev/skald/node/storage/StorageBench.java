@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 final class StorageBench {
   private static final int SHARDS = 12;
   private static final int ROWS = 7500;
-  private static final int OBJECTS = 3_300_000;
+  private static final int OBJECTS = Integer.getInteger("objects", 3_300_000);
 
   private final TestLoop loop = new TestLoop();
   private final SplittableRandom random = new SplittableRandom(1);

@@ -100,13 +100,13 @@ final class MemoryDisk implements Disk {
     }
   }
 
-  /** Whether a bit has been flipped, in a file still in use, and not yet been cut off. */
+  /** Whether a bit has been flipped, in a file still in use, since {@link #forgetFlips}. */
   boolean holdsFlips() {
     return files.values().stream().anyMatch(file -> file.flipped);
   }
 
-  void forgetFlips(String damageReport) {
-    files.forEach((name, file) -> file.flipped &= !damageReport.contains(name));
+  void forgetFlips() {
+    files.values().forEach(file -> file.flipped = false);
   }
 
   MemoryDisk copy() {

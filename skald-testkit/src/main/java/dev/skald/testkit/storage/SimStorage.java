@@ -78,7 +78,7 @@ public final class SimStorage {
       // Recovery needs no new room.
       disk.log.full = false;
       WriteAheadLog log = new WriteAheadLog(disk.log, limits, started, random, onlyCopy);
-      disk.log.forgetFlips(String.valueOf(log.damage()));
+      disk.log.forgetFlips();
       return new Running(log, started);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

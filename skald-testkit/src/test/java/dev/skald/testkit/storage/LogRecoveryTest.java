@@ -176,7 +176,7 @@ class LogRecoveryTest {
       if (damage && random.nextBoolean()) {
         disk.damageLog();
       }
-      // A flip among checkpointed entries lies unnoticed until they are needed again.
+      // A flip may cost something at the next start, and never again.
       boolean flipped = disk.holdsDamage();
       Storage storage = startDespiteStrikes();
       for (int shard : SHARDS) {
