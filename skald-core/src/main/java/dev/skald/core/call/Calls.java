@@ -55,10 +55,7 @@ public final class Calls {
     this.context = context;
     leaderChanges = context.env.leaders().changes();
     nextDeadlineCheck = context.loop.millis();
-    context
-        .rows
-        .keys(Table.SERVICE.key(), Integer.MAX_VALUE)
-        .forEach(key -> queue(key.from(1).string()));
+    context.rows.forEachKey(Table.SERVICE, key -> queue(key.from(1).string()));
   }
 
   private ServiceQueue queue(String service) {

@@ -2,7 +2,6 @@ package dev.skald.core.channel;
 
 import dev.skald.core.context.Context;
 import dev.skald.core.routing.Address;
-import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import java.util.HashMap;
@@ -32,10 +31,12 @@ public final class Outbox {
 
   public Outbox(Context context) {
     this.context = context;
-    for (Key key : context.rows.keys(Table.CHANNEL.key(), Integer.MAX_VALUE)) {
-      Input in = key.from(1);
-      busy.add(channel(in.i32(), Lane.read(in)));
-    }
+    context.rows.forEachKey(
+        Table.CHANNEL,
+        key -> {
+          Input in = key.from(1);
+          busy.add(channel(in.i32(), Lane.read(in)));
+        });
   }
 
   private Channel channel(int hash, Lane lane) {

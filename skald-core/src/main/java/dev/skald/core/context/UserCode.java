@@ -51,8 +51,8 @@ public final class UserCode {
     this.troubles = troubles;
     this.counters = counters;
     lastReturn = quietUntil = loop.nanos();
-    rows.keys(Table.QUARANTINE.key(), Integer.MAX_VALUE)
-        .forEach(key -> quarantined.add(Address.read(key.from(Table.OWNER_AT))));
+    rows.forEachKey(
+        Table.QUARANTINE, key -> quarantined.add(Address.read(key.from(Table.OWNER_AT))));
   }
 
   /** Runs code on behalf of an object or a saga. */

@@ -17,6 +17,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs sagas' steps and undos on objects. Each step's key is recorded with what it did, so that an
@@ -49,17 +50,23 @@ final class Steps {
   private final Turns turns;
   private final Outbox outbox;
 
+  /** How many keys are recorded, by their hash. Where it is none, the store need not be asked. */
+  private final int[] recorded;
+
   Steps(Context context, Turns turns, Outbox outbox) {
     this.context = context;
     this.turns = turns;
     this.outbox = outbox;
+    recorded = new int[2 * context.env.settings().queueWindow()];
+    context.rows.forEachKey(Table.STEP_KEY, key -> recorded[bucket(key)]++);
   }
 
   void apply(Envelope.Step step) {
     Key key = keyOf(step.to().hash(), step.key());
-    if (context.rows.get(key, Taken::read) != null) {
+    if (find(key) != null) {
       return;
     }
+    recorded[bucket(key)]++;
     ObjectRow object = ObjectRow.load(context.rows, step.to());
     try {
       if (object.parkedEvents > Events.QUOTA) {
@@ -123,8 +130,10 @@ final class Steps {
 
   void undo(Envelope.Undo undo) {
     Key key = keyOf(undo.to().hash(), undo.key());
-    Taken taken = context.rows.get(key, Taken::read);
-    if (taken != null && !taken.handler().isEmpty()) {
+    Taken taken = find(key);
+    if (taken == null) {
+      recorded[bucket(key)]++;
+    } else if (!taken.handler().isEmpty()) {
       ObjectRow object = ObjectRow.load(context.rows, undo.to());
       try {
         turns.apply(
@@ -171,7 +180,18 @@ final class Steps {
   }
 
   void release(Envelope.Release release) {
-    context.rows.delete(keyOf(release.destination(), release.key()));
+    // Its step came first on the same lane, so the key is there.
+    Key key = keyOf(release.destination(), release.key());
+    recorded[bucket(key)]--;
+    context.rows.delete(key);
+  }
+
+  private @Nullable Taken find(Key key) {
+    return recorded[bucket(key)] == 0 ? null : context.rows.get(key, Taken::read);
+  }
+
+  private int bucket(Key key) {
+    return Math.floorMod(key.hashCode(), recorded.length);
   }
 
   private static Entry entry(

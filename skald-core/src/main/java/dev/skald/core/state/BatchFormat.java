@@ -1,13 +1,19 @@
 package dev.skald.core.state;
 
+import dev.skald.core.port.Log;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
+import java.util.Arrays;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
  * A log entry's payload: the format's version, the batch's number, a time that had passed, and then
- * changes. A change is an operation, a key and, unless it deletes, a value. The version covers the
- * encoding of every row too.
+ * the length of its changes and the changes themselves, as one LZ4 block. A change is an operation,
+ * a key and, unless it deletes, a value. The version covers the encoding of every row too.
  */
 final class BatchFormat {
   static final int VERSION = 1;
@@ -18,6 +24,10 @@ final class BatchFormat {
   static final int INSERT = 1;
 
   static final int DELETE = 2;
+
+  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+  private static final LZ4SafeDecompressor DECOMPRESSOR =
+      LZ4Factory.fastestInstance().safeDecompressor();
 
   /** Starts a batch, and is also the value of the {@link Table#META} row. */
   record Header(long number, long time) {
@@ -36,4 +46,38 @@ final class BatchFormat {
   }
 
   private BatchFormat() {}
+
+  /** Makes a batch, in {@code scratch} first. */
+  static byte[] pack(Header header, Output changes, Output scratch) {
+    int room = COMPRESSOR.maxCompressedLength(changes.size());
+    int start = header.writeTo(scratch.clear()).varint(changes.size()).size();
+    byte[] buffer = scratch.reserve(room).array();
+    return Arrays.copyOf(
+        buffer,
+        start + COMPRESSOR.compress(changes.array(), 0, changes.size(), buffer, start, room));
+  }
+
+  /** The length of a batch's changes. {@code in} is after its header. */
+  static int changesLength(Input in) {
+    int length = in.varint();
+    if (length >= Log.MAX_PAYLOAD) {
+      throw new MalformedException("a batch is too long");
+    }
+    return length;
+  }
+
+  static byte[] unpack(byte[] batch) {
+    Input in = new Input(batch);
+    Header.read(in);
+    byte[] changes = new byte[changesLength(in)];
+    try {
+      if (DECOMPRESSOR.decompress(batch, in.position(), in.remaining(), changes, 0)
+          == changes.length) {
+        return changes;
+      }
+    } catch (LZ4Exception garbled) {
+      throw new MalformedException("a batch can't be decompressed: " + garbled.getMessage());
+    }
+    throw new MalformedException("a batch is shorter than it says");
+  }
 }

@@ -41,7 +41,7 @@ public final class CommittedState {
                 + last.number());
       }
       last = header;
-      active.add(batch, in);
+      active.add(batch, BatchFormat.changesLength(in));
     }
     applied = position;
   }
@@ -76,12 +76,13 @@ public final class CommittedState {
     Generation saving = active;
     Position position = applied;
     byte[] meta = last.writeTo(Table.META.key()).toBytes();
+    Store.Changes rows = saving.changes();
     checkpointing = saving;
     active = new Generation(saving.rows());
     Store.Changes changes =
         visitor -> {
           visitor.visit(meta, 0, 1, 1, meta.length - 1);
-          saving.forEachInKeyOrder(visitor);
+          rows.forEachInKeyOrder(visitor);
         };
     store.checkpoint(
         changes,
@@ -100,7 +101,7 @@ public final class CommittedState {
   }
 
   @Nullable Input get(Key key) {
-    Generation.Change change = recent(key);
+    ChangeIndex.Change change = recent(key);
     if (change != null) {
       return change.value();
     }
@@ -121,27 +122,29 @@ public final class CommittedState {
           return !keys.full();
         });
     if (checkpointing != null) {
-      collect(checkpointing, keys, hidden.or(key -> active.find(key) != null));
+      collect(checkpointing, keys, hidden.or(key -> active.index().find(key) != null));
     }
     collect(active, keys, hidden);
   }
 
   private static void collect(Generation generation, FirstKeys keys, Predicate<Key> hidden) {
-    generation.forEach(
-        keys.from().bytes()[0],
-        change -> {
-          if (change.valueLength() >= 0
-              && keys.wants(change.batch(), change.keyAt(), change.keyLength())) {
-            Key key = change.key();
-            if (!hidden.test(key)) {
-              keys.offer(key);
-            }
-          }
-        });
+    generation
+        .index()
+        .forEach(
+            keys.from().bytes()[0],
+            change -> {
+              if (change.valueLength() >= 0
+                  && keys.wants(change.batch(), change.keyAt(), change.keyLength())) {
+                Key key = change.key();
+                if (!hidden.test(key)) {
+                  keys.offer(key);
+                }
+              }
+            });
   }
 
-  private Generation.@Nullable Change recent(Key key) {
-    Generation.Change change = active.find(key);
-    return change != null || checkpointing == null ? change : checkpointing.find(key);
+  private ChangeIndex.@Nullable Change recent(Key key) {
+    ChangeIndex.Change change = active.index().find(key);
+    return change != null || checkpointing == null ? change : checkpointing.index().find(key);
   }
 }

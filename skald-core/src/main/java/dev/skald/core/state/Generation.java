@@ -1,202 +1,62 @@
 package dev.skald.core.state;
 
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The committed batches between two checkpoints, with an index of each key's latest change. The
- * index is two flat arrays that point into the batches, so a row costs the garbage collector
- * nothing.
+ * The committed batches between two checkpoints. They stay packed until a row is looked up, so a
+ * follower does nothing with them until the checkpoint, and does that off the loop.
  */
 final class Generation {
-  // A slot holds, from the top: in use, inserted here, the table, the batch and the change's
-  // offset.
-  private static final long USED = 1L << 63;
-  private static final long INSERTED = 1L << 62;
-  private static final int TABLE_SHIFT = 48;
-  private static final int BATCH_SHIFT = 24;
-  private static final int FIELD = (1 << 24) - 1;
-
-  /** One change, where it lies in its batch. A value's length of -1 deletes. */
-  record Change(byte[] batch, int keyAt, int keyLength, int valueAt, int valueLength) {
-    @Nullable Input value() {
-      return valueLength < 0 ? null : new Input(batch, valueAt, valueAt + valueLength);
-    }
-
-    int compareKey(byte[] other, int from, int length) {
-      return Arrays.compareUnsigned(batch, keyAt, keyAt + keyLength, other, from, from + length);
-    }
-
-    Key key() {
-      return new Key(Arrays.copyOfRange(batch, keyAt, keyAt + keyLength));
-    }
-  }
-
-  private final List<byte[]> batches = new ArrayList<>();
-  private long[] slots;
-  private int[] hashes;
-  private int used;
-  private long batchBytes;
+  private final int expectedRows;
+  private final List<byte[]> packed = new ArrayList<>();
+  private @Nullable ChangeIndex index;
+  private long bytes;
 
   Generation(int expectedRows) {
-    int capacity = Integer.highestOneBit(Math.max(32, expectedRows)) * 4;
-    slots = new long[capacity];
-    hashes = new int[capacity];
+    this.expectedRows = expectedRows;
   }
 
-  int rows() {
-    return used;
+  void add(byte[] batch, int changesLength) {
+    packed.add(batch);
+    bytes += changesLength + 64L;
   }
 
-  /** The memory that it holds, roughly. */
+  /** The memory that its batches hold once unpacked, roughly. */
   long bytes() {
-    return batchBytes + 32L * used;
+    return bytes;
   }
 
-  /** Takes the changes of {@code batch}, which are what is left of {@code in}. */
-  void add(byte[] batch, Input in) {
-    long batchBits = USED | (long) batches.size() << BATCH_SHIFT;
-    batches.add(batch);
-    batchBytes += batch.length + 64L;
-    while (in.remaining() > 0) {
-      int offset = in.position();
-      int operation = in.u8();
-      int keyLength = in.varint();
-      int keyAt = in.skip(keyLength);
-      if (keyLength == 0 || operation > BatchFormat.DELETE) {
-        throw new MalformedException("a batch holds an unknown change");
-      }
-      if (operation != BatchFormat.DELETE) {
-        in.skip(in.varint());
-      }
-      int hash = Key.hash(batch, keyAt, keyLength);
-      long slot = batchBits | (batch[keyAt] & 0xFFL) << TABLE_SHIFT | offset;
-      index(probe(hash, batch, keyAt, keyLength), hash, slot, operation);
-    }
+  /** A guess at the size of the next generation's index. */
+  int rows() {
+    return index == null ? 0 : index.rows();
   }
 
-  private void index(int at, int hash, long slot, int operation) {
-    if (slots[at] == 0) {
-      slots[at] = operation == BatchFormat.INSERT ? slot | INSERTED : slot;
-      hashes[at] = hash;
-      if (++used > slots.length / 2) {
-        grow();
-      }
-    } else if (operation == BatchFormat.DELETE && (slots[at] & INSERTED) != 0) {
-      free(at);
-    } else {
-      slots[at] = slot | (slots[at] & INSERTED);
+  ChangeIndex index() {
+    if (index == null) {
+      index = new ChangeIndex(expectedRows);
     }
+    if (!packed.isEmpty()) {
+      addAll(index, packed);
+      packed.clear();
+    }
+    return index;
   }
 
-  @Nullable Change find(Key key) {
-    long slot = slots[probe(key.hashCode(), key.bytes(), 0, key.bytes().length)];
-    return slot == 0 ? null : change(slot);
+  /** What a checkpoint must save. Nothing may be added afterwards. */
+  Store.Changes changes() {
+    if (index != null) {
+      return index()::forEachInKeyOrder;
+    }
+    List<byte[]> batches = List.copyOf(packed);
+    int rows = (int) (bytes / 1024);
+    return visitor -> addAll(new ChangeIndex(rows), batches).forEachInKeyOrder(visitor);
   }
 
-  /** Visits the latest change of every key of a table, in no order. */
-  void forEach(int table, Consumer<Change> visitor) {
-    for (long slot : slots) {
-      if (slot != 0 && (slot >>> TABLE_SHIFT & 0xFF) == table) {
-        visitor.accept(change(slot));
-      }
-    }
-  }
-
-  /** Safe on any thread, once nothing more is added. */
-  void forEachInKeyOrder(Store.ChangeVisitor visitor) {
-    // Sorts by each key's first five bytes as plain numbers, and then only the ties by whole keys.
-    Change[] changes = new Change[used];
-    long[] order = new long[used];
-    int count = 0;
-    for (long slot : slots) {
-      if (slot != 0) {
-        changes[count] = change(slot);
-        order[count] = prefix(changes[count]) << 24 | count;
-        count++;
-      }
-    }
-    Arrays.sort(order);
-    Change[] sorted = new Change[used];
-    Arrays.setAll(sorted, i -> changes[(int) (order[i] & FIELD)]);
-    int tieStart = 0;
-    for (int i = 1; i <= used; i++) {
-      if (i == used || order[i] >>> 24 != order[tieStart] >>> 24) {
-        Arrays.sort(sorted, tieStart, i, (a, b) -> a.compareKey(b.batch, b.keyAt, b.keyLength));
-        tieStart = i;
-      }
-    }
-    for (Change change : sorted) {
-      visitor.visit(
-          change.batch, change.keyAt, change.keyLength, change.valueAt, change.valueLength);
-    }
-  }
-
-  private static long prefix(Change change) {
-    long prefix = 0;
-    for (int i = 0; i < 5; i++) {
-      prefix = prefix << 8 | (i < change.keyLength ? change.batch[change.keyAt + i] & 0xFF : 0);
-    }
-    return prefix;
-  }
-
-  private Change change(long slot) {
-    byte[] batch = batches.get((int) (slot >>> BATCH_SHIFT) & FIELD);
-    Input in = new Input(batch, (int) slot & FIELD, batch.length);
-    boolean deletes = in.u8() == BatchFormat.DELETE;
-    int keyLength = in.varint();
-    int keyAt = in.skip(keyLength);
-    int valueLength = deletes ? -1 : in.varint();
-    return new Change(batch, keyAt, keyLength, in.position(), valueLength);
-  }
-
-  /** The key's slot, or the free one where it belongs. */
-  private int probe(int hash, byte[] key, int from, int length) {
-    int mask = slots.length - 1;
-    int at = hash & mask;
-    while (slots[at] != 0
-        && (hashes[at] != hash || change(slots[at]).compareKey(key, from, length) != 0)) {
-      at = (at + 1) & mask;
-    }
-    return at;
-  }
-
-  /** Empties a slot, and moves back any later ones that had probed past it. */
-  private void free(int slot) {
-    int mask = slots.length - 1;
-    int hole = slot;
-    for (int at = (hole + 1) & mask; slots[at] != 0; at = (at + 1) & mask) {
-      if (((at - hashes[at]) & mask) >= ((at - hole) & mask)) {
-        slots[hole] = slots[at];
-        hashes[hole] = hashes[at];
-        hole = at;
-      }
-    }
-    slots[hole] = 0;
-    used--;
-  }
-
-  private void grow() {
-    long[] oldSlots = slots;
-    int[] oldHashes = hashes;
-    slots = new long[2 * oldSlots.length];
-    hashes = new int[slots.length];
-    int mask = slots.length - 1;
-    for (int i = 0; i < oldSlots.length; i++) {
-      if (oldSlots[i] != 0) {
-        int at = oldHashes[i] & mask;
-        while (slots[at] != 0) {
-          at = (at + 1) & mask;
-        }
-        slots[at] = oldSlots[i];
-        hashes[at] = oldHashes[i];
-      }
-    }
+  private static ChangeIndex addAll(ChangeIndex index, List<byte[]> batches) {
+    batches.forEach(batch -> index.add(BatchFormat.unpack(batch)));
+    return index;
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Rows {
   /** What a change costs beyond its key and its row's own weight, roughly. */
   private static final int CHANGE_WEIGHT = 24;
+
+  private static final int PAGE = 16_384;
 
   private static final class Slot {
     final Key key;
@@ -124,9 +127,21 @@ public final class Rows {
     return keys(from, from.endOfPrefix(), limit);
   }
 
+  /** Visits every key of a table, in order, a page at a time. */
+  public void forEachKey(Table table, Consumer<Key> visitor) {
+    Key from = Key.of(table.key());
+    Key end = from.endOfPrefix();
+    List<Key> page = keys(from, end, PAGE);
+    page.forEach(visitor);
+    while (page.size() == PAGE) {
+      page = keys(page.getLast().next(), end, PAGE);
+      page.forEach(visitor);
+    }
+  }
+
   /** Closes the open batch, and returns its log entry. {@code time} has certainly passed. */
   public byte[] seal(long time) {
-    Output out = new BatchFormat.Header(batch++, time).writeTo(batchBuffer.clear());
+    Output out = batchBuffer.clear();
     for (Slot slot : open) {
       if (slot.row != null) {
         slot.row.writeTo(rowBuffer.clear());
@@ -139,7 +154,7 @@ public final class Rows {
     sealed.add(open);
     open = new ArrayList<>(open.size());
     weight = 0;
-    return out.toBytes();
+    return BatchFormat.pack(new BatchFormat.Header(batch++, time), out, rowBuffer);
   }
 
   /** The oldest sealed batch is now in the committed state. */

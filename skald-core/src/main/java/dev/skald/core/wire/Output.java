@@ -88,9 +88,11 @@ public final class Output {
     return this;
   }
 
-  private void reserve(int more) {
+  /** Makes room for {@code more} bytes. */
+  public Output reserve(int more) {
     if (more > bytes.length - size) {
       bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
     }
+    return this;
   }
 }
