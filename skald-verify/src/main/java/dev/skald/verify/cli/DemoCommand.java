@@ -20,7 +20,7 @@ public final class DemoCommand extends Checking {
   @Override
   protected Verdict run(PrintStream out) throws IOException {
     out.println("Starting Tidewell, a marketplace, on three Skald nodes with a payment simulator.");
-    ClusterSpec spec = local.spec(3, List.of(), false, List.of("--memory", "512MiB"));
+    ClusterSpec spec = local.spec(3, List.of(), false, List.of()).light();
     Verdict verdict = Trial.run(spec, local.seed(), out, trial -> new Demo(trial, out).run());
     if (verdict == Verdict.PASSED && !spec.keep()) {
       out.println("The nodes are stopped and their files deleted. For a cluster that stays up:");

@@ -6,6 +6,7 @@ import dev.skald.verify.http.Call;
 import dev.skald.verify.http.Reader;
 import dev.skald.verify.http.Target;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ final class RemoteOptions {
       required = true,
       split = ",",
       paramLabel = "URL",
-      description = "The nodes, each as http://HOST:PORT.")
+      description = "The nodes, each as http://HOST:PORT, or https with --authority.")
   private List<URI> nodes = new ArrayList<>();
 
   @Option(
@@ -27,12 +28,21 @@ final class RemoteOptions {
       description = "The clients' token (default: the variable SKALD_TOKEN).")
   private @Nullable String token;
 
+  @Option(
+      names = "--authority",
+      paramLabel = "PEM",
+      description = "The certificate of the cluster's authority.")
+  private @Nullable Path authority;
+
   /** Fails at once if no node answers, or one refuses the token. */
   Target target() {
     if (token == null) {
       throw new IllegalArgumentException("Give --token, or set SKALD_TOKEN");
     }
-    Target target = new Target(nodes, token.strip());
+    Target target =
+        authority == null
+            ? new Target(nodes, token.strip())
+            : Target.secure(nodes, token.strip(), authority);
     try (Reader reader = new Reader(target, 1)) {
       for (int node = 0; node < nodes.size(); node++) {
         Answer answer = reader.send(node, Call.get(Names.customerPath("verify")).timeout(5000));
@@ -44,6 +54,7 @@ final class RemoteOptions {
         }
       }
     }
-    throw new IllegalStateException("No node answers at " + nodes);
+    throw new IllegalStateException(
+        "No node answers at " + nodes + (authority == null ? "" : " with a trusted certificate"));
   }
 }

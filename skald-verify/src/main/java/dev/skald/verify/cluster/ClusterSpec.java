@@ -17,6 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param relayed whether the nodes reach each other through a {@link Network}
  * @param keep whether to leave the folder behind, however the run ends
  * @param initOptions more options for {@code skald init}
+ * @param javaOptions more options for the nodes' and the provider's JVMs
  */
 public record ClusterSpec(
     List<String> launcher,
@@ -26,7 +27,8 @@ public record ClusterSpec(
     List<String> cpus,
     boolean relayed,
     boolean keep,
-    List<String> initOptions) {
+    List<String> initOptions,
+    List<String> javaOptions) {
   private static final int LOWEST_PORT = 15_000;
 
   /** Stays clear of the ports that the kernel gives to outgoing connections. */
@@ -37,6 +39,13 @@ public record ClusterSpec(
         && (cpus.size() != nodes || !cpus.stream().allMatch(list -> list.matches("\\d[\\d,-]*")))) {
       throw new IllegalArgumentException("--cpus needs one list for each node, as in 0-3:4-7:8-11");
     }
+  }
+
+  /** Three small nodes whose JVMs start fast, in place of running fast, to suit two cores. */
+  public ClusterSpec light() {
+    List<String> init = List.of("--memory", "256MiB", "--loops", "1", "--shards", "3");
+    List<String> java = List.of("-XX:TieredStopAtLevel=1");
+    return new ClusterSpec(launcher, parent, 3, port, List.of(), relayed, keep, init, java);
   }
 
   int choosePort() {

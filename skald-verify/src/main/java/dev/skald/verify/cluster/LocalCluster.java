@@ -57,14 +57,14 @@ public final class LocalCluster implements AutoCloseable {
         if (spec.relayed()) {
           relay(nodes.size(), folder.resolve("cluster").resolve(name).resolve("node.toml"));
         }
-        nodes.add(child(name, pin, node));
+        nodes.add(child(name, pin, node, spec));
         disks.add(Path.of(node.path("dataDir").asString()));
         addresses.add(URI.create(node.path("http").asString()));
       }
       target = new Target(addresses, cluster.path("token").asString());
       admin = new Reader(new Target(addresses, cluster.path("adminToken").asString()), 1);
       provider = new ProviderControl(URI.create(cluster.at("/provider/http").asString()));
-      providerProcess = child("provider", List.of(), cluster.path("provider"));
+      providerProcess = child("provider", List.of(), cluster.path("provider"), spec);
       children.forEach(Child::start);
     } catch (IOException | RuntimeException e) {
       stop();
@@ -86,9 +86,10 @@ public final class LocalCluster implements AutoCloseable {
     return JsonMapper.shared().readTree(cluster.resolve("cluster.json"));
   }
 
-  private Child child(String name, List<String> prefix, JsonNode description) {
+  private Child child(String name, List<String> prefix, JsonNode description, ClusterSpec spec) {
     List<String> command = new ArrayList<>(prefix);
     description.path("command").forEach(word -> command.add(word.asString()));
+    command.addAll(prefix.size() + 1, spec.javaOptions());
     Child child = new Child(name, command, folder.resolve(name + ".log"));
     children.add(child);
     return child;

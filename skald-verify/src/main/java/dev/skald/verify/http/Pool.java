@@ -40,14 +40,14 @@ public final class Pool {
   private int open;
   private int connecting;
 
-  public Pool(EventLoop loop, URI server, String token, int limit) {
+  public Pool(EventLoop loop, Target target, URI server, int limit) {
     this.loop = loop;
     this.limit = limit;
     commonHeaders =
         " HTTP/1.1\r\nHost: "
             + server.getAuthority()
             + "\r\nAuthorization: Bearer "
-            + token
+            + target.token()
             + "\r\nContent-Type: application/json\r\nContent-Length: ";
     bootstrap =
         new Bootstrap()
@@ -59,6 +59,14 @@ public final class Pool {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    if (target.tls() != null) {
+                      channel
+                          .pipeline()
+                          .addLast(
+                              target
+                                  .tls()
+                                  .newHandler(channel.alloc(), server.getHost(), server.getPort()));
+                    }
                     channel
                         .pipeline()
                         .addLast(

@@ -22,9 +22,7 @@ public final class Reader implements AutoCloseable {
     for (int i = 0; i < threads; i++) {
       EventLoop loop = loops.next();
       List<Pool> pools =
-          target.nodes().stream()
-              .map(node -> new Pool(loop, node, target.token(), READS_A_LOOP))
-              .toList();
+          target.nodes().stream().map(node -> new Pool(loop, target, node, READS_A_LOOP)).toList();
       lines.add(new Line(loop, pools));
     }
   }

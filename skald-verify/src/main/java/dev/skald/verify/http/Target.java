@@ -1,19 +1,44 @@
 package dev.skald.verify.http;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A cluster as its clients know it. */
-public record Target(List<URI> nodes, String token) {
+/**
+ * A cluster as its clients know it.
+ *
+ * @param tls how to trust the nodes, if their addresses are https
+ */
+public record Target(List<URI> nodes, String token, @Nullable SslContext tls) {
   public Target {
     nodes = List.copyOf(nodes);
     for (URI node : nodes) {
-      if (!"http".equals(node.getScheme()) || node.getHost() == null || node.getPort() < 0) {
-        throw new IllegalArgumentException("An address looks like http://HOST:PORT, not " + node);
+      String scheme = tls == null ? "http" : "https";
+      if (!scheme.equals(node.getScheme()) || node.getHost() == null || node.getPort() < 0) {
+        throw new IllegalArgumentException("Expected " + scheme + "://HOST:PORT, not " + node);
       }
     }
     if (nodes.isEmpty() || !token.matches("[!-~]+")) {
       throw new IllegalArgumentException("A cluster needs an address, and a token without spaces");
+    }
+  }
+
+  public Target(List<URI> nodes, String token) {
+    this(nodes, token, null);
+  }
+
+  /** Nodes whose certificates come from the authority in a PEM file, and name their hosts. */
+  public static Target secure(List<URI> nodes, String token, Path authority) {
+    try {
+      SslContextBuilder tls = SslContextBuilder.forClient().trustManager(authority.toFile());
+      return new Target(nodes, token, tls.endpointIdentificationAlgorithm("HTTPS").build());
+    } catch (IOException e) {
+      throw new UncheckedIOException("Can't trust " + authority, e);
     }
   }
 

@@ -62,7 +62,7 @@ public final class Engine implements AutoCloseable {
       int limit =
           Math.ceilDiv(part == threads ? PROBE_CONNECTIONS : LOAD_CONNECTIONS / threads, nodes);
       List<Pool> pools =
-          target.nodes().stream().map(node -> new Pool(loop, node, target.token(), limit)).toList();
+          target.nodes().stream().map(node -> new Pool(loop, target, node, limit)).toList();
       HistoryWriter history = new HistoryWriter(historyFolder, header, part);
       lanes.add(new Lane(this, loop, pools, history, seeds.nextLong()));
     }

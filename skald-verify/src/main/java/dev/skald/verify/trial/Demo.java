@@ -16,19 +16,24 @@ import java.util.StringJoiner;
 public final class Demo {
   private static final int CUSTOMERS = 1000;
   private static final int ITEMS = 100;
-  private static final int RATE = 200;
+
+  /** Each starts a checkout when its last has ended, so the load suits any machine. */
+  private static final int SHOPPERS = 32;
+
+  private static final int PROBES = 12;
   private static final int VICTIM = 1;
 
   private final Trial trial;
   private final PrintStream out;
   private final Progress progress;
-  private final long began;
+  private long began;
+  private long lastShown;
+  private long endedWhenShown;
 
   public Demo(Trial trial, PrintStream out) {
     this.trial = trial;
     this.out = out;
     progress = trial.engine().progress();
-    began = trial.engine().now();
   }
 
   public Verdict run() {
@@ -45,8 +50,10 @@ public final class Demo {
 
           time  nodes        started  completed   undone  under way  a second\
         """);
-    engine.atRate(RATE, Checkouts.standard(CUSTOMERS, ITEMS));
-    engine.probe(Trial.PROBES, 1000);
+    began = engine.now();
+    lastShown = began;
+    engine.flatOut(SHOPPERS, Checkouts.standard(CUSTOMERS, ITEMS));
+    engine.probe(PROBES, 250);
     show(8);
     out.println("  >> Killing " + victim + " with SIGKILL, in the middle of its checkouts.");
     long killed = engine.now();
@@ -67,7 +74,7 @@ public final class Demo {
     card.figure("checkouts completed", (double) progress.completed(), "");
     card.figure("checkouts undone", (double) progress.compensated(), "");
     card.figure(
-        "charged at the provider, less refunds",
+        "charged to cards, less refunds",
         cluster.provider().summary().path("netAmount").asDouble(),
         "cents");
     card.figure(
@@ -79,9 +86,7 @@ public final class Demo {
 
   private void show(int seconds) {
     for (int i = 0; i < seconds; i++) {
-      long before = trial.engine().now();
-      long endedBefore = progress.ended();
-      Pause.seconds(1);
+      Pause.seconds(1 - (trial.engine().now() - began) % 1_000_000 / 1e6);
       String nodes = nodes();
       long now = trial.engine().now();
       long ended = progress.ended();
@@ -94,7 +99,9 @@ public final class Demo {
           progress.completed(),
           progress.compensated(),
           started - ended,
-          (ended - endedBefore) * 1_000_000 / (now - before));
+          (ended - endedWhenShown) * 1_000_000 / (now - lastShown));
+      lastShown = now;
+      endedWhenShown = ended;
     }
   }
 

@@ -33,6 +33,14 @@ public final class LocalOptions {
       throw new IllegalStateException("Run this through bin/skald, which sets skald.launcher");
     }
     return new ClusterSpec(
-        List.of(launcher), parent.toAbsolutePath(), nodes, port, cpus, relayed, keep, initOptions);
+        List.of(launcher),
+        parent.toAbsolutePath(),
+        nodes,
+        port,
+        cpus,
+        relayed,
+        keep,
+        initOptions,
+        List.of());
   }
 }
