@@ -8,6 +8,7 @@ import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -27,6 +28,9 @@ final class Database implements AutoCloseable {
 
   static final byte[] POSITION_KEY = {OWN_TABLE, 0};
 
+  private static final byte[] JOURNAL_START = {Store.JOURNAL_TABLE};
+  private static final byte[] JOURNAL_END = {Store.JOURNAL_TABLE + 1};
+  private static final byte[] END = {OWN_TABLE};
   private static final int FORMAT = 1;
   private static final int MOST_UNMERGED_FILES = 48;
 
@@ -94,8 +98,22 @@ final class Database implements AutoCloseable {
     return rocks.get(key[0] == Store.JOURNAL_TABLE ? journal : rows, key);
   }
 
+  /** Visits the user's rows. The journal's table lies between the others. */
+  void scanAll(byte[] from, byte[] to, Store.RowVisitor visitor) throws RocksDBException {
+    byte[] start = from;
+    for (byte[] bound : new byte[][] {JOURNAL_START, JOURNAL_END, END}) {
+      byte[] end = Arrays.compareUnsigned(to, bound) < 0 ? to : bound;
+      if (Arrays.compareUnsigned(start, end) < 0) {
+        if (!scan(Arrays.equals(bound, JOURNAL_END) ? journal : rows, start, end, true, visitor)) {
+          return;
+        }
+        start = end;
+      }
+    }
+  }
+
   /**
-   * Visits rows up to but not including {@code to}, and says whether it got there.
+   * Visits one family's rows up to but not including {@code to}, and says whether it got there.
    *
    * @param cache whether the blocks read are worth keeping
    */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -20,9 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LiveDatabase {
   private static final Logger LOG = LoggerFactory.getLogger(LiveDatabase.class);
-  private static final byte[] JOURNAL_START = {Store.JOURNAL_TABLE};
-  private static final byte[] JOURNAL_END = {Store.JOURNAL_TABLE + 1};
-  private static final byte[] END = {Database.OWN_TABLE};
+  private static final long SHORTAGE_RETRY_NANOS = 250_000_000;
 
   private final StoreFolder folder;
   private final RocksSettings settings;
@@ -104,30 +103,30 @@ final class LiveDatabase {
         empty
             || key[0] == Database.OWN_TABLE
             || (key[0] != Store.JOURNAL_TABLE && filter.rulesOut(key));
-    try {
-      return absent ? null : open().get(key);
-    } catch (RocksDBException e) {
-      throw unreadable(e);
+    while (true) {
+      try {
+        return absent ? null : open().get(key);
+      } catch (RocksDBException e) {
+        outwait(e);
+      }
     }
   }
 
   synchronized void scan(byte[] from, byte[] to, Store.RowVisitor visitor) {
-    byte[] start = from;
-    try {
-      // The journal's table lies between the others, in a column family of its own.
-      for (byte[] bound : new byte[][] {JOURNAL_START, JOURNAL_END, END}) {
-        byte[] end = Arrays.compareUnsigned(to, bound) < 0 ? to : bound;
-        if (!empty && Arrays.compareUnsigned(start, end) < 0) {
-          boolean journal = Arrays.equals(bound, JOURNAL_END);
-          Database current = open();
-          if (!current.scan(journal ? current.journal : current.rows, start, end, true, visitor)) {
-            return;
-          }
-          start = end;
-        }
+    byte[][] visited = {null};
+    Store.RowVisitor remembering =
+        (key, value) -> {
+          visited[0] = key;
+          return visitor.visit(key, value);
+        };
+    while (!empty) {
+      try {
+        byte[] last = visited[0];
+        open().scanAll(last == null ? from : Arrays.copyOf(last, last.length + 1), to, remembering);
+        return;
+      } catch (RocksDBException e) {
+        outwait(e);
       }
-    } catch (RocksDBException e) {
-      throw unreadable(e);
     }
   }
 
@@ -204,12 +203,21 @@ final class LiveDatabase {
     return database;
   }
 
-  /** Whatever the cause, a replica that can't read its rows can't go on with them. */
-  private DamagedException unreadable(RocksDBException failure) {
+  /**
+   * Waits out a shortage of files or memory, and throws for any other failed read. A shortage can
+   * strike every node at once, so it must not pass for damage and have replicas discarded.
+   */
+  private void outwait(RocksDBException failure) {
+    String message = String.valueOf(failure.getMessage());
+    if (message.contains("Too many open files") || message.contains("Cannot allocate memory")) {
+      LOG.error("{} can't be read for now, so its loop waits: {}", folder.path, message);
+      LockSupport.parkNanos(SHORTAGE_RETRY_NANOS);
+      return;
+    }
     if (!noteDamage(failure)) {
       damaged = true;
-      LOG.error("{} can't be read: {}", folder.path, failure.getMessage());
+      LOG.error("{} can't be read: {}", folder.path, message);
     }
-    return new DamagedException(folder.path + " can't be read: " + failure.getMessage(), failure);
+    throw new DamagedException(folder.path + " can't be read: " + message, failure);
   }
 }
