@@ -1,0 +1,43 @@
+# Pacing calls to a service
+
+## Problem
+
+When a node dies, nearly every saga stalls, since each touches about five shards. A second later they all reach the
+provider together. It must see no more than 1.5 times its normal rate, yet an honest burst must not be slowed, and
+nobody has told us what normal is. And when the provider itself is slow, sagas that miss their deadline must not each
+cost a charge and a refund.
+
+## What is normal
+
+| option | trouble |
+| --- | --- |
+| A moving average of calls made | Includes the throttling's own effect, and lags after start-up: with a 15 s constant it is at 65% after 15 s of load. |
+| The same, frozen during trouble | Needs to know when the trouble began, which is a second before anyone is told. |
+| The median of the last nine seconds of new calls | Ignores a short stall and the burst after it; follows a real change in 5 s. Chosen. |
+
+The median alone failed the first long outage. After 13 s with no quorum it was zero, so recovery began at the floor
+of 10 calls a second for each shard, sagas waited up to 27 s, and 447 missed their deadline at only 500 checkouts a
+second. The estimate now falls by at most 2% a second. It is stored with the shard, so a new leader has it.
+
+Pacing starts on any change of leader that the node hears of, on surviving shards too, and on a second in which a
+quarter of attempts fail. We considered starting it whenever the window of calls is full, but an ordinary burst does
+that too.
+
+## The livelock
+
+A call's row moves to the marked queue in the batch that precedes its first attempt. With no backlog that is the batch
+which created it, so the mark is free. An unmarked call can be dropped at the deadline.
+
+That is not enough by itself: a provider that fails fast lets every call be marked. So a shard stops making new calls
+while it has too many unsettled ones, which bounds the clean-up after any outage to a constant. Calls that have failed
+six times stop counting, or a few stored 500s would block a shard for a day.
+
+Marks were first to be a flag on the row. An unmarked call could then sit ahead of marked ones with the window full,
+and nothing would move; moving the row removed the case.
+
+## Cluster-wide limits
+
+Each shard takes its range's share of the limit. Sagas hash evenly, so the shares are used evenly, and no coordinator is
+needed. Every attempt waits for a commit, so a deposed leader can't add its own share. One object that makes all the
+calls gets only its shard's share, and a limit below the number of shards is exceeded; leases from a directory would
+mend both, at the price of putting it on the data path.
