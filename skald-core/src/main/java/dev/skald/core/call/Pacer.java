@@ -8,11 +8,16 @@ import java.util.Arrays;
  */
 final class Pacer {
   /** After trouble, calls go at this multiple of the normal rate until the backlog is gone. */
-  private static final double RECOVERY_FACTOR = 1.3;
+  private static final double RECOVERY_FACTOR = 1.35;
 
   private static final double LOWEST_RECOVERY_RATE = 10;
   private static final long RECOVERY_MILLIS = 5000;
   private static final double BURST_SECONDS = 0.05;
+
+  /**
+   * The most that the normal rate falls in a second, so that an outage does not pass for normal.
+   */
+  private static final double DECAY = 0.98;
 
   /** Retries that fail may use this share of the normal rate, plus a trickle. */
   private static final double RETRY_SHARE = 0.2;
@@ -29,7 +34,7 @@ final class Pacer {
   private int asked;
   private int succeeded;
   private int failed;
-  private int normal;
+  private double normal;
 
   private double recoveryRate;
   private long recoveryEnd;
@@ -47,7 +52,7 @@ final class Pacer {
   }
 
   int normal() {
-    return normal;
+    return (int) normal;
   }
 
   boolean recovering() {
@@ -79,7 +84,7 @@ final class Pacer {
     demand[second++ % demand.length] = asked;
     int[] sorted = demand.clone();
     Arrays.sort(sorted);
-    normal = sorted[sorted.length / 2];
+    normal = Math.max(sorted[sorted.length / 2], DECAY * normal);
     if (failed >= 5 && failed > succeeded / 3) {
       trouble(now);
     }

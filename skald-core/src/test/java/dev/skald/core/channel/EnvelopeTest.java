@@ -1,0 +1,53 @@
+package dev.skald.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.core.model.SagaModel;
+import dev.skald.core.routing.Address;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class EnvelopeTest {
+  private static byte[] encode(Envelope envelope) {
+    Output out = new Output(8);
+    envelope.writeTo(out);
+    return out.toBytes();
+  }
+
+  @Property(tries = 200)
+  void everyKindReadsBackAndNoPrefixOfItDoes(@ForAll long nonce, @ForAll byte[] body) {
+    Address from = new Address("wallet", "zoë");
+    Address to = new Address("checkout", Long.toString(nonce));
+    StepKey key = new StepKey(nonce, body.length);
+    for (Envelope envelope :
+        List.of(
+            new Envelope.Event(from, to, "track", body, true, body),
+            new Envelope.Step(from, to, key, "debit", body),
+            new Envelope.Undo(from, to, key),
+            new Envelope.Release(to.hash(), key),
+            new Envelope.StepReply(to, key, Envelope.StepReply.Kind.APPLIED, "debit", body),
+            new Envelope.Start(
+                from,
+                to,
+                new SagaModel.Terms(2, (int) nonce, 30_000, true),
+                body,
+                new ReplyTo(from, "paid", body)),
+            new Envelope.Crowded(from.hash(), to))) {
+      byte[] bytes = encode(envelope);
+      assertThat(Envelope.read(new Input(bytes))).usingRecursiveComparison().isEqualTo(envelope);
+      Input cut = new Input(bytes, 0, Math.floorMod(nonce, bytes.length));
+      assertThatThrownBy(() -> Envelope.read(cut)).isInstanceOf(MalformedException.class);
+    }
+  }
+
+  @Test
+  void anAddressKeepsItsStoredHash() {
+    assertThat(new Address("wallet", "c1").hash()).isEqualTo(1021859753);
+  }
+}

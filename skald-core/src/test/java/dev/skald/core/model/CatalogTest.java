@@ -1,0 +1,75 @@
+package dev.skald.core.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Named;
+import dev.skald.api.ObjectType;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import dev.skald.core.json.Json;
+import org.junit.jupiter.api.Test;
+
+class CatalogTest {
+  record Counter(long count) {
+    @Exposed
+    @Named("bump")
+    record Add() implements Event<Counter> {
+      @Override
+      public Counter apply(Counter counter, Turn<Counter> turn) {
+        return new Counter(counter.count + 1);
+      }
+    }
+  }
+
+  record Leaky(long count) {
+    @Exposed
+    record Take() implements Step<Leaky> {
+      @Override
+      public Leaky apply(Leaky state, Turn<Leaky> turn) {
+        return state;
+      }
+
+      @Override
+      public Leaky undo(Leaky state, Turn<Leaky> turn) {
+        return state;
+      }
+    }
+  }
+
+  record OldCounter(String text) {}
+
+  private static final App APP = App.named("test").object("counter", new Counter(0));
+
+  @Test
+  void findsNestedMessagesByStoredName() {
+    assertThat(new Catalog(APP).object("counter").handler("bump").type())
+        .isEqualTo(Counter.Add.class);
+  }
+
+  @Test
+  void aStepCanNotBeOpenedToClients() {
+    assertThatThrownBy(() -> new Catalog(APP.object("leaky", new Leaky(0))))
+        .hasMessageContaining("can't be @Exposed");
+  }
+
+  @Test
+  void aNameIsDeclaredOnce() {
+    assertThatThrownBy(() -> new Catalog(APP.object("counter", new OldCounter(""))))
+        .hasMessageContaining("declared twice");
+  }
+
+  @Test
+  void olderStateIsMigratedAndNewerStateIsRefused() {
+    ObjectType<Counter> type =
+        ObjectType.of("counter", new Counter(0))
+            .withMigration(OldCounter.class, old -> new Counter(Long.parseLong(old.text())));
+    ObjectModel model = new Catalog(App.named("test").object(type)).object("counter");
+    assertThat(model.read(0, Json.write(new OldCounter("7")))).isEqualTo(new Counter(7));
+    assertThatThrownBy(() -> model.read(2, Json.write(new Counter(7))))
+        .hasMessageContaining("2 migrations");
+  }
+}

@@ -1,0 +1,92 @@
+package dev.skald.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A store in a map, whose checkpoints finish when the test says. */
+final class MapStore implements Store {
+  final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  int deletesSeen;
+  private Position position = Position.NONE;
+  private Runnable pending = () -> {};
+
+  void finishCheckpoint() {
+    Runnable finishing = pending;
+    pending = () -> {};
+    finishing.run();
+  }
+
+  @Override
+  public Position position() {
+    return position;
+  }
+
+  @Override
+  public byte[] get(byte[] key) {
+    return rows.get(key);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, RowVisitor visitor) {
+    for (Map.Entry<byte[], byte[]> row : rows.subMap(from, to).entrySet()) {
+      if (!visitor.visit(row.getKey(), row.getValue())) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void checkpoint(Changes changes, Position at, long time, Runnable done) {
+    pending =
+        () -> {
+          List<byte[]> keys = new ArrayList<>();
+          changes.forEachInKeyOrder(
+              (bytes, keyAt, keyLength, valueAt, valueLength) -> {
+                keys.add(Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength));
+                if (valueLength < 0) {
+                  deletesSeen++;
+                  rows.remove(keys.getLast());
+                } else {
+                  rows.put(
+                      keys.getLast(), Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength));
+                }
+              });
+          assertThat(keys).isSortedAccordingTo(Arrays::compareUnsigned);
+          position = at;
+          done.run();
+        };
+  }
+
+  @Override
+  public void export(Consumer<Export> done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Import beginImport(List<Part> parts) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void discard(Runnable done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean damaged() {
+    return false;
+  }
+
+  @Override
+  public String trouble() {
+    return null;
+  }
+}

@@ -1,0 +1,136 @@
+package dev.skald.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.core.port.Position;
+import dev.skald.core.wire.Output;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class RowsTest {
+  private final MapStore store = new MapStore();
+  private final CommittedState state = new CommittedState(store);
+  private final Rows rows = new Rows(state);
+
+  private byte[] commit() {
+    byte[] batch = rows.seal(0);
+    state.apply(new Position(1, state.applied() + 1), batch);
+    rows.committed();
+    return batch;
+  }
+
+  private static Key key(int number) {
+    return Key.of(Table.OBJECT.key().i32(number % 7).i32(number));
+  }
+
+  @Property(tries = 200)
+  void theLayersReadAsOneSortedMapAndAFollowerSavesTheSame(@ForAll long seed) {
+    RowsTest leader = new RowsTest();
+    RowsTest follower = new RowsTest();
+    Random random = new Random(seed);
+    TreeMap<Key, byte[]> model = new TreeMap<>();
+    for (int i = 0; i < 2000; i++) {
+      Key key = key(random.nextInt(300));
+      int choice = random.nextInt(100);
+      if (choice < 45) {
+        Row.Raw row = new Row.Raw(new Output(8).varint(i).toBytes());
+        if (model.put(key, row.bytes()) == null && random.nextBoolean()) {
+          leader.rows.insert(key, row);
+        } else {
+          leader.rows.put(key, row);
+        }
+      } else if (choice < 80) {
+        model.remove(key);
+        leader.rows.delete(key);
+      } else if (choice < 90) {
+        byte[] batch = leader.commit();
+        follower.state.apply(new Position(1, leader.state.applied()), batch);
+      } else if (choice < 94) {
+        (random.nextBoolean() ? leader : follower).state.checkpoint(index -> {});
+      } else if (choice < 97) {
+        (random.nextBoolean() ? leader : follower).store.finishCheckpoint();
+      } else {
+        int limit = 1 + random.nextInt(40);
+        assertThat(leader.rows.keys(key, Key.of(Table.OBJECT.key()).endOfPrefix(), limit))
+            .isEqualTo(model.tailMap(key).keySet().stream().limit(limit).toList());
+      }
+      Key probe = key(random.nextInt(300));
+      Row.Raw found = leader.rows.get(probe, Row.Raw::read);
+      assertThat(found == null ? null : found.bytes()).isEqualTo(model.get(probe));
+    }
+    byte[] last = leader.commit();
+    follower.state.apply(new Position(1, leader.state.applied()), last);
+    for (RowsTest replica : List.of(leader, follower)) {
+      replica.store.finishCheckpoint();
+      replica.state.checkpoint(index -> {});
+      replica.store.finishCheckpoint();
+      assertThat(replica.store.rows).hasSize(model.size() + 1);
+      model.forEach((key, value) -> assertThat(replica.store.get(key.bytes())).isEqualTo(value));
+    }
+  }
+
+  @Test
+  void aRowThatDiesBeforeTheCheckpointNeverReachesTheStore() {
+    rows.insert(key(1), Row.Raw.EMPTY);
+    commit();
+    rows.delete(key(1));
+    commit();
+    state.checkpoint(index -> {});
+    store.finishCheckpoint();
+    assertThat(store.get(key(1).bytes())).isNull();
+    assertThat(store.deletesSeen).isZero();
+  }
+
+  @Test
+  void aBatchMustFollowItsPredecessor() {
+    byte[] first = commit();
+    assertThatThrownBy(() -> state.apply(new Position(2, 2), first))
+        .hasMessageContaining("does not follow");
+  }
+
+  @Test
+  void aNewerFormatIsRefusedByName() {
+    byte[] batch = rows.seal(0);
+    batch[0]++;
+    assertThatThrownBy(() -> state.apply(new Position(1, 1), batch))
+        .hasMessageContaining("newer release");
+  }
+
+  @Property(tries = 200)
+  void aDueQueueGivesEveryKeyInOrderThroughASmallWindow(@ForAll long seed) {
+    RowsTest shard = new RowsTest();
+    Random random = new Random(seed);
+    DueQueue queue = new DueQueue(shard.rows, Table.SAGA_TIMER.key(), 4);
+    TreeSet<Key> waiting = new TreeSet<>();
+    for (int i = 0; i < 500; i++) {
+      Key key = Key.of(queue.key(random.nextInt(50)).i32(i));
+      switch (random.nextInt(7)) {
+        case 0, 1, 2 -> {
+          queue.add(key, Row.Raw.EMPTY);
+          waiting.add(key);
+        }
+        case 3 -> queue.addTaken(key, Row.Raw.EMPTY);
+        case 4 -> {
+          shard.commit();
+          shard.store.finishCheckpoint();
+          shard.state.checkpoint(index -> {});
+        }
+        default -> {
+          Key gone = random.nextBoolean() ? waiting.ceiling(key) : queue.firstDue(50);
+          if (gone != null) {
+            queue.remove(gone);
+            waiting.remove(gone);
+          }
+        }
+      }
+      assertThat(queue.firstDue(50)).isEqualTo(waiting.isEmpty() ? null : waiting.first());
+      assertThat(queue.firstDue(queue.nextDue() - 1)).isNull();
+    }
+  }
+}
