@@ -2,8 +2,10 @@ package dev.skald.node;
 
 import dev.skald.api.App;
 import dev.skald.core.host.Host;
+import dev.skald.core.host.Worker;
 import dev.skald.core.port.Observer;
 import dev.skald.node.api.Api;
+import dev.skald.node.api.Core;
 import dev.skald.node.api.Guard;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
@@ -90,9 +92,7 @@ final class Node {
     server =
         new HttpServer(
             reactors,
-            r ->
-                new Api(
-                    r, host.worker(r.index())::submit, views, topology, guard, metrics.requests()),
+            r -> new Api(r, coreOn(r), views, topology, guard, metrics.requests()),
             clientTls,
             HttpServer.Limits.of(http.maxConnections(), config.httpMemory()));
 
@@ -150,6 +150,11 @@ final class Node {
         config.retainedLog());
   }
 
+  private Core coreOn(Reactor loop) {
+    Worker worker = host.worker(loop.index());
+    return (requests, done) -> loop.guarded(() -> worker.submit(requests, done));
+  }
+
   private URI listen(Transport transport) {
     String what = "peers on " + config.peer().listen();
     try {
@@ -166,10 +171,11 @@ final class Node {
     }
   }
 
+  /** Its thread is the one that keeps the process alive until the node is closed. */
   private ScheduledExecutorService keepHouse(Instant certificateEnd) {
     ScheduledExecutorService chores =
         Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("skald-chores").daemon().factory());
+            Thread.ofPlatform().name("skald-chores").daemon(false).factory());
     chores.scheduleWithFixedDelay(guard.clients()::reload, 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(guard.admins()::reload, 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(

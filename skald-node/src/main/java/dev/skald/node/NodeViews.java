@@ -124,14 +124,14 @@ final class NodeViews implements Views {
 
   @Override
   public Answer routes() {
-    ObjectNode view = object().put("self", members.get(self).http().toString());
+    ObjectNode view = object().put("self", url(members.get(self)));
     ArrayNode shards = view.putArray("shards");
     for (ShardSpec shard : topology.shards()) {
       shards
           .addObject()
           .put("start", shard.id())
           .put("end", shard.end())
-          .put("leader", leader(shard).map(m -> m.http().toString()).orElse(null));
+          .put("leader", leader(shard).map(this::url).orElse(null));
     }
     return Answer.json(view);
   }
@@ -205,8 +205,12 @@ final class NodeViews implements Views {
     return object()
         .put("name", name(number))
         .put("node", number)
-        .put("http", members.get(number).http().toString())
+        .put("http", url(members.get(number)))
         .put("reachable", reachable);
+  }
+
+  private String url(Member member) {
+    return (member.http().getPort() == 0 ? node.uri : member.http()).toString();
   }
 
   private String name(int number) {

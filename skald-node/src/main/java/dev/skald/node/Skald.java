@@ -106,7 +106,7 @@ public final class Skald implements AutoCloseable {
     return node.healthy();
   }
 
-  /** Blocks until another thread has closed it. The node's own threads keep no process alive. */
+  /** Blocks until another thread has closed it. */
   public void awaitClose() {
     closed.join();
   }

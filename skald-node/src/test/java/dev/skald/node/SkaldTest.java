@@ -88,6 +88,8 @@ public class SkaldTest {
   void anEmbeddedNodeKeepsItsDataAndTakesUpNewTokens() throws Exception {
     try (Skald first = Skald.embedded(APP, dir, 0)) {
       assertThat(add(first, "a", 5)).isEqualTo(200);
+      assertThat(get(first, "/v1/routes").findValuesAsString("leader"))
+          .containsOnly(first.uri().toString());
       assertThatThrownBy(() -> Skald.embedded(APP, dir, 0)).isInstanceOf(StorageException.class);
     }
     try (ServerSocket taken = new ServerSocket(0, 1, LOOPBACK)) {
@@ -99,6 +101,38 @@ public class SkaldTest {
       Files.writeString(dir.resolve("n1/admin.tokens"), "a-new-token-0123456789");
       eventually(() -> assertThat(again.adminToken()).isEqualTo("a-new-token-0123456789"));
       assertThat(get(again, "/v1/objects/counter/a").at("/state/count").intValue()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void noMangledBatchTroublesTheNode() throws Exception {
+    Skald node = start(ClusterSetup.onLoopback(1, TestLoops.freePorts())).getFirst();
+    String batch =
+        """
+        [{"type":"counter","key":"k","handler":"add","idempotencyKey":"i","after":"j",
+          "body":{"amount":1}}]""";
+    List<String> odd =
+        List.of(
+            "\\ud800",
+            "\\u0000",
+            "\\",
+            "\"",
+            "é",
+            "😀",
+            "}",
+            "[",
+            ",",
+            "1e999",
+            "x".repeat(70_000));
+    for (int at = 0; at < batch.length(); at++) {
+      for (String insert : odd) {
+        String mangled = new StringBuilder(batch).insert(at, insert).toString();
+        HttpResponse<String> response = send(node, "POST", "/v1/batch", mangled);
+        assertThat(Json.mapper().readTree(response.body()).findValues("status"))
+            .as("%.200s", mangled)
+            .isNotEmpty()
+            .allMatch(status -> status.intValue() < 500);
+      }
     }
   }
 

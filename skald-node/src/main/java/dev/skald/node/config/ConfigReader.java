@@ -28,18 +28,23 @@ final class ConfigReader {
 
   static NodeConfig read(String text, Path file) {
     try {
+      if (text.isBlank()) {
+        throw new ConfigException("the file is empty");
+      }
       Table root = new Table(TomlMapper.shared().readTree(text), "");
       return new ConfigReader(file.toAbsolutePath()).config(root);
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
-      throw new ConfigException(file + line + ": not valid TOML: " + e.getOriginalMessage(), e);
+      String hint = text.contains("\u00A0") ? " (the file has a no-break space)" : "";
+      throw new ConfigException(
+          file + line + ": not valid TOML: " + e.getOriginalMessage() + hint, e);
     } catch (ConfigException e) {
       throw new ConfigException(file + ": " + e.getMessage(), e);
     }
   }
 
   private NodeConfig config(Table root) {
-    if (root.has("version") && root.number("version", 0, Integer.MAX_VALUE) != VERSION) {
+    if (root.has("version") && root.number("version", 1, 1000) != VERSION) {
       throw root.wrong("version", "must be " + VERSION + " for this release");
     }
     root.allowing(

@@ -110,13 +110,15 @@ public record NodeConfig(
     return ConfigReader.openFiles(30);
   }
 
-  /** This configuration, serving clients on another port. */
+  /** This one-node configuration, serving clients on another port, or on any free one if 0. */
   public NodeConfig withHttpPort(int port) {
     Endpoint listen = new Endpoint(http.listen.host(), port);
+    Member self = nodes.get(node);
+    URI url = URI.create(self.http().getScheme() + "://" + listen);
     return new NodeConfig(
         cluster,
         node,
-        nodes,
+        List.of(new Member(self.name(), self.peer(), url)),
         shards,
         data,
         loops,

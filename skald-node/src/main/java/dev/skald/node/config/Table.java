@@ -90,7 +90,9 @@ final class Table {
   int number(String key, int min, int max) {
     JsonNode value = required(key);
     if (!value.isInt() || value.intValue() < min || value.intValue() > max) {
-      throw wrong(key, "must be a whole number from " + min + " to " + max + ", not " + value);
+      throw wrong(
+          key,
+          "must be a whole number from " + min + " to " + max + " without quotes, not " + value);
     }
     return value.intValue();
   }

@@ -29,12 +29,15 @@ import io.netty.util.AsciiString;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One request and its answer. A rejected request is answered at once and its body is discarded. The
  * exchange ends when the body has been read and the answer written.
  */
 final class Exchange {
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
   private static final AsciiString JSON = AsciiString.cached("application/json");
   private static final AsciiString PROBLEM = AsciiString.cached("application/problem+json");
   private static final HttpHeadersFactory HEADERS =
@@ -108,6 +111,9 @@ final class Exchange {
     } catch (Rejection rejection) {
       keepAlive &= !asksFirst; // Its body may or may not follow.
       reject(rejection);
+    } catch (RuntimeException e) {
+      keepAlive = false;
+      reject(unexpected(e));
     }
   }
 
@@ -124,7 +130,7 @@ final class Exchange {
     if (received && route != null) {
       Router.Action action = route.action();
       route = null;
-      desk.loop.guarded(() -> run(action));
+      run(action);
     } else if (written && (received || !keepAlive)) {
       end();
     }
@@ -203,7 +209,15 @@ final class Exchange {
       action.run(whole, this::answer);
     } catch (Rejection rejection) {
       reject(rejection);
+    } catch (RuntimeException e) {
+      reject(unexpected(e));
     }
+  }
+
+  /** A bug in a route must not let one request stop the node. */
+  private static Rejection unexpected(RuntimeException e) {
+    LOG.error("A request met a bug in Skald; please report it", e);
+    return new Rejection(500, "The node could not read this request; see its log");
   }
 
   private void reject(Rejection rejection) {

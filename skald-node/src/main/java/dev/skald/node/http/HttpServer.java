@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** Serves HTTP/1.1 and HTTP/2, dealing connections to the loops in turn. */
 public final class HttpServer {
   /**
+   * What clients may take, all together.
+   *
    * @param memory the bytes of requests and answers that may be under way
    * @param transferSeconds how long a client may take to send a body, or to read an answer
    */

@@ -11,6 +11,8 @@ public interface Router {
   }
 
   /**
+   * What to do with a request.
+   *
    * @param authenticated whether the client has proved itself, which earns it more room
    */
   record Route(int maxBody, boolean authenticated, Action action) {}

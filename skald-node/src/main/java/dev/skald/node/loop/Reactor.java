@@ -64,6 +64,8 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private boolean moreWork = true;
 
   /**
+   * A loop that has yet to start.
+   *
    * @param fatal takes whatever a task or the job throws. A node halts there.
    */
   public Reactor(int index, Consumer<Throwable> fatal) {

@@ -79,7 +79,7 @@ final class Outbound extends ChannelInboundHandlerAdapter {
     connecting.addListener(
         done -> {
           if (!done.isSuccess()) {
-            link.port.loop.execute(() -> fail(String.valueOf(done.cause().getMessage())));
+            link.port.loop.execute(() -> fail(describe(done.cause())));
           }
         });
   }
@@ -120,7 +120,12 @@ final class Outbound extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    fail(String.valueOf(cause.getMessage()));
+    fail(describe(cause));
+  }
+
+  /** Without the name of the system call that Netty puts first. */
+  private static String describe(Throwable cause) {
+    return String.valueOf(cause.getMessage()).replaceFirst("^\\w+\\(\\.\\.\\)[^:]*: ", "");
   }
 
   private void fail(String reason) {
