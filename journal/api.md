@@ -3,7 +3,7 @@
 ## Problem
 
 Every system we studied leaves the undo to the user's discipline: a `catch` block, a list of compensations, a failure
-route. Temporal's own guide registers the undo after the call, which misses a call that timed out but succeeded. We
+route. Temporal's own Javadoc registers the undo after the call, which misses a call that timed out but succeeded. We
 wanted the compiler to ask for the undo, and no rules about determinism.
 
 ## Options
@@ -14,7 +14,7 @@ wanted the compiler to ask for the undo, and no rules about determinism.
 | Annotated classes with generated stubs (Orleans, Akka) | Familiar. | A processor or proxies; nothing ties an undo to its step. |
 | A message is a record with its handler, and a saga is a declared plan | The undo is an abstract method. Progress is data, so a waiting saga is one row. | No loops in a plan. |
 
-We took the third, and wrote Tidewell against it before any runtime existed. Its checkout plan is nine lines.
+We took the third, and wrote Tidewell against it before any runtime existed. Its checkout plan is about ten lines.
 
 ## What changed from the first sketch
 

@@ -37,5 +37,5 @@ loop does enough else to evict the index from the cache, so each probe missed. T
 checkpoint takes a fraction of that, and is off the loop. A follower that takes over pays it once, for at most two
 generations.
 
-A checkout is 3.7 KB of changes, mostly repeated names. LZ4 costs under 2% of CPU and shrinks the log, the wire and
+A checkout is 3.7 KB of changes, mostly repeated names. LZ4 costs about 3% of CPU and shrinks the log, the wire and
 followers' memory.
