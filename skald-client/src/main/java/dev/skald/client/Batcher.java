@@ -64,8 +64,10 @@ final class Batcher {
           .attempt(batch.node, batch.request())
           .thenAccept(answer -> answered(batch, batch.split(answer)));
     }
-    budget.giveBack(settled.size(), settled.stream().mapToInt(Call::size).sum());
-    settled.forEach(Call::complete);
+    if (!settled.isEmpty()) {
+      int bytes = settled.stream().mapToInt(Call::size).sum();
+      budget.finish(settled.size(), bytes, () -> settled.forEach(Call::complete));
+    }
   }
 
   private void gather(int node, List<Batch> batches, List<Call> settled) {

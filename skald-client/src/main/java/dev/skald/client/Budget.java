@@ -9,6 +9,7 @@ final class Budget {
 
   private final ClientOptions options;
   private long used;
+  private int unfinished;
   private boolean closed;
 
   Budget(ClientOptions options) {
@@ -27,14 +28,19 @@ final class Budget {
       throw new IllegalStateException("The client is closed");
     }
     used += bytes + OVERHEAD;
+    unfinished++;
   }
 
-  void giveBack(int requests, int bytes) {
-    if (requests > 0) {
-      synchronized (this) {
-        used -= bytes + (long) requests * OVERHEAD;
-        notifyAll();
-      }
+  /** Frees the room first, since the continuations that {@code complete} runs may need it. */
+  void finish(int requests, int bytes, Runnable complete) {
+    synchronized (this) {
+      used -= bytes + (long) requests * OVERHEAD;
+      notifyAll();
+    }
+    complete.run();
+    synchronized (this) {
+      unfinished -= requests;
+      notifyAll();
     }
   }
 
@@ -44,7 +50,7 @@ final class Budget {
     notifyAll();
     long deadline = System.nanoTime() + options.timeout().plus(options.attemptTimeout()).toNanos();
     boolean timeLeft = true;
-    while (used > 0 && timeLeft) {
+    while (unfinished > 0 && timeLeft) {
       timeLeft = await(deadline);
     }
   }

@@ -82,8 +82,10 @@ final class Requests {
   private <T> CompletableFuture<T> charged(HttpCall call, Supplier<CompletableFuture<T>> work) {
     budget.take(call.body().length);
     CompletableFuture<T> running = work.get();
-    // A copy, because cancelling a dependent stage would skip its action.
-    return running.whenComplete((value, failure) -> budget.giveBack(1, call.body().length)).copy();
+    CompletableFuture<Void> freed = new CompletableFuture<>();
+    running.whenComplete(
+        (value, failure) -> budget.finish(1, call.body().length, () -> freed.complete(null)));
+    return freed.thenCompose(unused -> running);
   }
 
   private CompletableFuture<JsonNode> sendBrief(HttpCall call) {

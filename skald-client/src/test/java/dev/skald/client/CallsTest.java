@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -288,6 +289,18 @@ class CallsTest {
       assertThatThrownBy(second::join).hasMessageContaining("An earlier call to notebook/a");
     }
     assertThat(cluster.numbers("a")).isEmpty();
+  }
+
+  @Test
+  void closeWaitsForAnswersAndTheirContinuations() {
+    List<CompletableFuture<Integer>> calls;
+    try (SkaldClient client = connect()) {
+      calls =
+          IntStream.range(0, 3000)
+              .mapToObj(i -> client.async().call(new Append(i), "k" + i).thenApply(n -> n + 1))
+              .toList();
+    }
+    assertThat(calls.reversed()).allMatch(call -> call.getNow(0) == 2);
   }
 
   @Test
