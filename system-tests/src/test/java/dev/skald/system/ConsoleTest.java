@@ -1,0 +1,221 @@
+package dev.skald.system;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static dev.skald.tidewell.Checkout.SAGA;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import com.microsoft.playwright.Browser;
+import com.microsoft.playwright.BrowserType;
+import com.microsoft.playwright.Dialog;
+import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Playwright;
+import com.microsoft.playwright.assertions.PlaywrightAssertions;
+import dev.skald.api.Refusal;
+import dev.skald.tidewell.Stock;
+import dev.skald.tidewell.Wallet;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The console in Chromium, on a real cluster. */
+@Timeout(300)
+class ConsoleTest {
+  private static final Duration WAIT = Duration.ofMinutes(1);
+  private static final String MARKUP = "<img src=x onerror=alert(1)>/\"'&#";
+
+  @TempDir static Path dir;
+  private static Shop shop;
+  private static Playwright playwright;
+  private static Browser browser;
+
+  private final List<String> problems = new ArrayList<>();
+  private Page page;
+
+  @BeforeAll
+  static void up() throws Exception {
+    Path chromium = findChromium();
+    playwright =
+        Playwright.create(
+            new Playwright.CreateOptions().setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1")));
+    browser =
+        playwright
+            .chromium()
+            .launch(
+                new BrowserType.LaunchOptions()
+                    .setExecutablePath(chromium)
+                    .setArgs(
+                        List.of(
+                            "--disable-gpu", "--disable-quic", "--disable-background-networking")));
+    PlaywrightAssertions.setDefaultAssertionTimeout((double) WAIT.toMillis());
+    shop = Shop.up(dir);
+    shop.client().send(new Stock.Restock(10), MARKUP);
+  }
+
+  private static Path findChromium() {
+    String skipped = "SKIPPED: the console's browser tests need chromium on the PATH";
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .map(folder -> Path.of(folder, "chromium"))
+        .filter(Files::isExecutable)
+        .findFirst()
+        .orElseGet(
+            () -> {
+              System.err.println(skipped);
+              return abort(skipped);
+            });
+  }
+
+  @AfterAll
+  static void down() {
+    if (shop != null) {
+      shop.close();
+    }
+    if (playwright != null) {
+      playwright.close();
+    }
+  }
+
+  @BeforeEach
+  void open() {
+    page = browser.newPage();
+    page.onPageError(problems::add);
+    page.onConsoleMessage(
+        message -> {
+          if (message.type().equals("error") && !message.text().startsWith("Failed to load")) {
+            problems.add(message.text());
+          }
+        });
+    page.navigate(shop.cluster().description().at("/nodes/0/http").asString() + "/console");
+  }
+
+  @AfterEach
+  void noScriptFailedAndNoTextBecameMarkup() {
+    assertThat(page.locator("main img")).hasCount(0);
+    page.close();
+    assertThat(problems).isEmpty();
+  }
+
+  private void signIn(String tokenField) {
+    page.getByLabel("Admin token").fill(shop.cluster().description().path(tokenField).asString());
+    page.keyboard().press("Enter");
+  }
+
+  private void find(String type, String key) {
+    page.locator("#find-type").selectOption(type);
+    page.locator("#find-key").fill(key);
+    page.keyboard().press("Enter");
+  }
+
+  private Locator part(String selector, String text) {
+    return page.locator(selector, new Page.LocatorOptions().setHasText(text));
+  }
+
+  @Test
+  void onlyTheAdminTokenOpensIt() {
+    signIn("token");
+    assertThat(page.locator("#sign-in-problem")).containsText("not an admin token");
+    signIn("adminToken");
+    assertThat(part(".tile", "Healthy nodes")).containsText("12 of 12 shards");
+    page.getByText("Sign out", new Page.GetByTextOptions().setExact(true)).click();
+    assertThat(page.getByLabel("Admin token")).isVisible();
+    assertThat(page.evaluate("sessionStorage.getItem('skald.token')")).isNull();
+  }
+
+  @Test
+  void theBrowserRefusesMarkupFromAnyScript() {
+    assertThatThrownBy(() -> page.evaluate("document.body.innerHTML = '<b>x</b>'"))
+        .hasMessageContaining("TrustedHTML");
+    problems.clear();
+  }
+
+  @Test
+  void loadShowsAsRatesAndHotObjects() throws Exception {
+    AtomicBoolean loading = new AtomicBoolean(true);
+    Runnable load =
+        () -> {
+          while (loading.get()) {
+            Stream.generate(() -> shop.client().async().send(new Wallet.Deposit(1), MARKUP))
+                .limit(50)
+                .toList()
+                .forEach(CompletableFuture::join);
+          }
+        };
+    CompletableFuture<Void> sender = CompletableFuture.runAsync(load);
+    try {
+      signIn("adminToken");
+      assertThat(part(".tile", "Turns/s").locator("strong")).hasText(Pattern.compile("^[1-9]"));
+      assertThat(part(".tile", "Latency").locator("strong")).hasText(Pattern.compile("\\d m?s$"));
+      part(".card", "Hot objects").getByText("wallet/" + MARKUP).click();
+      assertThat(page.locator("h1")).hasText("wallet/" + MARKUP);
+    } finally {
+      loading.set(false);
+      sender.join();
+    }
+  }
+
+  @Test
+  void anObjectShowsExactNumbersAndPagesOfItsJournal() throws Refusal {
+    shop.client().send(new Wallet.Deposit(9_007_199_254_740_993L), "rich");
+    for (int i = 0; i < 26; i++) {
+      shop.client().send(new Wallet.Deposit(0), "rich");
+    }
+    signIn("adminToken");
+    find("wallet", "rich");
+    assertThat(page.locator("pre")).containsText("\"balance\": 9007199254740993");
+    assertThat(page.locator("tbody tr")).hasCount(25);
+    page.getByText("Older").click();
+    assertThat(page.locator("tbody tr")).hasCount(2);
+    assertThat(page.locator("tbody tr").last()).containsText("9007199254740993");
+  }
+
+  @Test
+  void aStalledSagaIsCancelledAndItsTimelineShowsTheUndos() throws Exception {
+    shop.setProviderFailing(true);
+    shop.client().start(SAGA, MARKUP, Shop.cart(MARKUP, "GB"));
+    signIn("adminToken");
+    part("nav a", "Running sagas").click();
+    assertThat(part("tr", "checkout/" + MARKUP)).containsText("charge");
+    part("nav a", "Stalled").click();
+    Locator row = part("tr", "checkout/" + MARKUP);
+    assertThat(row).containsText("500");
+    row.getByText("Retry").click();
+    assertThat(page.locator("#toast")).containsText("Trying checkout/" + MARKUP);
+    page.onceDialog(Dialog::accept);
+    row.getByText("Cancel").click();
+    assertThat(page.locator("#toast")).containsText("is compensating");
+    row.locator("a").click();
+    shop.setProviderFailing(false);
+    assertThat(page.locator(".timeline li").last()).containsText("Everything is undone");
+    assertThat(part(".timeline li", "stock/" + MARKUP))
+        .containsText(new String[] {"applied", "undone"});
+  }
+
+  @Test
+  void aDeadNodeShowsAndThenReturns() throws IOException {
+    signIn("adminToken");
+    part("nav a", "Shards").click();
+    assertThat(page.getByText("n3 leader").first()).isVisible();
+    shop.cluster().kill("n3");
+    assertThat(page.getByText("n3 unreachable")).hasCount(12);
+    Cli.succeed("up", "--dir", dir);
+    assertThat(page.getByText("healthy")).hasCount(3);
+  }
+}

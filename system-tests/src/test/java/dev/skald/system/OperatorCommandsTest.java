@@ -1,0 +1,117 @@
+package dev.skald.system;
+
+import static dev.skald.tidewell.Checkout.SAGA;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.client.SagaStatus.Phase;
+import dev.skald.core.json.Json;
+import dev.skald.tidewell.Order;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** An operator's day on a real cluster. */
+@Timeout(300)
+class OperatorCommandsTest {
+  private static final Duration WAIT = Duration.ofMinutes(2);
+
+  @TempDir static Path dir;
+  private static Shop shop;
+
+  @BeforeAll
+  static void up() throws IOException {
+    shop = Shop.up(dir);
+    succeed("call", "stock/oar", "restock", "{\"quantity\": 10}");
+  }
+
+  @AfterAll
+  static void down() {
+    shop.close();
+  }
+
+  private static Cli run(Object... args) {
+    return Cli.run(Stream.concat(Stream.of(args), Stream.of("--dir", dir)).toArray());
+  }
+
+  private static String succeed(Object... args) {
+    Cli run = run(args);
+    assertThat(run.exit()).as(run.out() + run.err()).isZero();
+    return run.out();
+  }
+
+  /** Starts a checkout while the provider fails, and gives the key of its stalled charge. */
+  private static String stall(String id) throws Exception {
+    shop.setProviderFailing(true);
+    shop.client().start(SAGA, id, Shop.cart("oar", "GB"));
+    while (true) {
+      for (JsonNode row :
+          Json.tree(run("stalled", "--json").out().getBytes(UTF_8)).path("stalled")) {
+        if (row.path("key").asString().equals(id)) {
+          return row.path("call").asString();
+        }
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
+  void callsAndReadsAnObject() {
+    succeed("call", "wallet/bob", "deposit", "{\"amount\": 5}");
+    succeed("call", "wallet/bob", "deposit", "{\"amount\": 7}");
+    assertThat(succeed("get", "wallet/bob", "--json"))
+        .isEqualTo("{\"state\":{\"balance\":12,\"spent\":0}}\n");
+    String first = succeed("journal", "wallet/bob", "--limit", 1);
+    assertThat(first).contains("deposit", "applied", "{\"amount\":7}");
+    String cursor = first.substring(first.indexOf("--cursor=")).strip();
+    assertThat(succeed("journal", "wallet/bob", cursor))
+        .contains("{\"amount\":5}")
+        .doesNotContain("\"amount\":7");
+    assertThat(run("call", "wallet/bob", "deposit", "{\"amout\": 1}").err()).contains("amout");
+  }
+
+  @Test
+  void aPaymentFoundToHaveBeenMadeLetsItsCheckoutFinish() throws Exception {
+    String call = stall("paid");
+    assertThat(succeed("running")).contains("checkout/paid", "charge");
+    assertThat(succeed("stalled")).contains(call, "500");
+    succeed("resolve", "checkout/paid", call, "--applied", "--result", "\"ch_found\"");
+    assertThat(shop.client().await(SAGA, "paid", WAIT).phase()).isEqualTo(Phase.COMPLETED);
+    assertThat(shop.client().state(Order.class, "paid").shipment().chargeId())
+        .isEqualTo("ch_found");
+  }
+
+  @Test
+  void aCancelledCheckoutEndsOnceItsPaymentIsSettled() throws Exception {
+    stall("unwanted");
+    assertThat(succeed("cancel", "checkout/unwanted")).contains("compensating");
+    shop.setProviderFailing(false);
+    succeed("retry", "checkout/unwanted");
+    assertThat(shop.client().await(SAGA, "unwanted", WAIT).phase()).isEqualTo(Phase.COMPENSATED);
+    assertThat(succeed("saga", "checkout/unwanted"))
+        .containsPattern("reserve +stock/oar +applied")
+        .containsPattern("reserve +stock/oar +undone");
+  }
+
+  @Test
+  void aDeadNodeShowsAndOnlyADeadNodeCanBeAssumedLost(@TempDir Path other) throws IOException {
+    try (RealCluster cluster = RealCluster.up(other)) {
+      assertThat(Cli.succeed("status", "--dir", other).out()).contains("3 of 3 nodes healthy");
+      assertThat(Cli.run("assume-lost", "n1", "--confirm", "n1", "--dir", other).exit())
+          .isEqualTo(1);
+      cluster.kill("n1");
+      Cli status = Cli.run("status", "--dir", other);
+      assertThat(status.exit()).isEqualTo(1);
+      assertThat(status.out()).containsPattern("n1 .* unreachable");
+      assertThat(Cli.succeed("assume-lost", "n1", "--confirm", "n1", "--dir", other).out())
+          .contains("n2, n3");
+    }
+  }
+}
