@@ -51,7 +51,7 @@ export function table(columns, rows, whenEmpty) {
 /** A bar that covers the fractions `from` to `to` of its track. */
 export function meter(to, from = 0, tone = "") {
   const bar = el("div");
-  bar.style.left = `${Math.round(from * 100)}%`;
+  bar.style.left = `min(${Math.round(from * 100)}%, 100% - 4px)`;
   bar.style.width = `${Math.round((to - from) * 100)}%`;
   return el(`div.meter.${tone}`, bar);
 }
