@@ -116,7 +116,9 @@ public final class Calls {
           listener);
       return;
     }
-    Call call = before.firstAt() == 0 ? before.with(Math.max(1, context.now()), 0) : before;
+    // A key's age runs from a time that had passed to the best guess, so a wrong clock can only add
+    // to it.
+    Call call = before.firstAt() == 0 ? before.with(Math.max(1, context.passed()), 0) : before;
     // A stalled call keeps its row, which its trouble points to.
     Key row =
         from == queue.marked
