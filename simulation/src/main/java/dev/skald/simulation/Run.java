@@ -1,5 +1,6 @@
 package dev.skald.simulation;
 
+import dev.skald.core.state.Table;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.check.Violation;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** One seed: load under faults, then healing, then the audit. */
 final class Run {
   private static final long CLIENT_PATIENCE_MILLIS = 120_000;
-  private static final long REBALANCING_MILLIS = 5000;
+  private static final long MOST_EVENTS = 20_000_000;
 
   /** Less than any recipe's retention, so that no saga is forgotten before it is seen to end. */
   private static final Duration SLICE = Duration.ofMinutes(30);
@@ -75,6 +76,7 @@ final class Run {
   }
 
   private void play() {
+    watchForRunaway();
     List<Load> loads = chooseLoads();
     if (recipe.hangChance() > 0) {
       operator.arrive();
@@ -94,12 +96,20 @@ final class Run {
   }
 
   /**
-   * A replica that saw a handler hang quarantines its object when it next leads, so that comes
-   * first.
+   * A replica that saw a hang quarantines the object when it next leads, which may be this late.
    */
   private void releaseQuarantines() {
-    time.runFor(REBALANCING_MILLIS);
     operator.leave();
+    for (int round = 0; round < 3 && FinalState.has(world.cluster(), Table.QUARANTINE); round++) {
+      operator.freeQuarantined();
+    }
+  }
+
+  /** Work that breeds more work would otherwise use up real time long before virtual time. */
+  private void watchForRunaway() {
+    Invariant.EVERYTHING_ENDS.require(
+        time.events() < MOST_EVENTS, () -> "The cluster never stops working");
+    time.afterMillis(100, this::watchForRunaway);
   }
 
   private List<Load> chooseLoads() {

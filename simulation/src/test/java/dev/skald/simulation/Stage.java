@@ -15,6 +15,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Lab;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.lab.Trip;
 import dev.skald.simulation.load.Client;
@@ -183,7 +184,7 @@ final class Stage {
   /** Appends the marks from {@code first} to {@code last}, each a kilobyte of log. */
   void append(String tape, int first, int last) {
     for (int mark = first; mark <= last; mark++) {
-      call("tape", tape, new Tape.Append(mark, false, Flaw.NONE, "x".repeat(1000)));
+      call("tape", tape, new Tape.Append(mark, false, Flaw.NONE, Lab.padding(1000)));
     }
   }
 

@@ -83,24 +83,44 @@ class UnknownChargeTest {
     Stage.play(
         3,
         stage -> {
-          stage.provider.setKeyLifetime(Duration.ofHours(24));
           buy(stage, () -> stage.provider.calls() == 1 ? Mood.DROP_REPLY : Mood.FAIL_BEFORE);
-          for (int hour = 0; hour < 22; hour++) {
-            stage.time.runFor(2000);
-            stage.time.skip(Duration.ofHours(1).toMillis());
-          }
-          stage.time.runFor(2000);
-          int calls = stage.provider.calls();
-          stage.provider.setMoods(() -> Mood.NORMAL);
-          stage.time.skip(Duration.ofHours(3).toMillis());
-          stage.blackout();
-          stage.time.runFor(30_000);
-          assertThat(stage.provider.calls()).isEqualTo(calls);
-          assertStalledWithStockReturned(stage, "key");
-
-          resolveAsApplied(stage);
-          assertNotBought(stage);
+          outliveTheKey(stage);
         });
+  }
+
+  @Test
+  void aFastClockAtTheFirstAttemptDoesNotMakeTheKeySeemYounger() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.cluster.node(2).crash();
+          stage.cluster.node(1).setClockError(Duration.ofDays(1).toMillis());
+          stage.time.runFor(2000);
+          buy(stage, () -> stage.provider.calls() == 1 ? Mood.DROP_REPLY : Mood.FAIL_BEFORE);
+          stage.await(() -> stage.provider.calls() > 0);
+          stage.cluster.node(1).setClockError(0);
+          stage.cluster.node(2).start();
+          outliveTheKey(stage);
+        });
+  }
+
+  /** The provider fails for 22 hours, and works again only once it has forgotten the key. */
+  private static void outliveTheKey(Stage stage) {
+    stage.provider.setKeyLifetime(Duration.ofHours(24));
+    for (int hour = 0; hour < 22; hour++) {
+      stage.time.runFor(2000);
+      stage.time.skip(Duration.ofHours(1).toMillis());
+    }
+    stage.time.runFor(2000);
+    stage.provider.setMoods(() -> Mood.NORMAL);
+    stage.time.skip(Duration.ofHours(3).toMillis());
+    stage.blackout();
+    stage.time.runFor(30_000);
+    assertThat(stage.provider.charges(ID)).hasSize(1);
+    assertStalledWithStockReturned(stage, "key");
+
+    resolveAsApplied(stage);
+    assertNotBought(stage);
   }
 
   private static void buy(Stage stage, Supplier<Mood> moods) {

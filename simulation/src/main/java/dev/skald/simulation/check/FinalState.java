@@ -65,6 +65,16 @@ public final class FinalState {
     }
   }
 
+  /** Whether any shard, once at rest, has a row in that table. */
+  public static boolean has(Cluster cluster, Table table) {
+    awaitCheckpoints(cluster);
+    return cluster.topology().shards().stream()
+        .flatMap(
+            shard ->
+                cluster.node(shard.nodes().getFirst()).disk().rows(shard.id()).keySet().stream())
+        .anyMatch(key -> key[0] == table.id());
+  }
+
   private static boolean allSaved(Cluster cluster) {
     Map<Integer, Long> applied = new HashMap<>();
     for (Node node : cluster.nodes()) {

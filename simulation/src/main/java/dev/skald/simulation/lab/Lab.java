@@ -6,11 +6,13 @@ import dev.skald.api.App;
 import dev.skald.api.Service;
 import dev.skald.testkit.cluster.Timeline;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,13 @@ public final class Lab {
   /** Counts a run, and says whether a flaw that lasts for {@code times} runs strikes in it. */
   static boolean strikes(String tag, int times) {
     return current().runs.merge(tag, 1, Integer::sum) <= times && !current().mended.contains(tag);
+  }
+
+  /** So many characters that don't compress, to fill logs and batches. */
+  public static String padding(int length) {
+    byte[] noise = new byte[length * 3 / 4];
+    new SplittableRandom(time().micros() + length).nextBytes(noise);
+    return Base64.getEncoder().encodeToString(noise);
   }
 
   static Timeline time() {

@@ -16,7 +16,7 @@ public record Relay(Map<String, Integer> sent, Map<String, Integer> heard, List<
       int before = relay.sent.getOrDefault(to, 0);
       for (int i = 1; i <= count; i++) {
         turn.send(
-            new Hear(turn.key(), before + i, i == 1 ? flaw : Flaw.NONE, "x".repeat(padding)), to);
+            new Hear(turn.key(), before + i, i == 1 ? flaw : Flaw.NONE, Lab.padding(padding)), to);
       }
       return new Relay(Lab.with(relay.sent, to, before + count), relay.heard, relay.wrong);
     }

@@ -29,9 +29,12 @@ public final class Operator {
     round();
   }
 
-  /** Goes off duty, after freeing the objects that are still in quarantine. */
   public void leave() {
     onDuty = false;
+  }
+
+  /** Retries the objects in quarantine, and no other stalled work. */
+  public void freeQuarantined() {
     for (ShardSpec shard : cluster.topology().shards()) {
       for (JsonNode stalled : client.askOk(listStalled(shard)).path("stalled")) {
         if (stalled.path("what").asString().equals("handler")) {

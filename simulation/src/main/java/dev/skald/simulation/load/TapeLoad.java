@@ -5,6 +5,7 @@ import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Lab;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.testkit.cluster.Timeline;
 import java.time.Duration;
@@ -93,7 +94,7 @@ public final class TapeLoad implements Load {
   }
 
   private Write newWrite(boolean keyed) {
-    String padding = "x".repeat(dice.padding());
+    String padding = Lab.padding(dice.padding());
     Tape.Append append = new Tape.Append(++marks, dice.chance(0.05), dice.flaw(), padding);
     Write write = new Write(dice.pick(tapes), append, keyed ? client.newName("k") : "");
     write.tape.writes.add(write);
