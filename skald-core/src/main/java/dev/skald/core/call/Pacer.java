@@ -26,7 +26,10 @@ final class Pacer {
 
   private final double limit;
 
-  /** New calls in each of the last seconds. Their median ignores a stall and the burst after it. */
+  /**
+   * For each of the last seconds, the lesser of the calls added and the calls settled, which leaves
+   * out a backlog both as it builds and as it drains. Their median ignores a short stall.
+   */
   private final int[] demand = new int[9];
 
   private int second;
@@ -81,7 +84,7 @@ final class Pacer {
 
   private void endSecond(long now) {
     secondEnd = now + 1000;
-    demand[second++ % demand.length] = asked;
+    demand[second++ % demand.length] = Math.min(asked, succeeded);
     int[] sorted = demand.clone();
     Arrays.sort(sorted);
     normal = Math.max(sorted[sorted.length / 2], DECAY * normal);

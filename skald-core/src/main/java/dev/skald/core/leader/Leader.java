@@ -27,9 +27,9 @@ public final class Leader {
    * New work that one batch takes. As a node nears its limit its commits slow down, so these cap
    * the rate of new work at what it can finish, and the wait for each commit with it.
    */
-  private static final int STARTS_PER_BATCH = 64;
+  private static final int STARTS_PER_BATCH = 96;
 
-  private static final int CALLS_PER_BATCH = 1024;
+  private static final int CALLS_PER_BATCH = 2048;
 
   private final Context context;
   private final Outbox outbox;

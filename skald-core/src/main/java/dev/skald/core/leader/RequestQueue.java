@@ -31,6 +31,12 @@ final class RequestQueue {
   private static final long BURST_MILLIS = 600;
 
   private static final long STANDING_MILLIS = 40;
+
+  /**
+   * In overload a batch takes this many times fewer, which keeps commits short for accepted work.
+   */
+  private static final int OVERLOAD_COST = 4;
+
   private static final long MAX_BYTES = 32 << 20;
   private static final int MAX_ANSWER_BYTES = 16 << 20;
   private static final Response BUSY =
@@ -85,6 +91,7 @@ final class RequestQueue {
   private final Set<Group> begun = new LinkedHashSet<>();
   private long waitingBytes;
   private long lastEmpty;
+  private boolean overloaded;
 
   RequestQueue(Context context, int perBatch, Runner runner) {
     this.context = context;
@@ -108,7 +115,8 @@ final class RequestQueue {
   /** Refuses what has waited too long. That depends on no state, so it needs no commit. */
   void shed() {
     long now = waiting.isEmpty() ? 0 : context.loop.millis();
-    long patience = now - lastEmpty > BURST_MILLIS ? STANDING_MILLIS : BURST_MILLIS;
+    overloaded = !waiting.isEmpty() && now - lastEmpty > BURST_MILLIS;
+    long patience = overloaded ? STANDING_MILLIS : BURST_MILLIS;
     for (Iterator<Group> each = waiting.iterator(); each.hasNext(); ) {
       Group group = each.next();
       if (now - group.arrivedAt <= patience) {
@@ -130,7 +138,7 @@ final class RequestQueue {
   void drain() {
     while (!waiting.isEmpty()) {
       Group group = waiting.element();
-      if (!quota.take(cost(group.requests.get(group.next)))) {
+      if (!quota.take(cost(group.requests.get(group.next)) * (overloaded ? OVERLOAD_COST : 1))) {
         return;
       }
       if (group.next == 0) {

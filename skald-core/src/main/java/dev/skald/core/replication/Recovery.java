@@ -99,6 +99,14 @@ final class Recovery {
   }
 
   private void endEarly() {
+    if (seat.peers.isEmpty()) {
+      throw new IllegalStateException(
+          "The only copy of shard "
+              + seat.spec.id()
+              + " has a log that can't be read past "
+              + last
+              + ". Restore the data folder from a backup.");
+    }
     LOG.warn("Shard {}: the log can't be followed past {}, so it ends there", seat.spec.id(), last);
     if (last.equals(stored)) {
       dropLog();

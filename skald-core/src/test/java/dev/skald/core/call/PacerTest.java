@@ -19,6 +19,9 @@ class PacerTest {
       pacer.refill(now);
       while (made < wanted * (step + 1) / 100 && pacer.take(retries, now)) {
         made++;
+        if (!retries) {
+          pacer.ended(false, true);
+        }
       }
     }
     return made;
@@ -62,5 +65,15 @@ class PacerTest {
     }
     pacer.trouble(now);
     assertThat(second(pacer, 1000, 100_000, false)).isGreaterThan(1000);
+  }
+
+  @Test
+  void aBacklogThatBuildsDoesNotRaiseTheNormalRate() {
+    Pacer pacer = new Pacer(0, 1000, now);
+    for (int i = 0; i < 10; i++) {
+      second(pacer, 30_000, 100, false);
+    }
+    pacer.trouble(now);
+    assertThat(second(pacer, 1000, 100_000, false)).isLessThan(1450);
   }
 }
