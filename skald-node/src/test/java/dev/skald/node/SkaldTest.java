@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -178,12 +179,12 @@ public class SkaldTest {
 
   @Test
   void aSampledSagasSpansReachTheCollector() throws Exception {
-    StringBuffer exported = new StringBuffer();
+    List<String> exported = new CopyOnWriteArrayList<>();
     HttpServer collector = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0);
     collector.createContext(
         "/v1/traces",
         exchange -> {
-          exported.append(new String(exchange.getRequestBody().readAllBytes(), ISO_8859_1));
+          exported.add(new String(exchange.getRequestBody().readAllBytes(), ISO_8859_1));
           exchange.sendResponseHeaders(200, -1);
           exchange.close();
         });
@@ -196,7 +197,7 @@ public class SkaldTest {
       send(nodes.getFirst(), "PUT", "/v1/sagas/bump/s1", "\"a\"", "traceparent", parent);
 
       String id = new String(HexFormat.of().parseHex(trace), ISO_8859_1);
-      eventually(() -> assertThat(exported).contains(id, "counting", "bump/s1"));
+      eventually(() -> assertThat(String.join("", exported)).contains(id, "counting", "bump/s1"));
     } finally {
       collector.stop(0);
     }

@@ -119,7 +119,9 @@ final class Batch {
       }
       if (field == BODY_FIELD) {
         body = slice();
-      } else if (value != JsonToken.VALUE_STRING || (text[field] = parser.getString()).isEmpty()) {
+      } else if (value == JsonToken.VALUE_STRING && parser.getStringLength() > 0) {
+        text[field] = parser.getString();
+      } else {
         throw wrong(400, "needs a string that is not empty for \"" + name + '"');
       }
     }

@@ -50,7 +50,7 @@ final class Wire implements AutoCloseable {
   Reply readHead() throws IOException {
     int status = Integer.parseInt(line().substring(9, 12));
     Map<String, String> headers = new HashMap<>();
-    for (String line; !(line = line()).isEmpty(); ) {
+    for (String line = line(); !line.isEmpty(); line = line()) {
       String[] parts = line.split(": ", 2);
       headers.put(parts[0].toLowerCase(Locale.ROOT), parts[1]);
     }

@@ -7,6 +7,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Passes connections on to a port, and can make them hang with neither end being told. */
 final class Relay implements AutoCloseable {
@@ -15,7 +16,7 @@ final class Relay implements AutoCloseable {
 
   private final ServerSocket listener = new ServerSocket(0, 50, LOOPBACK);
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
-  private volatile int generation;
+  private final AtomicInteger generation = new AtomicInteger();
 
   Relay(int target) throws IOException {
     Thread.startVirtualThread(
@@ -25,7 +26,7 @@ final class Relay implements AutoCloseable {
               Socket near = listener.accept();
               Socket far = new Socket(LOOPBACK, target);
               sockets.addAll(List.of(near, far));
-              int born = generation;
+              int born = generation.get();
               Thread.startVirtualThread(() -> pump(near, far, born));
               Thread.startVirtualThread(() -> pump(far, near, born));
             }
@@ -41,7 +42,7 @@ final class Relay implements AutoCloseable {
 
   /** Connections made so far stay silent for good, and new ones work. */
   void forgetConnections() {
-    generation++;
+    generation.incrementAndGet();
     paused = false;
   }
 
@@ -52,7 +53,7 @@ final class Relay implements AutoCloseable {
         while (paused) {
           Thread.sleep(5);
         }
-        if (born != generation) {
+        if (born != generation.get()) {
           return;
         }
         to.getOutputStream().write(buffer, 0, count);
