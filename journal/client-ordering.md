@@ -25,6 +25,9 @@ and starts again from its oldest call, which names nobody and so can't get 412. 
   risk their order. The first fault test mixed lost answers with throwing handlers and expected every other call to succeed;
   it failed on all four seeds for this reason. The expectation was wrong, so the two faults now run in separate cases, and a
   third pins down what happens when they meet.
+- **Not every 429 means overload.** When a handler throws, the server turns away the batch's later calls to that object with
+  429 and `Retry-After`. The client obeyed, and a test with 20 throwing handlers took 9 s on a real node; the mock had
+  answered 412. A 429 behind a failure now causes no rest. If the node really is busy, it says so again to the oldest call.
 - **`HttpRequest.timeout` stops at the response's headers.** A node that pauses in mid-answer would hold a line for ever, so
   the client times the whole exchange itself.
 

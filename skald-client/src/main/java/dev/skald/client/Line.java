@@ -83,7 +83,8 @@ final class Line {
       // A call that failed leaves no key for the next to name.
       mustRewind |= !answer.succeeded() && answer.status() != 422;
       failures = mustRest ? failures : 0;
-    } else {
+    } else if (!mustRewind || answer.status() != 429) {
+      // A 429 behind a failure only keeps the order, and is no reason to rest.
       mustRewind = true;
       mustRest |= answer.worthRetrying();
       retryAfter = answer.retryAfter().compareTo(retryAfter) > 0 ? answer.retryAfter() : retryAfter;

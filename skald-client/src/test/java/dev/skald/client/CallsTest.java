@@ -304,6 +304,26 @@ class CallsTest {
   }
 
   @Test
+  void callsTurnedAwayOnlyBecauseAnEarlierOneFailedGoAgainAtOnce() {
+    CountDownLatch queued = new CountDownLatch(1);
+    cluster.handler =
+        request -> {
+          queued.await();
+          request.exchange().getResponseHeaders().add("Retry-After", "100000");
+          return request.body().size() == 2
+              ? new Reply(200, List.of(Reply.problem(500), Reply.problem(429)))
+              : cluster.batch(request);
+        };
+    try (SkaldClient client = connect()) {
+      client.async().call(new Append(1), "a");
+      client.async().call(new Append(2), "a", "fails");
+      client.async().call(new Append(3), "a", "follows");
+      queued.countDown();
+    }
+    assertThat(cluster.numbers("a")).containsExactly(1, 3);
+  }
+
+  @Test
   void aFullQueueHoldsTheSenderBack() throws Exception {
     CountDownLatch release = new CountDownLatch(1);
     cluster.handler =
