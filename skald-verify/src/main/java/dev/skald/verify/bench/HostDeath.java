@@ -63,21 +63,29 @@ public final class HostDeath extends Scenario {
     Checkouts mix = openShop(trial);
     warmUp(trial, scaled(NORMAL_RATE), mix);
     trial.engine().probe(Trial.PROBES, 200);
+    burst(trial, mix, "with no fault");
     for (Backlog backlog : backlogs.isEmpty() ? List.of(Backlog.values()) : backlogs) {
       die(trial, backlog);
     }
-    if (providerLimit == 0) {
-      trial.hold(10);
-      mark(trial, "burst");
-      Engine.Flow burst = trial.engine().atRate(3.0 * scaled(NORMAL_RATE), mix);
-      Span span = trial.hold(3);
-      burst.stop();
-      afterAudit(
-          card -> {
-            card.heading("A burst of four times the load, with no fault");
-            scoreSteady(card, trial.timeline().series("checkout"), span, P99_MILLIS);
-          });
+    burst(trial, mix, "10 s after the node was healthy again");
+  }
+
+  /** What protects the provider after a fault must not hold back ordinary traffic. */
+  private void burst(Trial trial, Checkouts mix, String when) {
+    if (providerLimit > 0) {
+      return;
     }
+    trial.hold(10);
+    mark(trial, "burst");
+    Engine.Flow burst = trial.engine().atRate(3.0 * scaled(NORMAL_RATE), mix);
+    Span span = trial.hold(3);
+    burst.stop();
+    trial.hold(3);
+    afterAudit(
+        card -> {
+          card.heading("Four times the load, " + when);
+          scoreSteady(card, trial.timeline().series("checkout"), span, P99_MILLIS);
+        });
   }
 
   private void die(Trial trial, Backlog backlog) {

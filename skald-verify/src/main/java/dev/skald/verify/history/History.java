@@ -33,7 +33,7 @@ public final class History {
       try (Stream<Path> found = Files.walk(folder)) {
         found.filter(file -> file.toString().endsWith(SUFFIX)).sorted().forEach(files::add);
       } catch (IOException e) {
-        throw new UncheckedIOException("Can't list " + folder, e);
+        throw new UncheckedIOException("Can't list " + folder + ": " + e, e);
       }
     }
     if (files.isEmpty()) {
