@@ -59,6 +59,33 @@ class FailingHandlersTest {
   }
 
   @Test
+  void aFailingObjectThatIsFloodedThrottlesItsSenderAndLosesNothing() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.call("relay", "ann", new Relay.Emit("hub", 1, Flaw.throwing("poison", ALWAYS), 0));
+          Relay.Emit flood = new Relay.Emit("hub", 500, Flaw.NONE, 0);
+          int sent = 1;
+          while (stage
+                  .cluster
+                  .ask(stage.leader(0), stage.client.call("relay", "ann", flood))
+                  .status()
+              == 200) {
+            sent += flood.count();
+            assertThat(sent).isLessThan(20_000);
+          }
+          stage.call("relay", "ann", new Relay.Emit("bob", 1, Flaw.NONE, 0));
+          stage.await(() -> !stage.client.state("relay", "bob", Relay.class).heard().isEmpty());
+
+          Lab.mend("poison");
+          stage.blackout();
+          stage.finish();
+          assertThat(stage.client.state("relay", "hub", Relay.class))
+              .isEqualTo(new Relay(Map.of(), Map.of("ann", sent), List.of()));
+        });
+  }
+
+  @Test
   void aHandlerThatNeverReturnsIsNotRunAgainUntilAnOperatorRetriesIt() {
     Stage.play(
         1,

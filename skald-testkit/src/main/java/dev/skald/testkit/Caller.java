@@ -4,6 +4,7 @@ import dev.skald.core.json.Json;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Nemesis;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
@@ -13,15 +14,22 @@ final class Caller {
   private static final long PATIENCE_MICROS = Duration.ofMinutes(10).toNanos() / 1000;
 
   private final Cluster cluster;
+  private final Nemesis nemesis;
   private final RandomGenerator random;
 
-  Caller(Cluster cluster) {
+  Caller(Cluster cluster, Nemesis nemesis) {
+    this.nemesis = nemesis;
     this.cluster = cluster;
     random = cluster.newRandom();
   }
 
   /** The first answer other than 429 or 503. */
   Response ask(Request request) {
+    // A scenario may be over in milliseconds, so faults must follow its calls and not just the
+    // clock.
+    if (request.op() != Request.Op.SAGA && random.nextInt(3) == 0) {
+      nemesis.strikeSoon();
+    }
     long start = cluster.time().micros();
     while (true) {
       Response response =

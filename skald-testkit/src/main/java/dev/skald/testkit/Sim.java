@@ -49,7 +49,7 @@ public final class Sim {
   }
 
   private static final Duration PATIENCE = Duration.ofDays(366);
-  private static final long MEAN_FAULT_GAP_MILLIS = 150;
+  private static final long MEAN_FAULT_GAP_MILLIS = 1000;
 
   /** Small, so that a short scenario also meets checkpoints and snapshots. */
   private static final Settings CRAMPED = new Settings(Settings.DEFAULT.retention(), 8 << 10, 64);
@@ -66,10 +66,11 @@ public final class Sim {
   private Sim(Cluster cluster, Set<Fault> faults) {
     this.cluster = cluster;
     catalog = new Catalog(cluster.app());
-    caller = new Caller(cluster);
+
     pace = new Pace(cluster);
     random = cluster.newRandom();
     nemesis = new Nemesis(cluster, faults, MEAN_FAULT_GAP_MILLIS);
+    caller = new Caller(cluster, nemesis);
     cluster.time().runUntil(cluster::healthy, 60_000);
     nemesis.start();
   }
@@ -209,6 +210,8 @@ public final class Sim {
    * ended, and checks the invariants.
    */
   public void settle() {
+    // What is under way should meet some faults first.
+    pace.settle(Duration.ofMillis(random.nextLong(10L << random.nextInt(8))));
     nemesis.heal();
     if (!pace.settle(PATIENCE)) {
       throw stuck("all work to end");

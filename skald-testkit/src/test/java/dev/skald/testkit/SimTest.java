@@ -2,6 +2,7 @@ package dev.skald.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.skald.api.Refusal;
 import dev.skald.testkit.Bank.Payout;
@@ -112,11 +113,21 @@ class SimTest {
   }
 
   @Test
+  void schedulesKeepTheirCountWhileExploring() {
+    Sim.explore(
+        5,
+        Bank::app,
+        each -> {
+          each.call(new Wallet.SetAllowance("30 * * * *"), "ada");
+          each.advance(Duration.ofDays(1));
+          assertThat(each.state(Wallet.class, "ada").cents()).isEqualTo(24);
+        });
+  }
+
+  @Test
   void exploringFindsAServiceThatIgnoresKeysAndReplaysIt() {
     Sim.Scenario careless = each -> payOut(each, false);
-    String failure =
-        org.assertj.core.api.Assertions.catchThrowable(() -> Sim.explore(200, Bank::app, careless))
-            .getMessage();
+    String failure = catchThrowable(() -> Sim.explore(200, Bank::app, careless)).getMessage();
     assertThat(failure).contains("money is conserved");
 
     long seed = Long.parseLong(failure.split(" ", -1)[1]);

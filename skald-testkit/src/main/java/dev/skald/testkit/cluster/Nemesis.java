@@ -39,6 +39,9 @@ public final class Nemesis {
   private final long[] clockWrongUntilMicros;
 
   private Runnable omen = () -> {};
+  private boolean started;
+
+  /** Grows at each start and healing, which calls off what was planned before. */
   private int round;
 
   /** Does nothing until {@link #start}. */
@@ -68,13 +71,23 @@ public final class Nemesis {
 
   public void start() {
     if (!faults.isEmpty()) {
+      started = true;
       strikeLater(++round);
       List.copyOf(badDisks).forEach(node -> watchDisk(node, round, true));
     }
   }
 
+  /** Adds one fault in the next few milliseconds, if it has been started. */
+  public void strikeSoon() {
+    if (started) {
+      int ownRound = round;
+      time.afterMicros(random.nextLong(250L << random.nextInt(8)), () -> strike(ownRound));
+    }
+  }
+
   /** Stops injecting, and ends every fault that is under way. */
   public void heal() {
+    started = false;
     round++;
     cluster.trace().note(() -> "healing");
     List.copyOf(repairs).forEach(this::repair);
@@ -86,7 +99,7 @@ public final class Nemesis {
         () -> {
           if (round == ownRound) {
             omen.run();
-            time.afterMicros(random.nextLong(250L << random.nextInt(8)), () -> strike(ownRound));
+            strikeSoon();
             strikeLater(ownRound);
           }
         });
