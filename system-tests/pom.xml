@@ -52,4 +52,17 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <environmentVariables>
+            <!-- These nodes live for seconds, so the optimising compiler only slows them down. -->
+            <SKALD_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</SKALD_JAVA_OPTS>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
