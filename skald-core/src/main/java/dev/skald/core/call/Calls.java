@@ -48,12 +48,12 @@ public final class Calls {
   private final Map<String, ServiceQueue> queues = new LinkedHashMap<>();
   private final Set<Flight> flights = new LinkedHashSet<>();
   private final ArrayDeque<Flight> ended = new ArrayDeque<>();
-  private int leaderChanges;
+
   private long nextDeadlineCheck;
 
   public Calls(Context context) {
     this.context = context;
-    leaderChanges = context.env.leaders().changes();
+
     nextDeadlineCheck = context.loop.millis();
     context.rows.forEachKey(Table.SERVICE, key -> queue(key.from(1).string()));
   }
@@ -83,14 +83,16 @@ public final class Calls {
     return queue(service).waitMillis();
   }
 
+  /** Work has been held up by a failure, and its calls must not all come at once. */
+  public void slowStart() {
+    queues.values().forEach(ServiceQueue::trouble);
+  }
+
   /** Marks the calls that may go now. They are made once the batch commits. */
   public void dispatch(Listener listener) {
-    boolean unsettling = leaderChanges != context.env.leaders().changes();
-    leaderChanges = context.env.leaders().changes();
+
     for (ServiceQueue queue : queues.values()) {
-      if (unsettling) {
-        queue.trouble();
-      }
+
       queue.pacer.refill(context.loop.millis());
       for (DueQueue from; context.hasRoom() && (from = queue.next()) != null; ) {
         mark(queue, from, listener);

@@ -63,7 +63,6 @@ final class ServiceQueue implements Row {
             model == null ? 0 : share * model.service().maxPerSecond(),
             savedNormal,
             context.loop.millis());
-    trouble();
   }
 
   private ServiceQueue restore(Input in) {

@@ -62,6 +62,7 @@ final class Channel implements Row {
   private int window = FIRST_WINDOW;
   private int target = Leaders.NOBODY;
   private long waitingSince;
+  private long heardAt;
   private long patience = FIRST_PATIENCE_MILLIS;
   private long rewoundAt;
 
@@ -70,7 +71,8 @@ final class Channel implements Row {
     this.destination = destination;
     this.lane = lane;
     key = fillingKey = Key.of(Table.CHANNEL.key().i32(destination).u8(lane.ordinal()));
-    rewoundAt = context.loop.millis() - REWIND_GAP_MILLIS;
+    heardAt = context.loop.millis();
+    rewoundAt = heardAt - REWIND_GAP_MILLIS;
     context.rows.get(key, this::restore);
   }
 
@@ -102,6 +104,9 @@ final class Channel implements Row {
   }
 
   private Parcel startParcel() {
+    if (backlogBytes == 0) {
+      heardAt = context.loop.millis();
+    }
     long number = next++;
     Parcel parcel = new Parcel(new Output(512));
     filling = parcel;
@@ -158,7 +163,7 @@ final class Channel implements Row {
       context.rows.put(key, this);
       window = Math.min(receipt.window(), 2 * window);
       patience = FIRST_PATIENCE_MILLIS;
-      waitingSince = now;
+      waitingSince = heardAt = now;
     }
     if (receipt.resendFrom() >= 0 && now - rewoundAt >= REWIND_GAP_MILLIS) {
       rewind(receipt.resendFrom(), now);
@@ -171,6 +176,11 @@ final class Channel implements Row {
     if (node == target) {
       patience = Math.min(patience, context.loop.millis() - waitingSince + REWIND_GAP_MILLIS);
     }
+  }
+
+  /** How long it has been owed a receipt. */
+  long silenceMillis(long now) {
+    return backlogBytes == 0 ? 0 : now - heardAt;
   }
 
   /** Starts over, with a small window, if the receiver has moved or is silent. */

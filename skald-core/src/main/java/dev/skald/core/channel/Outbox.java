@@ -28,6 +28,7 @@ public final class Outbox {
   private final Set<Channel> busy = new LinkedHashSet<>();
   private final Map<Address, Long> crowdedUntil = new HashMap<>();
   private long backlogBytes;
+  private long silenceMillis;
 
   public Outbox(Context context) {
     this.context = context;
@@ -92,13 +93,19 @@ public final class Outbox {
     return backlogBytes;
   }
 
+  /** The longest that any channel had been owed a receipt, as of the last tick. */
+  public long silenceMillis() {
+    return silenceMillis;
+  }
+
   public void tick() {
     long now = context.loop.millis();
-    backlogBytes = 0;
+    backlogBytes = silenceMillis = 0;
     for (Iterator<Channel> each = busy.iterator(); each.hasNext(); ) {
       Channel channel = each.next();
       channel.tick(now);
       backlogBytes += channel.backlogBytes();
+      silenceMillis = Math.max(silenceMillis, channel.silenceMillis(now));
       if (channel.backlogBytes() == 0) {
         each.remove();
       }

@@ -32,6 +32,7 @@ public final class Context {
   private final ShardClock clock;
   private List<Runnable> gated = new ArrayList<>();
   private boolean awaited;
+  private final long idleMillis;
   private long now;
   private long passed;
   private long sliceEnd;
@@ -52,6 +53,7 @@ public final class Context {
     rows = new Rows(state);
     passed = state.time();
     readClocks();
+    idleMillis = now - state.time();
     troubles = new Troubles(rows, () -> now);
     user = new UserCode(loop, rows, troubles, counters);
   }
@@ -73,6 +75,11 @@ public final class Context {
    */
   public long passed() {
     return passed;
+  }
+
+  /** How long the shard had gone without a batch when this leader took it. */
+  public long idleMillis() {
+    return idleMillis;
   }
 
   /** When a retry falls due. One fast clock can't put it off. */

@@ -31,6 +31,14 @@ public final class Leader {
 
   private static final int CALLS_PER_BATCH = 2048;
 
+  /**
+   * A change of leader with a wait this long is a failure, which builds a backlog. A planned
+   * hand-over has no such wait, and a busy moment has no change of leader.
+   */
+  private static final long OUTAGE_MILLIS = 200;
+
+  private static final long RECENT_MILLIS = 1000;
+
   private final Context context;
   private final Outbox outbox;
   private final Inbox inbox;
@@ -44,6 +52,8 @@ public final class Leader {
   private List<Runnable> awaitingCommit = List.of();
   private List<Runnable> released = List.of();
   private boolean ticked;
+  private int leaderChanges;
+  private long leaderChangedAt;
 
   public Leader(Context context) {
     this.context = context;
@@ -56,6 +66,11 @@ public final class Leader {
     dispatcher = new Dispatcher(context, outbox, calls, objects, sagas);
     starts = new RequestQueue(context, STARTS_PER_BATCH, dispatcher::run);
     others = new RequestQueue(context, CALLS_PER_BATCH, dispatcher::run);
+    leaderChanges = context.env.leaders().changes();
+    leaderChangedAt = context.loop.millis();
+    if (context.idleMillis() > OUTAGE_MILLIS) {
+      calls.slowStart();
+    }
   }
 
   public void receiveRequests(Exchange.Caller caller, Input frame) {
@@ -136,6 +151,18 @@ public final class Leader {
     sagas.tick();
     starts.shed();
     others.shed();
+    watchForOutage();
+  }
+
+  private void watchForOutage() {
+    if (leaderChanges != context.env.leaders().changes()) {
+      leaderChanges = context.env.leaders().changes();
+      leaderChangedAt = context.loop.millis();
+    }
+    if (outbox.silenceMillis() > OUTAGE_MILLIS
+        && context.loop.millis() - leaderChangedAt < RECENT_MILLIS) {
+      calls.slowStart();
+    }
   }
 
   /** Whose code the loop's thread is in, if any. */

@@ -66,18 +66,15 @@ final class BatchFormat {
     return length;
   }
 
-  static byte[] unpack(byte[] batch) {
-    Input in = new Input(batch);
-    Header.read(in);
-    byte[] changes = new byte[changesLength(in)];
+  /** Unpacks the rest of a batch, which must be {@code length} bytes of changes, at {@code at}. */
+  static void unpack(byte[] batch, Input rest, byte[] into, int at, int length) {
     try {
-      if (DECOMPRESSOR.decompress(batch, in.position(), in.remaining(), changes, 0)
-          == changes.length) {
-        return changes;
+      if (DECOMPRESSOR.decompress(batch, rest.position(), rest.remaining(), into, at, length)
+          != length) {
+        throw new MalformedException("a batch is shorter than it says");
       }
     } catch (LZ4Exception garbled) {
       throw new MalformedException("a batch can't be decompressed: " + garbled.getMessage());
     }
-    throw new MalformedException("a batch is shorter than it says");
   }
 }

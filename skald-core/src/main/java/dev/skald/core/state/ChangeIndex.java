@@ -3,9 +3,7 @@ package dev.skald.core.state;
 import dev.skald.core.port.Store;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,35 +12,36 @@ import org.jspecify.annotations.Nullable;
  * batches, so a row costs the garbage collector nothing.
  */
 final class ChangeIndex {
-  // A slot holds, from the top: in use, inserted here, the table, the batch and the change's
+  // A slot holds, from the top: in use, inserted here, the table, the slab and the change's
   // offset.
   private static final long USED = 1L << 63;
   private static final long INSERTED = 1L << 62;
   private static final int TABLE_SHIFT = 48;
-  private static final int BATCH_SHIFT = 24;
+  private static final int SLAB_SHIFT = 24;
   private static final int FIELD = (1 << 24) - 1;
 
-  /** One change, where it lies in its batch. A value's length of -1 deletes. */
-  record Change(byte[] batch, int keyAt, int keyLength, int valueAt, int valueLength) {
+  /** One change, where it lies in its slab. A value's length of -1 deletes. */
+  record Change(byte[] slab, int keyAt, int keyLength, int valueAt, int valueLength) {
     @Nullable Input value() {
-      return valueLength < 0 ? null : new Input(batch, valueAt, valueAt + valueLength);
+      return valueLength < 0 ? null : new Input(slab, valueAt, valueAt + valueLength);
     }
 
     int compareKey(byte[] other, int from, int length) {
-      return Arrays.compareUnsigned(batch, keyAt, keyAt + keyLength, other, from, from + length);
+      return Arrays.compareUnsigned(slab, keyAt, keyAt + keyLength, other, from, from + length);
     }
 
     Key key() {
-      return new Key(Arrays.copyOfRange(batch, keyAt, keyAt + keyLength));
+      return new Key(Arrays.copyOfRange(slab, keyAt, keyAt + keyLength));
     }
   }
 
-  private final List<byte[]> batches = new ArrayList<>();
+  private final Slabs slabs;
   private long[] slots;
   private int[] hashes;
   private int used;
 
-  ChangeIndex(int expectedRows) {
+  ChangeIndex(int expectedRows, long expectedBytes) {
+    slabs = new Slabs(expectedBytes);
     int capacity = Integer.highestOneBit(Math.max(32, expectedRows)) * 4;
     slots = new long[capacity];
     hashes = new int[capacity];
@@ -52,12 +51,16 @@ final class ChangeIndex {
     return used;
   }
 
-  /** Takes the unpacked changes of the next batch. */
-  void add(byte[] batch) {
-    Input in = new Input(batch);
-    long batchBits = USED | (long) batches.size() << BATCH_SHIFT;
-    batches.add(batch);
-
+  /** Takes the next batch, which lies in {@code bytes} from {@code from} up to {@code to}. */
+  void add(byte[] bytes, int from, int to) {
+    Input packed = new Input(bytes, from, to);
+    BatchFormat.Header.read(packed);
+    int length = BatchFormat.changesLength(packed);
+    int start = slabs.claim(length);
+    byte[] slab = slabs.get(slabs.last());
+    BatchFormat.unpack(bytes, packed, slab, start, length);
+    Input in = new Input(slab, start, start + length);
+    long slabBits = USED | (long) slabs.last() << SLAB_SHIFT;
     while (in.remaining() > 0) {
       int offset = in.position();
       int operation = in.u8();
@@ -69,9 +72,9 @@ final class ChangeIndex {
       if (operation != BatchFormat.DELETE) {
         in.skip(in.varint());
       }
-      int hash = Key.hash(batch, keyAt, keyLength);
-      long slot = batchBits | (batch[keyAt] & 0xFFL) << TABLE_SHIFT | offset;
-      index(probe(hash, batch, keyAt, keyLength), hash, slot, operation);
+      int hash = Key.hash(slab, keyAt, keyLength);
+      long slot = slabBits | (slab[keyAt] & 0xFFL) << TABLE_SHIFT | offset;
+      index(probe(hash, slab, keyAt, keyLength), hash, slot, operation);
     }
   }
 
@@ -122,32 +125,32 @@ final class ChangeIndex {
     int tieStart = 0;
     for (int i = 1; i <= used; i++) {
       if (i == used || order[i] >>> 24 != order[tieStart] >>> 24) {
-        Arrays.sort(sorted, tieStart, i, (a, b) -> a.compareKey(b.batch, b.keyAt, b.keyLength));
+        Arrays.sort(sorted, tieStart, i, (a, b) -> a.compareKey(b.slab, b.keyAt, b.keyLength));
         tieStart = i;
       }
     }
     for (Change change : sorted) {
       visitor.visit(
-          change.batch, change.keyAt, change.keyLength, change.valueAt, change.valueLength);
+          change.slab, change.keyAt, change.keyLength, change.valueAt, change.valueLength);
     }
   }
 
   private static long prefix(Change change) {
     long prefix = 0;
     for (int i = 0; i < 5; i++) {
-      prefix = prefix << 8 | (i < change.keyLength ? change.batch[change.keyAt + i] & 0xFF : 0);
+      prefix = prefix << 8 | (i < change.keyLength ? change.slab[change.keyAt + i] & 0xFF : 0);
     }
     return prefix;
   }
 
   private Change change(long slot) {
-    byte[] batch = batches.get((int) (slot >>> BATCH_SHIFT) & FIELD);
-    Input in = new Input(batch, (int) slot & FIELD, batch.length);
+    byte[] slab = slabs.get((int) (slot >>> SLAB_SHIFT) & FIELD);
+    Input in = new Input(slab, (int) slot & FIELD, slab.length);
     boolean deletes = in.u8() == BatchFormat.DELETE;
     int keyLength = in.varint();
     int keyAt = in.skip(keyLength);
     int valueLength = deletes ? -1 : in.varint();
-    return new Change(batch, keyAt, keyLength, in.position(), valueLength);
+    return new Change(slab, keyAt, keyLength, in.position(), valueLength);
   }
 
   /** The key's slot, or the free one where it belongs. */

@@ -12,7 +12,7 @@ public final class CommittedState {
   private static final Key META = Key.of(Table.META.key());
 
   private final Store store;
-  private Generation active = new Generation(0);
+  private Generation active = new Generation();
   private @Nullable Generation checkpointing;
   private BatchFormat.Header last;
   private Position applied;
@@ -78,7 +78,7 @@ public final class CommittedState {
     byte[] meta = last.writeTo(Table.META.key()).toBytes();
     Store.Changes rows = saving.changes();
     checkpointing = saving;
-    active = new Generation(saving.rows());
+    active = saving.next();
     Store.Changes changes =
         visitor -> {
           visitor.visit(meta, 0, 1, 1, meta.length - 1);
@@ -134,7 +134,7 @@ public final class CommittedState {
             keys.from().bytes()[0],
             change -> {
               if (change.valueLength() >= 0
-                  && keys.wants(change.batch(), change.keyAt(), change.keyLength())) {
+                  && keys.wants(change.slab(), change.keyAt(), change.keyLength())) {
                 Key key = change.key();
                 if (!hidden.test(key)) {
                   keys.offer(key);

@@ -10,18 +10,49 @@ import org.jspecify.annotations.Nullable;
  * follower does nothing with them until the checkpoint, and does that off the loop.
  */
 final class Generation {
+  /** A batch, from {@code from} up to {@code to}. */
+  private record Packed(byte[] bytes, int from, int to) {}
+
   private final int expectedRows;
-  private final List<byte[]> packed = new ArrayList<>();
+  private final long expectedBytes;
+  private final List<Packed> packed = new ArrayList<>();
+  private final Slabs packedSpace;
   private @Nullable ChangeIndex index;
   private long bytes;
+  private long packedBytes;
 
-  Generation(int expectedRows) {
+  /**
+   * Whether a row has been looked up since the last batch came, as it has if this replica leads.
+   */
+  private boolean inUse;
+
+  Generation() {
+    this(0, 0, 0);
+  }
+
+  private Generation(int expectedRows, long expectedBytes, long expectedPackedBytes) {
     this.expectedRows = expectedRows;
+    this.expectedBytes = expectedBytes;
+    packedSpace = new Slabs(expectedPackedBytes);
+  }
+
+  /** An empty generation, sized like this one. */
+  Generation next() {
+    return new Generation(index == null ? 0 : index.rows(), bytes, packedBytes);
   }
 
   void add(byte[] batch, int changesLength) {
-    packed.add(batch);
     bytes += changesLength + 64L;
+    if (inUse) {
+      index().add(batch, 0, batch.length);
+      inUse = false;
+    } else {
+      int at = packedSpace.claim(batch.length);
+      byte[] slab = packedSpace.get(packedSpace.last());
+      System.arraycopy(batch, 0, slab, at, batch.length);
+      packed.add(new Packed(slab, at, at + batch.length));
+      packedBytes += batch.length;
+    }
   }
 
   /** The memory that its batches hold once unpacked, roughly. */
@@ -29,14 +60,10 @@ final class Generation {
     return bytes;
   }
 
-  /** A guess at the size of the next generation's index. */
-  int rows() {
-    return index == null ? 0 : index.rows();
-  }
-
   ChangeIndex index() {
+    inUse = true;
     if (index == null) {
-      index = new ChangeIndex(expectedRows);
+      index = new ChangeIndex(expectedRows, expectedBytes);
     }
     if (!packed.isEmpty()) {
       addAll(index, packed);
@@ -50,13 +77,14 @@ final class Generation {
     if (index != null) {
       return index()::forEachInKeyOrder;
     }
-    List<byte[]> batches = List.copyOf(packed);
-    int rows = (int) (bytes / 1024);
-    return visitor -> addAll(new ChangeIndex(rows), batches).forEachInKeyOrder(visitor);
+    List<Packed> batches = List.copyOf(packed);
+    long size = bytes;
+    return visitor ->
+        addAll(new ChangeIndex((int) (size / 2048), size), batches).forEachInKeyOrder(visitor);
   }
 
-  private static ChangeIndex addAll(ChangeIndex index, List<byte[]> batches) {
-    batches.forEach(batch -> index.add(BatchFormat.unpack(batch)));
+  private static ChangeIndex addAll(ChangeIndex index, List<Packed> batches) {
+    batches.forEach(batch -> index.add(batch.bytes(), batch.from(), batch.to()));
     return index;
   }
 }
