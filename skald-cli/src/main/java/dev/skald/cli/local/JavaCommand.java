@@ -25,10 +25,10 @@ final class JavaCommand {
     }
     // The JVM's statistics file is mapped memory, and a write to it can wait for a busy disk.
     command.add("-XX:+PerfDisableSharedMem");
-if (System.getProperty("os.name").equals("Linux")) {
-// Lookups in recent batches are scattered, and each would otherwise miss the TLB.
-command.add("-XX:+UseTransparentHugePages");
-}
+    if (System.getProperty("os.name").equals("Linux")) {
+      // Lookups in recent batches are scattered, and each would otherwise miss the TLB.
+      command.add("-XX:+UseTransparentHugePages");
+    }
     command.addAll(extra);
     command.addAll(List.of(CLASSPATH, classpath, mainClass, config.toString()));
     return command;
