@@ -73,6 +73,9 @@ gain was gone (104–121 ms without, 110–129 with), so it was probably noise.
 The wrong guess was that CPU a checkout measures efficiency. Below saturation a loop spends whatever is saved on more and smaller
 rounds, so only latency at a fixed rate, or the highest rate, shows a gain.
 
+Under overload a refusal is not cheap either. At 25,000 a second, with about 1.5 refusals for each checkout, writing answers
+rose from 37 to 72 µs a checkout, while peer writes fell to 0.17.
+
 ## Pipelining
 
 Pipelined HTTP/1.1 requests run one after another. Running them together would let a read overtake the write before it, and

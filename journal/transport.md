@@ -15,7 +15,7 @@ minutes. Only the cluster's nodes may speak.
 | One from each loop to the same-numbered loop | Chosen. A shard has the same loop number on all its nodes, so replication crosses no thread. Other frames cross once, in one task for each round. |
 
 These were weighed from the wake-up figure, and only the last was built. With it, waking other loops took 5 µs of a checkout's 724,
-and there were 1.3 to 1.8 writes a checkout at 15,000 a second, and 1.1 at 20,000. A write costs about 45 µs at the sender alone,
+and there were 1.3 to 1.8 writes a checkout at 15,000 a second, and 1.1 at 20,000. A write costs about 35 µs at the sender alone,
 three fifths of it in the kernel and an eighth in BoringSSL. So the lever is fewer writes, and not a cheaper cipher.
 
 When nodes times loops passes 1,024, loops share connections, down to one for each peer. Unused ones close after a minute.
@@ -57,5 +57,5 @@ passing the admin token on, and trusting whatever certificate or proxy fronts ea
 ## Start-up
 
 Setting up TLS was the largest part of a start's main thread, at 550 of about 1,500 ms of processor time. Reading the key with the
-JDK, so that Netty need not load Bouncy Castle, made no difference that showed on a busy machine. A class-data archive
+JDK, on the guess that Netty was loading Bouncy Castle for it, left 525 ms and was taken out again. A class-data archive
 (`-XX:+AutoCreateSharedArchive`) cut a start from about 5 s of processor time to about 3.

@@ -15,14 +15,10 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
-import java.util.Base64;
 import javax.net.ssl.SSLException;
 
 /** TLS from a node's files. Netty uses BoringSSL where its library loads, and else the JDK's. */
@@ -47,16 +43,15 @@ public final class Tls {
             "it was issued to %s, but the configuration describes %s. The cluster's id, its number of shards and the order of its nodes can't change"
                 .formatted(NodeName.of(own), self));
       }
-      PrivateKey key = privateKey(identity.key(), own.getPublicKey().getAlgorithm());
       return new Peers(
           self,
           SslContextBuilder.forClient()
-              .keyManager(key, own)
+              .keyManager(pem(identity.certificate()), pem(identity.key()))
               .trustManager(authority)
               .endpointIdentificationAlgorithm(null) // The link checks the NodeName instead.
               .protocols("TLSv1.3")
               .build(),
-          SslContextBuilder.forServer(key, own)
+          server(identity)
               .trustManager(authority)
               .clientAuth(ClientAuth.REQUIRE)
               .protocols("TLSv1.3")
@@ -70,7 +65,7 @@ public final class Tls {
   /** For the HTTP API. */
   public static SslContext clients(Identity identity) {
     try {
-      return SslContextBuilder.forServer(pem(identity.certificate()), pem(identity.key()))
+      return server(identity)
           .protocols("TLSv1.3", "TLSv1.2")
           .applicationProtocolConfig(
               new ApplicationProtocolConfig(
@@ -94,12 +89,8 @@ public final class Tls {
     }
   }
 
-  /** Netty would load all of Bouncy Castle to read this, which delays every start. */
-  private static PrivateKey privateKey(Path file, String algorithm)
-      throws GeneralSecurityException {
-    byte[] der =
-        Base64.getMimeDecoder().decode(TextFiles.read(file).replaceAll("-----.*-----", ""));
-    return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(der));
+  private static SslContextBuilder server(Identity identity) {
+    return SslContextBuilder.forServer(pem(identity.certificate()), pem(identity.key()));
   }
 
   private static InputStream pem(Path file) {
