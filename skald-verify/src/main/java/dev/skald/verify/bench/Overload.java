@@ -31,7 +31,7 @@ public final class Overload extends Scenario {
     Engine engine = trial.engine();
     Checkouts mix = openShop(trial);
     warmUp(trial, scaled(10_000), mix).stop();
-    double capacity = givenCapacity > 0 ? givenCapacity : measureCapacity(trial, mix);
+    double capacity = givenCapacity > 0 ? givenCapacity : measureCapacity(trial, standardMix());
     mark(trial, "%,.0f/s".formatted(2 * capacity));
     Engine.Flow flood = engine.atRate(2 * capacity, standardMix().impatient(1));
     Span span;
@@ -54,7 +54,10 @@ public final class Overload extends Scenario {
           card.figure("offered", Math.rint(load.offeredRate(span)), "/s");
           card.atLeast(
               "finished, of the capacity", 100 * load.finishedRate(span) / capacity, "%", 90);
-          card.atLeast("refused or never sent", (double) load.refusedCount(span), "", 1);
+          // Much less than half would mean that the capacity was understated, and the test too
+          // easy.
+          double refused = 100.0 * load.refusedCount(span) / load.offeredCount(span);
+          card.atLeast("refused or never sent", refused, "%", 25);
           card.atMost("accepted, and not finished", (double) load.droppedCount(span), "", 0);
           card.figure("p99 wait of the finished", load.finishedWaitMillis(span, 99), "ms");
           card.atMost(

@@ -183,8 +183,8 @@ public abstract class Scenario extends Checking {
   final double measureCapacity(Trial trial, Checkouts mix) {
     mark(trial, "flat out");
     Progress progress = trial.engine().progress();
-    trial.engine().flatOut(FLAT_OUT_CLIENTS, mix);
-    Pause.seconds(4);
+    trial.engine().flatOut(FLAT_OUT_CLIENTS, mix.alwaysAwaited());
+    Pause.seconds(8);
     long before = progress.ended();
     Pause.seconds(6);
     double capacity = (progress.ended() - before) / 6.0;

@@ -2,6 +2,8 @@ package dev.skald.verify.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.verify.http.Answer;
+import dev.skald.verify.http.Call;
 import dev.skald.verify.http.Pause;
 import dev.skald.verify.http.Reader;
 import dev.skald.verify.http.Target;
@@ -19,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Tidewell and its provider in a temporary folder. Closing it, or the end of this process, stops
@@ -115,6 +118,23 @@ public final class LocalCluster implements AutoCloseable {
         () -> IntStream.range(0, size()).allMatch(admin::healthy) && providerAnswers();
     return Pause.until(seconds, () -> !alive.getAsBoolean() || healthy.getAsBoolean())
         && alive.getAsBoolean();
+  }
+
+  /** What the nodes say of their replicas that have not caught up. */
+  public List<String> laggards() {
+    List<String> found = new ArrayList<>();
+    for (int node = 0; node < size(); node++) {
+      Answer view = admin.send(node, Call.get("/v1/admin/node"));
+      if (view.status() != 200) {
+        found.add(node(node).name() + " answers " + view);
+      }
+      for (JsonNode shard : view.json().path("shards")) {
+        if (!shard.path("caughtUp").asBoolean(false) && shard instanceof ObjectNode fields) {
+          found.add(node(node).name() + " " + fields.without(List.of("counters", "gauges", "hot")));
+        }
+      }
+    }
+    return found;
   }
 
   private boolean providerAnswers() {

@@ -42,7 +42,7 @@ final class CheckoutRun {
     this.intended = intended;
     this.done = done;
     path = lane.names.sagaPath(number);
-    boolean sampled = mix.detached || lane.crowded();
+    boolean sampled = mix.detached || (!mix.alwaysAwaited && lane.crowded());
     weight = !sampled ? 1 : lane.chance(1.0 / SAMPLE) ? SAMPLE : 0;
     Call put = Call.put(path, body(cart.walletAmount()));
     boolean waits = weight > 0 && !lane.chance(mix.polledShare);

@@ -22,6 +22,7 @@ public final class Checkouts implements Job {
   double polledShare;
   double impatientShare;
   boolean detached;
+  boolean alwaysAwaited;
   private final Keys customers;
   private final Keys items;
   private Keys lines = Checkouts::usualLines;
@@ -101,6 +102,12 @@ public final class Checkouts implements Job {
   /** Only a sample is waited for. The audit finds out how the rest ended. */
   public Checkouts detached() {
     detached = true;
+    return this;
+  }
+
+  /** Every one is waited for, even when that means queueing for a connection. */
+  public Checkouts alwaysAwaited() {
+    alwaysAwaited = true;
     return this;
   }
 

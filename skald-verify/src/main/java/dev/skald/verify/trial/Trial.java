@@ -122,7 +122,11 @@ public final class Trial implements AutoCloseable {
     Fault.mend(cluster);
     boolean healthy = cluster.awaitHealthy((double) PATIENCE.toSeconds());
     if (!healthy) {
-      troubles.add("The cluster didn't become healthy again, at " + nextSecond() + " s");
+      troubles.add(
+          "The cluster didn't become healthy again, at "
+              + nextSecond()
+              + " s: "
+              + cluster.laggards());
     }
     return healthy;
   }
