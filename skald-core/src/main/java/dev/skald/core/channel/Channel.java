@@ -108,7 +108,7 @@ final class Channel implements Row {
       heardAt = context.loop.millis();
     }
     long number = next++;
-    Parcel parcel = new Parcel(new Output(512));
+    Parcel parcel = new Parcel(new Output(256));
     filling = parcel;
     fillingKey = parcelKey(number);
     fillingBatch = context.rows.batch();

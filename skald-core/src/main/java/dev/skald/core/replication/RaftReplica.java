@@ -185,7 +185,7 @@ public final class RaftReplica implements Replica {
     if (member == null) {
       return guard.heardAll()
           ? "its only copy is lost"
-          : "waiting to hear from nodes " + guard.unheard();
+          : "waiting to hear from " + guard.unheard().stream().map(RaftReplica::name).toList();
     }
     if (member.frozen()) {
       return "installing a snapshot";
@@ -199,7 +199,7 @@ public final class RaftReplica implements Replica {
     if (leader() == NOBODY) {
       return "waiting for an election after term " + member.term();
     }
-    return (leader() == seat.node ? "leading" : "following node " + leader())
+    return (leader() == seat.node ? "leading" : "following " + name(leader()))
         + " in term "
         + member.term();
   }
@@ -215,6 +215,11 @@ public final class RaftReplica implements Replica {
     if (incoming != null) {
       incoming.abandon();
     }
+  }
+
+  /** As operators count nodes. */
+  private static String name(int node) {
+    return "n" + (node + 1);
   }
 
   private @Nullable Leadership leadership() {

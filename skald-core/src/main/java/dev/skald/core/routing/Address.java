@@ -13,20 +13,29 @@ public final class Address {
   /** The most bytes of UTF-8 in a key, an id or a schedule's name. */
   public static final int MAX_KEY_BYTES = 512;
 
-  private final String type;
-  private final String key;
   private final byte[] encoded;
   private final int hash;
 
+  // Decoded on first use, since most addresses are only passed on.
+  private @Nullable String type;
+  private @Nullable String key;
+
   public Address(String type, String key) {
+    this(new Output(type.length() + key.length() + 12).string(type).string(key).toBytes());
     this.type = type;
     this.key = key;
-    encoded = new Output(type.length() + key.length() + 12).string(type).string(key).toBytes();
+  }
+
+  private Address(byte[] encoded) {
+    this.encoded = encoded;
     hash = (int) (Bytes.hash(encoded, 0, encoded.length) >>> 34);
   }
 
   public static Address read(Input in) {
-    return new Address(in.string(), in.string());
+    int start = in.position();
+    in.skip(in.varint());
+    in.skip(in.varint());
+    return new Address(in.since(start));
   }
 
   /** Throws IllegalArgumentException unless {@code key} can be stored as it is. */
@@ -51,10 +60,18 @@ public final class Address {
   }
 
   public String type() {
+    if (type == null) {
+      type = new Input(encoded).string();
+    }
     return type;
   }
 
   public String key() {
+    if (key == null) {
+      Input in = new Input(encoded);
+      in.skip(in.varint());
+      key = in.string();
+    }
     return key;
   }
 
@@ -75,6 +92,6 @@ public final class Address {
 
   @Override
   public String toString() {
-    return type + "/" + key;
+    return type() + "/" + key();
   }
 }

@@ -20,7 +20,9 @@ import dev.skald.core.routing.Request;
 import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,8 @@ final class Planner {
   private static final int MAX_BRANCHES = 5000;
   private static final int MAX_CALLS = 100;
   private static final int MAX_MESSAGE_BYTES = 4 << 20;
+  private static final int KEPT_INPUTS = 1024;
+  private static final int LARGEST_KEPT_INPUT = 2048;
   private static final Address SIGNAL = new Address("signal", "");
 
   /** A branch that is about to start, with its message. */
@@ -38,6 +42,9 @@ final class Planner {
   private final Context context;
   private final Catalog catalog;
   private final SagaStore store;
+
+  /** Recent sagas' inputs, by nonce, so that each stage need not parse its saga's again. */
+  private final Map<Long, Object> inputs = new LinkedHashMap<>();
 
   Planner(Context context, SagaStore store) {
     this.context = context;
@@ -56,8 +63,22 @@ final class Planner {
     return model == null ? "step " + (step + 1) : model.step(step).name();
   }
 
-  /** The work of the saga's next stage. {@code parsed} is its input, if that is at hand. */
-  List<Piece> nextStage(SagaRow saga, SagaModel model, @Nullable Object parsed) throws Failure {
+  void keepInput(SagaRow saga, Object input, int bytes) {
+    if (bytes <= LARGEST_KEPT_INPUT) {
+      inputs.put(saga.nonce, input);
+      if (inputs.size() > KEPT_INPUTS) {
+        inputs.remove(inputs.keySet().iterator().next());
+      }
+    }
+  }
+
+  void forgetInput(SagaRow saga) {
+    inputs.remove(saga.nonce);
+  }
+
+  /** The work of the saga's next stage. {@code given} is its input, if that is at hand. */
+  List<Piece> nextStage(SagaRow saga, SagaModel model, @Nullable Object given) throws Failure {
+    Object parsed = given != null ? given : inputs.get(saga.nonce);
     return context.user.runFirmly(
         saga.address,
         () -> {

@@ -58,6 +58,9 @@ final class SagaMachine {
 
   void start(SagaRow saga, String sender, SagaStore.Origin origin, @Nullable Object parsedInput) {
     store.begin(saga, origin);
+    if (parsedInput != null) {
+      planner.keepInput(saga, parsedInput, origin.input().length);
+    }
     store.record(
         saga, new Entry(sender, "start", "", origin.input(), Entry.Verdict.STARTED, Bytes.EMPTY));
     context.counters.add(Counters.Count.SAGAS_STARTED, 1);
@@ -378,6 +381,7 @@ final class SagaMachine {
               : replyTo.refused(saga.address, saga.reason));
     }
     store.retire(saga);
+    planner.forgetInput(saga);
     context.counters.add(
         completed ? Counters.Count.SAGAS_COMPLETED : Counters.Count.SAGAS_COMPENSATED, 1);
     context.span(saga.trace, saga.address.type(), saga.address, status.label, saga.startedAt);

@@ -168,7 +168,7 @@ final class SagaRow implements Row {
   public int weight() {
     int weight = 64 + result.length;
     for (Branch branch : branches) {
-      weight += 24 + branch.target.key().length() + branch.stall.length();
+      weight += 24 + branch.target.size() + branch.stall.length();
     }
     return weight;
   }

@@ -18,6 +18,7 @@ final class ChangeIndex {
   private static final long INSERTED = 1L << 62;
   private static final int TABLE_SHIFT = 48;
   private static final int SLAB_SHIFT = 24;
+  private static final int GROUP = 64;
   private static final int FIELD = (1 << 24) - 1;
 
   /** One change, where it lies in its slab. A value's length of -1 deletes. */
@@ -36,6 +37,13 @@ final class ChangeIndex {
   }
 
   private final Slabs slabs;
+
+  /**
+   * For each change being added: its offset, its key's place and length, and its hash. The last int
+   * keeps the touches from being optimised away.
+   */
+  private final int[] group = new int[GROUP * 4 + 1];
+
   private long[] slots;
   private int[] hashes;
   private int used;
@@ -62,7 +70,22 @@ final class ChangeIndex {
     Input in = new Input(slab, start, start + length);
     long slabBits = USED | (long) slabs.last() << SLAB_SHIFT;
     while (in.remaining() > 0) {
-      int offset = in.position();
+      int count = readGroup(slab, in);
+      for (int i = 0; i < count; i++) {
+        int offset = group[i * 4];
+        int keyAt = group[i * 4 + 1];
+        int hash = group[i * 4 + 3];
+        long slot = slabBits | (slab[keyAt] & 0xFFL) << TABLE_SHIFT | offset;
+        index(probe(hash, slab, keyAt, group[i * 4 + 2]), hash, slot, slab[offset]);
+      }
+    }
+  }
+
+  /** Reads some changes, and touches their slots together, so that the cache misses overlap. */
+  private int readGroup(byte[] slab, Input in) {
+    int count = 0;
+    for (; count < GROUP && in.remaining() > 0; count++) {
+      group[count * 4] = in.position();
       int operation = in.u8();
       int keyLength = in.varint();
       int keyAt = in.skip(keyLength);
@@ -72,10 +95,17 @@ final class ChangeIndex {
       if (operation != BatchFormat.DELETE) {
         in.skip(in.varint());
       }
-      int hash = Key.hash(slab, keyAt, keyLength);
-      long slot = slabBits | (slab[keyAt] & 0xFFL) << TABLE_SHIFT | offset;
-      index(probe(hash, slab, keyAt, keyLength), hash, slot, operation);
+      group[count * 4 + 1] = keyAt;
+      group[count * 4 + 2] = keyLength;
+      group[count * 4 + 3] = Key.hash(slab, keyAt, keyLength);
     }
+    int touched = 0;
+    for (int i = 0; i < count; i++) {
+      int home = group[i * 4 + 3] & (slots.length - 1);
+      touched += (int) slots[home] + hashes[home];
+    }
+    group[GROUP * 4] = touched;
+    return count;
   }
 
   private void index(int at, int hash, long slot, int operation) {

@@ -2,14 +2,13 @@ package dev.skald.core.state;
 
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,24 +24,22 @@ public final class Rows {
 
   private static final class Slot {
     final Key key;
-    final long batch;
     final boolean inserted;
     @Nullable Row row;
     int weight;
 
-    Slot(Key key, long batch, boolean inserted) {
+    Slot(Key key, boolean inserted) {
       this.key = key;
-      this.batch = batch;
       this.inserted = inserted;
     }
   }
 
   private final CommittedState committed;
-  private final Map<Key, Slot> uncommitted = new HashMap<>();
-  private final ArrayDeque<List<Slot>> sealed = new ArrayDeque<>();
+
   private final Output batchBuffer = new Output(1024);
   private final Output rowBuffer = new Output(256);
-  private List<Slot> open = new ArrayList<>();
+  private Map<Key, Slot> open = new LinkedHashMap<>();
+  private Map<Key, Slot> sealed = Map.of();
   private long batch;
   private long weight;
 
@@ -63,12 +60,17 @@ public final class Rows {
 
   @SuppressWarnings("unchecked") // Each table holds one class of row.
   public <T extends Row> @Nullable T get(Key key, Function<Input, T> reader) {
-    Slot slot = uncommitted.get(key);
+    Slot slot = uncommitted(key);
     if (slot != null) {
       return (T) slot.row;
     }
     Input stored = committed.get(key);
     return stored == null ? null : reader.apply(stored);
+  }
+
+  private @Nullable Slot uncommitted(Key key) {
+    Slot slot = open.get(key);
+    return slot != null ? slot : sealed.get(key);
   }
 
   /** A row that other rows say is there. */
@@ -94,12 +96,7 @@ public final class Rows {
   }
 
   private void change(Key key, @Nullable Row row, boolean inserted) {
-    Slot slot = uncommitted.get(key);
-    if (slot == null || slot.batch != batch) {
-      slot = new Slot(key, batch, inserted);
-      uncommitted.put(key, slot);
-      open.add(slot);
-    }
+    Slot slot = open.computeIfAbsent(key, absent -> new Slot(absent, inserted));
     int rowWeight = CHANGE_WEIGHT + key.bytes().length + (row == null ? 0 : row.weight());
     weight += rowWeight - slot.weight;
     slot.weight = rowWeight;
@@ -112,8 +109,12 @@ public final class Rows {
    */
   public List<Key> keys(Key from, Key to, int limit) {
     FirstKeys keys = new FirstKeys(from, to, limit);
-    committed.collect(keys, uncommitted::containsKey);
-    for (Slot slot : uncommitted.values()) {
+    committed.collect(keys, key -> uncommitted(key) != null);
+    for (Slot slot :
+        Stream.concat(
+                sealed.values().stream().filter(older -> !open.containsKey(older.key)),
+                open.values().stream())
+            .toList()) {
       if (slot.row != null && keys.wants(slot.key.bytes(), 0, slot.key.bytes().length)) {
         keys.offer(slot.key);
       }
@@ -139,10 +140,13 @@ public final class Rows {
     }
   }
 
-  /** Closes the open batch, and returns its log entry. {@code time} has certainly passed. */
+  /**
+   * Closes the open batch, once the one before it has committed, and returns its log entry. {@code
+   * time} has certainly passed.
+   */
   public byte[] seal(long time) {
     Output out = batchBuffer.clear();
-    for (Slot slot : open) {
+    for (Slot slot : open.values()) {
       if (slot.row != null) {
         slot.row.writeTo(rowBuffer.clear());
         out.u8(slot.inserted ? BatchFormat.INSERT : BatchFormat.PUT).bytes(slot.key.bytes());
@@ -151,16 +155,14 @@ public final class Rows {
         out.u8(BatchFormat.DELETE).bytes(slot.key.bytes());
       }
     }
-    sealed.add(open);
-    open = new ArrayList<>(open.size());
+    sealed = open;
+    open = LinkedHashMap.newLinkedHashMap(2 * open.size());
     weight = 0;
     return BatchFormat.pack(new BatchFormat.Header(batch++, time), out, rowBuffer);
   }
 
-  /** The oldest sealed batch is now in the committed state. */
+  /** The sealed batch is now in the committed state. */
   public void committed() {
-    for (Slot slot : sealed.remove()) {
-      uncommitted.remove(slot.key, slot);
-    }
+    sealed = Map.of();
   }
 }

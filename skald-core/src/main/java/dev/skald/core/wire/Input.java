@@ -95,6 +95,11 @@ public final class Input {
     return length == 0 ? Bytes.EMPTY : Arrays.copyOfRange(bytes, from, at);
   }
 
+  /** The bytes read since {@code start}, an earlier {@link #position}. */
+  public byte[] since(int start) {
+    return Arrays.copyOfRange(bytes, start, at);
+  }
+
   /** All that is left, as a buffer of its own. */
   public Output copyRest() {
     int length = remaining();

@@ -40,7 +40,10 @@ class EnvelopeTest {
                 new ReplyTo(from, "paid", body)),
             new Envelope.Crowded(from.hash(), to))) {
       byte[] bytes = encode(envelope);
-      assertThat(Envelope.read(new Input(bytes))).usingRecursiveComparison().isEqualTo(envelope);
+      assertThat(Envelope.read(new Input(bytes)))
+          .usingRecursiveComparison()
+          .withEqualsForType(Address::equals, Address.class)
+          .isEqualTo(envelope);
       Input cut = new Input(bytes, 0, Math.floorMod(nonce, bytes.length));
       assertThatThrownBy(() -> Envelope.read(cut)).isInstanceOf(MalformedException.class);
     }

@@ -72,7 +72,7 @@ class RestartTest {
         .filteredOn(packet -> packet.from() == 1)
         .isNotEmpty()
         .allMatch(packet -> packet.message() instanceof Probe);
-    assertThat(group.run(1).replica.describe()).isEqualTo("waiting to hear from nodes [2]");
+    assertThat(group.run(1).replica.describe()).isEqualTo("waiting to hear from [n3]");
   }
 
   @Test
