@@ -13,14 +13,23 @@ cost a charge and a refund.
 | --- | --- |
 | A moving average of calls made | Includes the throttling's own effect, and lags after start-up: with a 15 s constant it is at 65% after 15 s of load. |
 | The same, frozen during trouble | Needs to know when the trouble began, which is a second before anyone is told. |
-| The median of the last nine seconds of new calls | Ignores a short stall and the burst after it; follows a real change in 5 s. Chosen. |
+| The median of the last nine seconds of new calls | Ignores a short stall and the burst after it; follows a real change in 5 s. Built first. |
 
 The median alone failed the first long outage. After 13 s with no quorum it was zero, so recovery began at the floor
 of 10 calls a second for each shard, sagas waited up to 27 s, and 447 missed their deadline at only 500 checkouts a
 second. The estimate now falls by at most 2% a second. It is stored with the shard, so a new leader has it.
 
-Pacing starts on any change of leader that the node hears of, on surviving shards too, and on a second in which a
-quarter of attempts fail. We considered starting it whenever the window of calls is full, but an ordinary burst does
+It then failed twice more:
+
+- 300,000 sagas started against a slow provider counted as normal demand, so after the kill the provider saw 9.1 times
+  its real rate. A second now counts for the lesser of the calls added and the calls settled.
+- That made the estimate feed on its own throttle. With a fault 4 s into the load, and more every 12 s, it could rise
+  only by 1.35 times in 5 s, and 40% of checkouts were refused. So there are now two rules. In calm, normal is the median
+  of three seconds. In recovery, it rises only to demand that has lasted five seconds on end.
+
+Pacing first started on any change of leader. A restarted node taking its shards back is one, and a fourfold burst just
+after that waited 7 s. It now needs a wait of 200 ms as well, on a channel or before the takeover, which also confines it
+to the shards that were held up. It also starts on a second in which a quarter of attempts fail. We considered starting it whenever the window of calls is full, but an ordinary burst does
 that too.
 
 ## The livelock

@@ -1,6 +1,6 @@
 package dev.skald.core.call;
 
-import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Decides how fast one shard may call one service. It holds calls back only for a configured limit,
@@ -26,11 +26,11 @@ final class Pacer {
 
   private final double limit;
 
-  /**
-   * For each of the last seconds, the lesser of the calls added and the calls settled, which leaves
-   * out a backlog both as it builds and as it drains. Their median ignores a short stall.
-   */
-  private final int[] demand = new int[9];
+  /** For each of the last three seconds, the lesser of the calls added and the calls settled. */
+  private final int[] served = new int[3];
+
+  /** The calls added in each of the last seconds of this recovery. */
+  private final int[] wanted = new int[5];
 
   private int second;
   private long secondEnd;
@@ -49,7 +49,7 @@ final class Pacer {
   Pacer(double limit, int normal, long now) {
     this.limit = limit;
     this.normal = normal;
-    Arrays.fill(demand, normal);
+
     refilledAt = now;
     secondEnd = now + 1000;
   }
@@ -84,10 +84,14 @@ final class Pacer {
 
   private void endSecond(long now) {
     secondEnd = now + 1000;
-    demand[second++ % demand.length] = Math.min(asked, succeeded);
-    int[] sorted = demand.clone();
-    Arrays.sort(sorted);
-    normal = Math.max(sorted[sorted.length / 2], DECAY * normal);
+    second++;
+    served[second % served.length] = recovering() ? 0 : Math.min(asked, succeeded);
+    wanted[second % wanted.length] = recovering() ? asked : 0;
+    // In calm, a backlog that builds is not normal, and nor is one odd second. In recovery, what is
+    // served is our own doing, and only demand that outlasts the burst after a stall is real.
+    int usual = IntStream.of(served).sorted().toArray()[1];
+    int lasting = IntStream.of(wanted).min().orElseThrow();
+    normal = Math.max(Math.max(usual, lasting), DECAY * normal);
     if (failed >= 5 && failed > succeeded / 3) {
       trouble(now);
     }

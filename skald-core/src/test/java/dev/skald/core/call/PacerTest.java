@@ -76,4 +76,14 @@ class PacerTest {
     pacer.trouble(now);
     assertThat(second(pacer, 1000, 100_000, false)).isLessThan(1450);
   }
+
+  @Test
+  void loadThatRisesDuringARecoveryIsServedWithinSeconds() {
+    Pacer pacer = new Pacer(0, 0, now);
+    pacer.trouble(now);
+    for (int i = 0; i < 6; i++) {
+      second(pacer, 1000, 100_000, false);
+    }
+    assertThat(second(pacer, 1000, 100_000, false)).isBetween(1300, 1450);
+  }
 }
