@@ -21,8 +21,10 @@ final class JavaCommand {
     List<String> command = java();
     command.add("-Xmx" + (heapBytes >> 20) + "m");
     if (extra.stream().noneMatch(COLLECTOR.asMatchPredicate())) {
-      command.addAll(
-          List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:MaxTenuringThreshold=1"));
+      command.addAll(List.of("-XX:+UseG1GC", "-XX:MaxTenuringThreshold=1"));
+      // A pause costs about the same whatever the young generation's size, so have few of them.
+      command.add("-Xms" + (heapBytes >> 21) + "m");
+      command.add("-Xmn" + (heapBytes >> 22) + "m");
     }
     // The JVM's statistics file is mapped memory, and a write to it can wait for a busy disk.
     command.add("-XX:+PerfDisableSharedMem");
