@@ -75,7 +75,7 @@ final class ConfigReader {
         nodes,
         root.number("shards", 1, 65_536),
         path(root, "data", "data"),
-        root.has("loops") ? root.number("loops", 1, 256) : runtime.availableProcessors() - runtime.availableProcessors() / 4,
+        root.has("loops") ? root.number("loops", 1, 256) : runtime.availableProcessors(),
         root.size("memory", Math.min(runtime.maxMemory(), 4L << 30), "128MiB"),
         root.duration("retention", Settings.DEFAULT.retention(), "1s"),
         root.duration("handlerTimeout", Duration.ofSeconds(2), "100ms"),

@@ -35,7 +35,7 @@ public final class ClusterSetup {
 
   private static final String CONFIG = "node.toml";
   private static final String AUTHORITY = "authority";
-  private static final int SHARDS_A_NODE = 3;
+  private static final int SHARDS_A_NODE = 4;
 
   private final List<Endpoint> http = new ArrayList<>();
   private final Map<String, Object> settings = new TreeMap<>();
