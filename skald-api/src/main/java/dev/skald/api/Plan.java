@@ -25,6 +25,11 @@ public final class Plan<I> {
     SIGNAL
   }
 
+  /** Makes a step's work, as the runtime calls it. A refusal undoes the saga. */
+  public interface Maker<I> {
+    List<?> apply(I input, Progress done) throws Refusal;
+  }
+
   /**
    * One declared step, as the runtime reads it.
    *
@@ -33,12 +38,7 @@ public final class Plan<I> {
    * @param signalType what a {@code SIGNAL} step waits for, and for how long in {@code timeout}
    */
   public record Entry<I>(
-      String name,
-      Kind kind,
-      int stage,
-      BiFunction<I, Progress, List<?>> work,
-      Class<?> signalType,
-      Duration timeout) {}
+      String name, Kind kind, int stage, Maker<I> work, Class<?> signalType, Duration timeout) {}
 
   private final List<Entry<I>> entries = new ArrayList<>();
   private Duration deadline = Duration.ofSeconds(30);
@@ -120,6 +120,29 @@ public final class Plan<I> {
   }
 
   /**
+   * Undoes the saga with {@code reason} unless {@code condition} holds of the results so far, such
+   * as a signal's value. Checks of the input alone belong in its constructor.
+   */
+  public Plan<I> require(String name, BiPredicate<I, Progress> condition, String reason) {
+    if (stages == 0 || joinLastStage || firstFinalStage != Saga.NEVER) {
+      throw new IllegalStateException(
+          "Step "
+              + name
+              + " must come after the step that it checks, and before pointOfNoReturn()");
+    }
+    add(
+        name,
+        Kind.OPTIONAL,
+        (input, done) -> {
+          if (!condition.test(input, done)) {
+            throw new Refusal(reason);
+          }
+          return List.of();
+        });
+    return this;
+  }
+
+  /**
    * Decides to finish once the steps so far have applied. Later steps are retried, never undone.
    */
   public Plan<I> pointOfNoReturn() {
@@ -139,16 +162,12 @@ public final class Plan<I> {
     return add(name, Kind.ONE, (input, done) -> List.of(action.apply(input, done)));
   }
 
-  private <R> Result<R> add(String name, Kind kind, BiFunction<I, Progress, List<?>> work) {
+  private <R> Result<R> add(String name, Kind kind, Maker<I> work) {
     return add(name, kind, work, Void.class, Duration.ZERO);
   }
 
   private <R> Result<R> add(
-      String name,
-      Kind kind,
-      BiFunction<I, Progress, List<?>> work,
-      Class<?> signalType,
-      Duration timeout) {
+      String name, Kind kind, Maker<I> work, Class<?> signalType, Duration timeout) {
     Names.check("step", name);
     if (entries.stream().anyMatch(entry -> entry.name().equals(name))) {
       throw new IllegalArgumentException("Two steps are named " + name);

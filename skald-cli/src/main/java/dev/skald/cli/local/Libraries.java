@@ -35,7 +35,9 @@ final class Libraries {
     }
     try (URLClassLoader loader = new URLClassLoader(urls.toArray(URL[]::new), null)) {
       if (loader.findResource(name.replace('.', '/') + ".class") == null) {
-        throw new ConfigException("The class " + name + " was not found; check --classpath");
+        String advice = application.isEmpty() ? "name your application's jars with" : "check";
+        throw new ConfigException(
+            "The class " + name + " was not found; " + advice + " --classpath");
       }
     }
   }

@@ -29,6 +29,7 @@ final class RunningCommand extends ClusterCommand {
         "No saga is running.",
         screen,
         new Column("SAGA", saga -> Text.of(saga.path("type")) + "/" + Text.of(saga.path("id"))),
+        Column.field("PLAN", "version"),
         Column.field("STATUS", "status"),
         new Column("AGE", saga -> Text.age(saga.path("startedAt"))),
         Column.field("STEP", "step"),

@@ -58,9 +58,9 @@ public record Request(
      */
     RESOLVE,
     /**
-     * Gives {@code {"sagas": [{"type", "id", "status", "startedAt", "step"?, "stalled"?}],
-     * "next"}}: {@code number} running sagas of the shard {@code key}, from the cursor {@code
-     * name}.
+     * Gives {@code {"sagas": [{"type", "id", "version", "status", "startedAt", "step"?,
+     * "stalled"?}], "next"}}: {@code number} running sagas of the shard {@code key}, from the
+     * cursor {@code name}.
      */
     RUNNING,
     /**

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.api.Action;
 import dev.skald.api.Plan;
 import dev.skald.api.Progress;
+import dev.skald.api.Refusal;
 import dev.skald.api.Result;
 import dev.skald.api.Work;
 import dev.skald.core.context.Context;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a plan's functions to learn a saga's next work, or its result. It changes nothing. */
 final class Planner {
+  /** The status of the failure when a plan's requirement is not met. */
+  static final int REFUSED = 422;
+
   private static final int MAX_BRANCHES = 5000;
   private static final int MAX_CALLS = 100;
   private static final int MAX_MESSAGE_BYTES = 4 << 20;
@@ -56,6 +60,22 @@ final class Planner {
   @Nullable SagaModel planOf(SagaRow saga) {
     SagaModel model = catalog.saga(saga.address.type(), saga.terms.version());
     return model != null && model.terms().shape() == saga.terms.shape() ? model : null;
+  }
+
+  /** Why a saga with no {@link #planOf} can't go on. */
+  static String lacking(SagaRow saga) {
+    return "this build lacks version "
+        + saga.terms.version()
+        + " of its plan, or has changed its steps";
+  }
+
+  /** The name of the first step of the saga's next stage. */
+  static String nextStep(SagaRow saga, SagaModel model) {
+    return model.saga().steps().stream()
+        .filter(step -> step.stage() == saga.stages)
+        .findFirst()
+        .orElseThrow()
+        .name();
   }
 
   String stepName(SagaRow saga, int step) {
@@ -95,13 +115,22 @@ final class Planner {
                   new Piece(
                       new Branch(step, saga.stages, Branch.Kind.SIGNAL, SIGNAL), "", Bytes.EMPTY));
             }
-            for (Object work : entry.work().apply(input, new Done(saga, model))) {
+            for (Object work : workOf(entry, input, new Done(saga, model))) {
               pieces.add(piece(step, saga.stages, work));
             }
           }
           checkLimits(saga, pieces);
           return pieces;
         });
+  }
+
+  private static List<?> workOf(Plan.Entry<Object> step, Object input, Progress done)
+      throws Failure {
+    try {
+      return step.work().apply(input, done);
+    } catch (Refusal refusal) {
+      throw new Failure(REFUSED, String.valueOf(refusal.getMessage()));
+    }
   }
 
   private Piece piece(int step, int stage, Object work) throws Failure {

@@ -134,7 +134,16 @@ public final class SagaEngine {
     json.text(
         "step",
         saga.ended() || !saga.reason.isEmpty() ? saga.failedStep : machine.currentStep(saga));
-    return json.text("reason", saga.reason).text("stalled", saga.ended() ? "" : saga.stalled(true));
+    return json.text("reason", saga.reason).text("stalled", saga.ended() ? "" : stalled(saga));
+  }
+
+  /** A saga that waits for a signal has not yet tried to use its plan, but will need it. */
+  private String stalled(SagaRow saga) {
+    String stored = saga.stalled(true);
+    boolean needsPlan = saga.status != SagaRow.Status.COMPENSATING;
+    return stored.isEmpty() && needsPlan && planner.planOf(saga) == null
+        ? Planner.lacking(saga)
+        : stored;
   }
 
   /** One line of the list of running sagas. */
@@ -145,6 +154,7 @@ public final class SagaEngine {
         new JsonObject()
             .text("type", address.type())
             .text("id", address.key())
+            .number("version", saga.terms.version())
             .number("startedAt", saga.startedAt));
   }
 
@@ -160,7 +170,7 @@ public final class SagaEngine {
     if (!saga.ended()) {
       SagaModel model = planner.planOf(saga);
       if (model == null) {
-        throw new Failure(503, "this build lacks the saga's plan");
+        throw new Failure(503, Planner.lacking(saga));
       }
       int step = model.signalStep(name);
       if (step < 0) {

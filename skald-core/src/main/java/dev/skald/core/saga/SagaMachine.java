@@ -218,11 +218,7 @@ final class SagaMachine {
     while (!saga.ended() && allAre(saga, Branch.State.APPLIED)) {
       SagaModel model = planner.planOf(saga);
       if (model == null) {
-        stall(
-            saga,
-            "this build lacks version "
-                + saga.terms.version()
-                + " of its plan, or has changed its steps");
+        stall(saga, Planner.lacking(saga));
         return;
       }
       if (saga.stages == model.saga().firstFinalStage() && saga.status == SagaRow.Status.RUNNING) {
@@ -240,8 +236,12 @@ final class SagaMachine {
         saga.stall = "";
         saga.failures = 0;
       } catch (Failure failure) {
-        stall(saga, "its plan failed: " + failure.reason());
-        decideToUndo(saga, "", saga.stall);
+        if (failure.status() == Planner.REFUSED) {
+          decideToUndo(saga, Planner.nextStep(saga, model), failure.reason());
+        } else {
+          stall(saga, "its plan failed: " + failure.reason());
+          decideToUndo(saga, "", saga.stall);
+        }
         return;
       }
     }
