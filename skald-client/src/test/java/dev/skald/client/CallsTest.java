@@ -178,6 +178,50 @@ class CallsTest {
     expected.forEach((key, numbers) -> assertThat(cluster.numbers(key)).isEqualTo(numbers));
   }
 
+  /** Calls may fail here, but whatever the client says of one must be true. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void answersStayTrueWhenHandlersSometimesThrowAndAttemptsArriveLate(int seed) {
+    Random faults = new Random(seed);
+    CountDownLatch queued = new CountDownLatch(1);
+    List<Seen> delayed = new CopyOnWriteArrayList<>();
+    cluster.entryFault = () -> faults.nextInt(20) == 0 ? 500 : 0;
+    cluster.handler =
+        request -> {
+          queued.await();
+          if (faults.nextInt(3) > 0) {
+            return cluster.batch(request);
+          }
+          delayed.add(request);
+          if (faults.nextBoolean()) {
+            cluster.batch(request);
+          }
+          return Reply.NONE;
+        };
+    List<CompletableFuture<Integer>> calls;
+    try (SkaldClient client = connect()) {
+      calls =
+          IntStream.range(0, 2000)
+              .mapToObj(i -> client.async().call(new Append(i), "k" + i % 200))
+              .toList();
+      queued.countDown();
+    }
+    cluster.entryFault = () -> 0;
+    delayed.forEach(cluster::batch);
+
+    for (int i = 0; i < calls.size(); i++) {
+      List<Integer> numbers = cluster.numbers("k" + i % 200);
+      assertThat(numbers).isSorted().doesNotHaveDuplicates();
+      CompletableFuture<Integer> call = calls.get(i);
+      if (!call.isCompletedExceptionally()) {
+        assertThat(call.join()).isEqualTo(numbers.indexOf(i) + 1);
+      } else if (!((SkaldException) call.exceptionNow()).outcomeUnknown()) {
+        assertThat(numbers).as("after %s", call.exceptionNow()).doesNotContain(i);
+      }
+    }
+    assertThat(calls).anyMatch(call -> !call.isCompletedExceptionally());
+  }
+
   @Test
   void aRepeatedKeyDoesNotLetLaterCallsJumpTheQueue() throws Exception {
     try (SkaldClient client = connect()) {

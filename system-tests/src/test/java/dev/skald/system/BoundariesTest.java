@@ -118,11 +118,12 @@ class BoundariesTest {
                 + "(Executors|ForkJoinPool|\\w*ThreadPoolExecutor|locks\\.LockSupport))")
         .orShould()
         .accessTargetWhere(
-            named("java\\.util\\.concurrent\\.Completa?\\w+\\.(\\w+Timeout|delayedExecutor)"))
+            named(
+                "java\\.util\\.concurrent\\.Completa?\\w+\\.(\\w+Timeout|de(layed|fault)Executor)"))
         .orShould()
         .accessTargetWhere(named("java\\..*Async").and(not(TAKES_AN_EXECUTOR)))
         .orShould()
-        .accessTargetWhere(named("java\\..*\\.(parallel|parallelStream|sleep)"))
+        .accessTargetWhere(named("java\\..*\\.(parallel\\w*|sleep)"))
         .check(SKALD);
   }
 

@@ -30,8 +30,14 @@ class LogRecoveryTest {
     private static final long serialVersionUID = 1;
   }
 
-  /** A log's contents after some write. Entries are never changed, so they are shared. */
-  private record State(int term, int vote, long first, List<Log.Entry> entries, long committed) {
+  /**
+   * A log's contents after some write. Entries are never changed, so they are shared.
+   *
+   * @param committed one index, or several after a restart that fitted states which differ only in
+   *     a commit beyond their end
+   */
+  private record State(
+      int term, int vote, long first, List<Log.Entry> entries, List<Long> committed) {
     long last() {
       return first + entries.size() - 1;
     }
@@ -45,8 +51,8 @@ class LogRecoveryTest {
       List<Log.Entry> kept =
           new ArrayList<>(joins ? entries.subList(0, (int) (entry.index() - first)) : List.of());
       kept.add(entry);
-      return new State(
-          term, vote, joins ? first : entry.index(), kept, Math.max(committed, nowCommitted));
+      List<Long> raised = committed.stream().map(c -> Math.max(c, nowCommitted)).toList();
+      return new State(term, vote, joins ? first : entry.index(), kept, raised);
     }
   }
 
@@ -57,8 +63,8 @@ class LogRecoveryTest {
     Log log;
     long released;
 
-    /** False once a restart fitted two states that differ only in a commit beyond their end. */
-    boolean committedKnown = true;
+    /** The most released since the last start, which holds if a clear since then is lost. */
+    long mostReleased;
 
     State now() {
       return history.getLast();
@@ -84,8 +90,8 @@ class LogRecoveryTest {
       Storage storage = disk.start(true);
       for (int shard : SHARDS) {
         Model model = new Model();
-        State founded = new State(1, Log.NO_VOTE, 1, List.of(), 0);
-        model.history.add(new State(0, Log.NO_VOTE, 1, List.of(), 0));
+        State founded = new State(1, Log.NO_VOTE, 1, List.of(), List.of(0L));
+        model.history.add(new State(0, Log.NO_VOTE, 1, List.of(), List.of(0L)));
         model.history.add(founded);
         model.history.add(founded.with(new Log.Entry(1, 1, 0, new byte[0]), 0));
         model.log = storage.openLog(shard, time.loop);
@@ -137,6 +143,7 @@ class LogRecoveryTest {
             new State(now.term() + 1, vote, now.first(), now.entries(), now.committed()));
       } else if (choice < 72) {
         model.released = Math.max(model.released, now.last() - random.nextInt(4));
+        model.mostReleased = Math.max(model.mostReleased, model.released);
         model.log.release(model.released, random.nextBoolean() ? 0 : model.released);
       } else if (choice < 74) {
         disk.setFull(random.nextInt(4) == 0);
@@ -182,7 +189,7 @@ class LogRecoveryTest {
       for (int shard : SHARDS) {
         Model model = models.get(shard);
         model.log = storage.openLog(shard, time.loop);
-        recognize(model, flipped ? 0 : synced.get(shard));
+        recognize(model, flipped ? 0 : synced.get(shard), flipped);
       }
       // What a restart has shown must be durable.
       if (random.nextInt(4) == 0 && !flipped) {
@@ -204,7 +211,7 @@ class LogRecoveryTest {
     }
 
     /** Finds the recovered state in the history, at or after {@code atLeast}, and goes on there. */
-    void recognize(Model model, int atLeast) {
+    void recognize(Model model, int atLeast, boolean flipped) {
       Log log = model.log;
       List<Log.Entry> held = new ArrayList<>();
       for (long index = log.firstIndex(); index <= log.lastIndex(); index++) {
@@ -219,18 +226,24 @@ class LogRecoveryTest {
       }
       assertThat(found).as("a state that was written").isGreaterThanOrEqualTo(atLeast);
       State state = model.history.get(found);
-      model.committedKnown &=
-          model.history.subList(atLeast, found).stream()
-              .noneMatch(
-                  twin -> twin.committed() != state.committed() && matches(twin, model, held));
-      if (!damage && atLeast == model.history.size() - 1) {
-        long needed = Math.max(state.first(), model.released + 1);
+      List<Long> committed =
+          model.history.subList(atLeast, found + 1).stream()
+              .filter(twin -> matches(twin, model, held))
+              .flatMap(twin -> twin.committed().stream())
+              .distinct()
+              .toList();
+      if (!flipped) {
+        long released = atLeast == model.history.size() - 1 ? model.released : model.mostReleased;
+        long needed = Math.max(state.first(), released + 1);
         assertThat(first).as("nothing unreleased is trimmed").isLessThanOrEqualTo(needed);
         assertThat(held.stream().filter(entry -> entry.index() >= needed).count())
             .isEqualTo(Math.max(0, state.last() - needed + 1));
       }
-      model.history.subList(found + 1, model.history.size()).clear();
+      model.history.subList(found, model.history.size()).clear();
+      model.history.add(
+          new State(state.term(), state.vote(), state.first(), state.entries(), committed));
       model.released = Math.max(Math.min(model.released, state.last()), log.firstIndex() - 1);
+      model.mostReleased = model.released;
       log.release(model.released, 0);
     }
 
@@ -240,8 +253,8 @@ class LogRecoveryTest {
           && state.vote() == log.vote()
           && state.last() == log.lastIndex()
           && state.first() <= log.firstIndex()
-          && (!model.committedKnown
-              || Math.min(state.committed(), state.last()) == log.committedIndex())
+          && state.committed().stream()
+              .anyMatch(c -> Math.min(c, state.last()) == log.committedIndex())
           && held.stream()
               .allMatch(e -> e.index() >= state.first() && same(e, state.at(e.index())));
     }
