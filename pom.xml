@@ -144,6 +144,18 @@
 
   <profiles>
     <profile>
+      <!-- On in a checkout, and off in the copies that the scripts in bin/ build. -->
+      <id>examples</id>
+      <activation>
+        <file>
+          <exists>examples/bank/pom.xml</exists>
+        </file>
+      </activation>
+      <modules>
+        <module>examples/bank</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- The formatter and Error Prone on all code, and NullAway on source. -->
       <id>checks</id>
       <build>
