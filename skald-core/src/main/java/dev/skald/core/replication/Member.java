@@ -122,7 +122,7 @@ final class Member {
     if (unfit == null) {
       leadership.tick();
     } else {
-      LOG.warn("Shard {}: node {} stops leading: {}", seat.spec.id(), seat.node, unfit);
+      LOG.warn("Shard {}: n{} stops leading: {}", seat.spec.id(), seat.node + 1, unfit);
       stepDown();
     }
   }
