@@ -34,5 +34,8 @@ and starts again from its oldest call, which names nobody and so can't get 412. 
 ## Evidence
 
 `CallsTest` sends 2,000 calls a case through a mock that loses answers, replays old batches late and refuses single entries,
-and checks each call's position. `ClientTest` pipelines 20,000 order-sensitive events to 40 objects on a real cluster, kills a
+and checks each call's position. Splitting the faults had left their mixture with one fixed case, and a handler that always
+threw: a client that ran the calls behind one in doubt passed all eight random cases. So four more mix lost and late attempts
+with handlers that sometimes throw, and demand only that order holds and each answer is true. They catch that bug on every seed.
+`ClientTest` pipelines 20,000 order-sensitive events to 40 objects on a real cluster, kills a
 node half-way, and checks every digest.
