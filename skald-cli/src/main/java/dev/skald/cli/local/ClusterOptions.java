@@ -176,7 +176,7 @@ final class ClusterOptions {
         "--nodes must equal the number of --hosts");
     require(
         !separateHosts() || provider != null || mainClass != null,
-        "--hosts needs --provider, because the simulated provider serves only its own machine");
+        "--hosts needs --provider: for a test, run \"skald provider --listen HOST\" on a machine");
     require(
         provider == null
             || (provider.getHost() != null && provider.toString().matches("https?://[^?#]*")),

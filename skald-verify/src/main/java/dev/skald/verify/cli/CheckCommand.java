@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
     name = "check",
     description = "Checks all of a run's histories against the cluster and the provider.")
 final class CheckCommand extends Checking {
-  private static final int GAPS_SHOWN = 12;
+  private static final int GAPS_SHOWN = 40;
   private static final long NOTABLE_GAP_MICROS = 500_000;
 
   @Mixin private RemoteOptions remote = new RemoteOptions();
@@ -61,20 +61,24 @@ final class CheckCommand extends Checking {
     }
     Scorecard card = new Scorecard();
     MixedLoad.describe(timeline, card);
-    Series checkouts = timeline.series("checkout");
-    card.heading("Checkouts by each client's own clock, all clients together");
-    for (int from = 0; from < checkouts.span().to(); from += 10) {
+    listWaits("Checkouts", timeline.series("checkout"), card);
+    listWaits("Events", timeline.series("events"), card);
+    timeline.gaps().forEach((client, writes) -> listGaps(client, writes, card));
+    return Verdict.announce(findings, card, out);
+  }
+
+  private static void listWaits(String what, Series series, Scorecard card) {
+    card.heading(what + " by each client's own clock, all clients together");
+    for (int from = 0; from < series.span().to(); from += 10) {
       Span span = new Span(from, from + 10);
       card.note(
           "from %4d s: %8s a second finished, p50 %s ms, p99 %s ms"
               .formatted(
                   from,
-                  Scorecard.number(checkouts.finishedRate(span)),
-                  Scorecard.number(checkouts.waitMillis(span, 50)),
-                  Scorecard.number(checkouts.waitMillis(span, 99))));
+                  Scorecard.number(series.finishedRate(span)),
+                  Scorecard.number(series.waitMillis(span, 50)),
+                  Scorecard.number(series.waitMillis(span, 99))));
     }
-    timeline.gaps().forEach((client, writes) -> listGaps(client, writes, card));
-    return Verdict.announce(findings, card, out);
   }
 
   /** Lists the longest writes that don't overlap a longer one: about one for each fault. */

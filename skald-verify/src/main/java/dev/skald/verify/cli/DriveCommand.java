@@ -2,9 +2,7 @@ package dev.skald.verify.cli;
 
 import dev.skald.verify.history.Names;
 import dev.skald.verify.http.Pause;
-import dev.skald.verify.load.Checkouts;
 import dev.skald.verify.load.Engine;
-import dev.skald.verify.load.Jobs;
 import dev.skald.verify.load.Progress;
 import dev.skald.verify.trial.Checking;
 import dev.skald.verify.trial.MixedLoad;
@@ -47,6 +45,8 @@ final class DriveCommand extends Checking {
       description = "Sends the standard benchmark's checkouts, in place of the mixed load.")
   private boolean checkoutsOnly;
 
+  @Mixin private PeakOptions peak = new PeakOptions();
+
   @Option(
       names = "--shared-clock",
       description =
@@ -60,11 +60,11 @@ final class DriveCommand extends Checking {
   protected Verdict run(PrintStream out) {
     require(rate > 0 && rate <= 1e6, "--rate must be above 0, and at most 1000000");
     require(seconds > 0, "--seconds must be above 0");
+    peak.check(checkoutsOnly);
     Names names = new Names(run, client);
     try (Engine engine = new Engine(remote.target(), names, seed, Trial.threads(), history)) {
       if (checkoutsOnly) {
-        Jobs.supply(engine, Checkouts.CUSTOMERS, Checkouts.ITEMS);
-        engine.atRate(rate, Checkouts.standard(Checkouts.CUSTOMERS, Checkouts.ITEMS));
+        peak.start(engine, rate);
       } else {
         MixedLoad.start(engine, rate, seconds, sharedClock);
       }

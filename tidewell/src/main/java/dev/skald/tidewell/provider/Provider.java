@@ -15,12 +15,13 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.concurrent.TimeUnit;
 
-/** The provider's HTTP server. It asks for no token, so it listens on loopback only. */
+/** The provider's HTTP server. It asks for no token, so it listens on loopback by default. */
 public final class Provider implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 16 << 10;
   private static final int MAX_PIPELINED = 4096;
@@ -39,7 +40,12 @@ public final class Provider implements AutoCloseable {
 
   /** Port 0 picks one. Throws IllegalArgumentException if the port can't be had. */
   public static Provider start(int port) {
-    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    return start(InetAddress.getLoopbackAddress(), port);
+  }
+
+  /** Anyone who can reach {@code host} can use the provider and change its settings. */
+  public static Provider start(InetAddress host, int port) {
+    InetSocketAddress address = new InetSocketAddress(host, port);
     boolean epoll = Epoll.isAvailable();
     EventLoopGroup loops =
         new MultiThreadIoEventLoopGroup(
@@ -77,7 +83,7 @@ public final class Provider implements AutoCloseable {
 
   public URI uri() {
     return URI.create(
-        "http://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
+        "http://" + NetUtil.toSocketAddressString((InetSocketAddress) listener.localAddress()));
   }
 
   /** As {@code PUT /admin/settings} does. */

@@ -1,0 +1,71 @@
+package dev.skald.verify.cli;
+
+import dev.skald.verify.history.Entry.Calls;
+import dev.skald.verify.load.Checkouts;
+import dev.skald.verify.load.Engine;
+import dev.skald.verify.load.Jobs;
+import dev.skald.verify.load.Keys;
+import dev.skald.verify.trial.Trial;
+import picocli.CommandLine.Option;
+
+/** One client's share of the benchmark's load: checkouts, and events and reminders beside them. */
+final class PeakOptions {
+  private static final int EVENT_BATCH = 200;
+  private static final int PROBE_PERIOD_MILLIS = 1000;
+
+  @Option(names = "--customers", description = "How many wallets (default: 100000).")
+  private int customers = Checkouts.CUSTOMERS;
+
+  @Option(names = "--items", description = "How many items (default: 10000).")
+  private int items = Checkouts.ITEMS;
+
+  @Option(names = "--even-items", description = "No item is more popular than another.")
+  private boolean evenItems;
+
+  @Option(names = "--supplied", description = "An earlier client of the run has stocked the shop.")
+  private boolean supplied;
+
+  @Option(names = "--events", description = "This client's events a second (default: 0).")
+  private double events;
+
+  @Option(names = "--reminders", description = "How many reminders to set (default: 0).")
+  private int reminders;
+
+  @Option(
+      names = "--due",
+      paramLabel = "EPOCH_SECONDS",
+      description = "When all the reminders are due.")
+  private long due;
+
+  void check(boolean checkoutsOnly) {
+    if (customers < 1 || items < 1 || !(events >= 0) || reminders < 0) {
+      throw new IllegalArgumentException(
+          "--customers and --items must be above 0, and --events and --reminders not below");
+    }
+    if ((reminders > 0) != (due > 0)) {
+      throw new IllegalArgumentException("--reminders and --due go together");
+    }
+    boolean resized = customers != Checkouts.CUSTOMERS || items != Checkouts.ITEMS;
+    if (!checkoutsOnly && (resized || evenItems || supplied || events > 0 || reminders > 0)) {
+      throw new IllegalArgumentException("The mixed load's shape is fixed: add --checkouts-only");
+    }
+  }
+
+  /** Stocks the shop and sets the reminders, and then starts the load. */
+  void start(Engine engine, double rate) {
+    if (!supplied) {
+      Jobs.supply(engine, customers, items);
+    }
+    Jobs.callEach(engine, Calls.Kind.REMIND, 0, reminders, due * 1000);
+    engine.atRate(
+        rate,
+        evenItems
+            ? new Checkouts(Keys.skewed(customers, 0.5), Keys.even(0, items))
+            : Checkouts.standard(customers, items));
+    if (events > 0) {
+      Keys viewers = Keys.skewed(Checkouts.CUSTOMERS, 0.8);
+      engine.atRate(events / EVENT_BATCH, Jobs.events("events", viewers, EVENT_BATCH, 0.1));
+    }
+    engine.probe(Trial.PROBES, PROBE_PERIOD_MILLIS);
+  }
+}
