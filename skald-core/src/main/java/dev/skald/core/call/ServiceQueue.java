@@ -142,9 +142,13 @@ final class ServiceQueue implements Row {
     return call.firstAt() != 0 && call.failures() < HOPELESS_FAILURES;
   }
 
+  /**
+   * A fall in the normal rate is saved with the next call, so that an idle shard writes nothing.
+   */
   void tick() {
-    if (savedNormal != pacer.normal()) {
-      savedNormal = pacer.normal();
+    boolean rose = pacer.normal() > savedNormal;
+    savedNormal = pacer.normal();
+    if (rose) {
       context.rows.put(key, this);
     }
   }

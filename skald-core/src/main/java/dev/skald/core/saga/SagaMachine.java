@@ -102,7 +102,7 @@ final class SagaMachine {
     branch.settle(Branch.State.CLOSED);
     recordBranch(saga, index, Entry.Verdict.UNDONE, Bytes.EMPTY);
     if (branch.kind == Branch.Kind.OBJECT) {
-      long millis = context.now() - saga.phaseAt;
+      long millis = Math.max(0, context.now() - saga.phaseAt); // Clocks can step back.
       context.afterEventualCommit(
           () -> context.env.observer().undone(branch.target.type(), millis));
     }
