@@ -3,6 +3,7 @@ package dev.skald.node;
 import dev.skald.api.App;
 import dev.skald.core.host.Host;
 import dev.skald.core.port.Observer;
+import dev.skald.core.routing.Atlas;
 import dev.skald.node.api.Api;
 import dev.skald.node.api.Guard;
 import dev.skald.node.config.ConfigException;
@@ -84,7 +85,15 @@ final class Node {
             .map(r -> new NodeLoop(r, transport.port(r.index()), new HttpCaller(r, callsEach)))
             .toList();
     var topology = config.topology();
-    host = new Host(app, topology, config.node(), config.settings(), storage, loops, observer);
+    host =
+        new Host(
+            app,
+            new Atlas(topology, List.of()),
+            config.node(),
+            config.settings(),
+            storage,
+            loops,
+            observer);
     NodeViews views = new NodeViews(this);
     questions = new Questions(transport, views::answer);
     server =

@@ -7,10 +7,9 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Settings;
 import dev.skald.core.port.Storage;
+import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
-import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
 import dev.skald.core.wire.Input;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,23 +26,30 @@ public final class Host {
   /** Throws IllegalArgumentException if the application is not well formed. */
   public Host(
       App app,
-      Topology topology,
+      Atlas atlas,
       int node,
       Settings settings,
       Storage storage,
       List<? extends Loop> loops,
       Observer observer) {
-    env =
-        new Environment(
-            node, topology, new Catalog(app), settings, new Leaders(topology), observer);
+    env = new Environment(node, atlas, new Catalog(app), settings, new Leaders(atlas), observer);
+    MapKeeper map =
+        new MapKeeper(
+            atlas,
+            storage,
+            loops.getFirst(),
+            () -> onEachLoop(worker -> worker.replicas().follow()));
     for (int i = 0; i < loops.size(); i++) {
       int loop = i;
-      List<ShardSpec> specs =
-          topology.shardsOn(node).stream()
-              .filter(shard -> shard.slot() % loops.size() == loop)
-              .toList();
-      workers.add(new Worker(env, loops.get(i), i, storage, specs));
+      Replicas replicas =
+          new Replicas(env, loops.get(i), storage, slot -> slot % loops.size() == loop, map::saved);
+      workers.add(new Worker(env, loops.get(i), i, replicas));
     }
+  }
+
+  /** What this node knows of the cluster's nodes and shards. */
+  public Atlas atlas() {
+    return env.atlas();
   }
 
   public Worker worker(int loop) {

@@ -23,6 +23,7 @@ import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,18 +45,19 @@ final class Shard implements Replica.Owner {
   private static final long HUNG_MEMORY_MILLIS = 60_000;
 
   private final Environment env;
-  private final ShardSpec spec;
   private final Loop loop;
   private final Log log;
   private final Store store;
   private final Counters counters;
-  private final ShardClock clock;
-  private final Replica replica;
+  private ShardSpec spec;
+  private ShardClock clock;
+  private Replica replica;
   private CommittedState state;
   private Checkpointer checkpointer;
 
   private int leadingTerm = NO_TERM;
   private @Nullable Leader leader;
+  private @Nullable Mover mover;
   private boolean proposing;
   private long proposedAt;
   private int successor = Replica.NOBODY;
@@ -95,11 +97,38 @@ final class Shard implements Replica.Owner {
     return replica;
   }
 
+  /** Takes on a later epoch. A later generation is a new Raft group, which goes on with the log. */
+  void follow(ShardSpec next) {
+    boolean regroups = next.generation() > spec.generation();
+    spec = next;
+    if (regroups) {
+      LOG.info("Shard {} is now on nodes {}.", spec.id(), spec.nodes());
+      stopLeading(spec.nodes().getFirst());
+      replica.close();
+      env.leaders().observe(spec.id(), spec.nodes().getFirst());
+      env.leaders().observe(spec.id(), Leaders.NOBODY);
+      clock = new ShardClock(loop, spec, env.node());
+      replica = new RaftReplica(env.node(), spec, loop, log, store, this);
+      replica.resume(state.position());
+    }
+  }
+
+  /** Asks, if this replica leads, for the shard to go from {@code epoch} to {@code nodes}. */
+  void move(int epoch, List<Integer> nodes) {
+    if (mover != null) {
+      mover.order(epoch, nodes);
+    }
+  }
+
   void receive(int node, Frames.Kind kind, Input frame) {
     switch (kind) {
       case REPLICATION -> {
-        clock.report(node, frame.varlong());
-        replica.receive(node, frame);
+        if (frame.varint() != spec.generation()) {
+          loop.send(node, env.atlas().about(spec.id()).toFrame());
+        } else if (replica.hears(node)) {
+          clock.report(node, frame.varlong());
+          replica.receive(node, frame);
+        }
       }
       case REQUEST -> {
         Exchange.Caller caller = Exchange.Caller.read(node, frame);
@@ -113,12 +142,7 @@ final class Shard implements Replica.Owner {
         if (leader != null) {
           leader.receiveParcel(node, frame);
         } else {
-          loop.send(
-              node,
-              Frames.start(Frames.Kind.REDIRECT, frame.i32(), 8)
-                  .i32(spec.id())
-                  .varint(replica.leader() + 1L)
-                  .toBytes());
+          loop.send(node, Frames.redirect(frame.i32(), spec.id(), replica.leader()));
         }
       }
       case RECEIPT -> {
@@ -133,7 +157,7 @@ final class Shard implements Replica.Owner {
           leader.redirected(shard, node);
         }
       }
-      case RESPONSE -> throw new MalformedException("a response is not for a shard");
+      default -> throw new MalformedException("a frame of kind " + kind + " is not for a shard");
     }
   }
 
@@ -146,7 +170,13 @@ final class Shard implements Replica.Owner {
 
   private boolean lead(Leader current) {
     current.release();
-    boolean more = successor == Replica.NOBODY && !checkpointer.backlogged() && current.runTurns();
+    if (mover != null && mover.ended()) {
+      mover.announce();
+      return false;
+    }
+    boolean closing = mover != null && mover.closing();
+    boolean more =
+        !closing && successor == Replica.NOBODY && !checkpointer.backlogged() && current.runTurns();
     // A handler may have caught the exception of a damaged read, so its batch must not go out.
     if (proposing || store.damaged()) {
       return more;
@@ -206,6 +236,7 @@ final class Shard implements Replica.Owner {
     Leader opened = new Leader(context);
     hung.keySet().forEach(opened::quarantine);
     leader = opened;
+    mover = new Mover(context, replica, spec);
   }
 
   @Override
@@ -228,6 +259,7 @@ final class Shard implements Replica.Owner {
     if (leader != null) {
       leader.close(next);
       leader = null;
+      mover = null;
     }
   }
 
@@ -248,7 +280,9 @@ final class Shard implements Replica.Owner {
 
   @Override
   public Output newFrame(int capacity) {
-    return Frames.start(Frames.Kind.REPLICATION, spec.id(), capacity).varint(loop.wallMillis());
+    return Frames.start(Frames.Kind.REPLICATION, spec.id(), capacity)
+        .varint(spec.generation())
+        .varint(loop.wallMillis());
   }
 
   @Override
@@ -271,7 +305,10 @@ final class Shard implements Replica.Owner {
     }
     if (leader != null) {
       leader.tick();
-      if (successor == Replica.NOBODY) {
+    }
+    if (mover != null) {
+      mover.tick(successor == Replica.NOBODY && !retiring);
+      if (successor == Replica.NOBODY && !mover.closing()) {
         successor = chooseSuccessor(retiring);
       }
     }
@@ -292,7 +329,7 @@ final class Shard implements Replica.Owner {
   }
 
   boolean healthy() {
-    return replica.caughtUp() && replica.leader() != Replica.NOBODY;
+    return !spec.isOn(env.node()) || (replica.caughtUp() && replica.leader() != Replica.NOBODY);
   }
 
   boolean leads() {

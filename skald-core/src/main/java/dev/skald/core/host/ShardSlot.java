@@ -26,14 +26,23 @@ import org.slf4j.LoggerFactory;
 final class ShardSlot {
   private static final Logger LOG = LoggerFactory.getLogger(ShardSlot.class);
 
+  /** A learner's copy is kept this long after the leader last asked for it. */
+  private static final long INVITATION_MILLIS = 15_000;
+
   private final Environment env;
-  private final ShardSpec spec;
   private final Loop loop;
   private final Log log;
   private final Store store;
   private final Counters counters = new Counters();
   private final Set<Integer> assumedLost = new TreeSet<>();
+  private ShardSpec spec;
   private @Nullable Shard shard;
+
+  /** A later epoch, which waits while a snapshot is being installed. */
+  private @Nullable ShardSpec pending;
+
+  private long invitedAt;
+  private boolean closed;
 
   ShardSlot(Environment env, ShardSpec spec, Loop loop, Storage storage) {
     this.env = env;
@@ -41,9 +50,45 @@ final class ShardSlot {
     this.loop = loop;
     log = storage.openLog(spec.id(), loop);
     store = storage.openStore(spec.id(), loop);
+    invitedAt = loop.millis();
+  }
+
+  ShardSpec spec() {
+    return pending != null ? pending : spec;
+  }
+
+  /** Takes on a later epoch from the node's saved map. */
+  void follow(ShardSpec next) {
+    pending = next;
+    if (!test(open -> open.replica().installing())) {
+      pending = null;
+      if (next.generation() > spec.generation()) {
+        assumedLost.clear();
+      }
+      spec = next;
+      with(open -> open.follow(next));
+    }
+  }
+
+  void invited() {
+    invitedAt = loop.millis();
+  }
+
+  /** Whether it is a learner that no leader wants any more. */
+  boolean uninvited() {
+    return !spec().isOn(env.node()) && loop.millis() - invitedAt > INVITATION_MILLIS;
+  }
+
+  void close() {
+    closed = true;
+    with(Shard::close);
+    shard = null;
   }
 
   void open() {
+    if (closed) {
+      return;
+    }
     try {
       Shard opened = new Shard(env, spec, loop, log, store, counters);
       shard = opened;
@@ -76,6 +121,9 @@ final class ShardSlot {
   void tick(boolean retiring) {
     if (shard != null && store.damaged()) {
       rebuild(new DamagedException("its store failed a checksum", null));
+    }
+    if (pending != null) {
+      follow(pending);
     }
     with(open -> open.tick(retiring));
   }

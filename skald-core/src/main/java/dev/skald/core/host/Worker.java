@@ -2,18 +2,17 @@ package dev.skald.core.host;
 
 import dev.skald.core.context.Environment;
 import dev.skald.core.port.Loop;
-import dev.skald.core.port.Storage;
+import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.Leaders;
+import dev.skald.core.routing.News;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,9 +26,7 @@ public final class Worker {
   private final Environment env;
   private final Loop loop;
   private final int index;
-  private final Storage storage;
-  private final List<ShardSpec> specs;
-  private final Map<Integer, ShardSlot> shards = new LinkedHashMap<>();
+  private final Replicas replicas;
   private @Nullable Gateway gateway;
   private long ticks;
   private boolean retiring;
@@ -38,18 +35,16 @@ public final class Worker {
   private volatile boolean healthy;
   private volatile int leading;
 
-  Worker(Environment env, Loop loop, int index, Storage storage, List<ShardSpec> specs) {
+  Worker(Environment env, Loop loop, int index, Replicas replicas) {
     this.env = env;
     this.loop = loop;
     this.index = index;
-    this.storage = storage;
-    this.specs = specs;
+    this.replicas = replicas;
   }
 
   /** Opens and starts this loop's replicas. Call it before anything else. */
   public void start() {
-    specs.forEach(spec -> shards.put(spec.id(), new ShardSlot(env, spec, loop, storage)));
-    shards.values().forEach(ShardSlot::open);
+    replicas.follow();
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
   }
 
@@ -58,14 +53,52 @@ public final class Worker {
     try {
       Input in = new Input(frame);
       Frames.Kind kind = Frames.kind(in);
-      ShardSlot slot = shards.get(in.i32());
-      if (kind == Frames.Kind.RESPONSE) {
-        gateway().receive(in);
-      } else if (slot != null) {
-        slot.with(shard -> shard.receive(node, kind, in));
+      int target = in.i32();
+      switch (kind) {
+        case RESPONSE -> gateway().receive(in);
+        case NEWS -> hear(node, News.read(in));
+        case INVITATION -> {
+          News news = News.read(in);
+          if (hear(node, news)) {
+            news.shards().forEach(replicas::invited);
+          }
+        }
+        default -> {
+          ShardSlot slot = replicas.get(target);
+          if (slot == null || (kind != Frames.Kind.REPLICATION && !slot.spec().isOn(env.node()))) {
+            turnAway(node, kind, target, in);
+          } else {
+            slot.with(shard -> shard.receive(node, kind, in));
+          }
+        }
       }
     } catch (MalformedException malformed) {
       LOG.error("Dropped a frame from node {}: {}", node + 1, malformed.getMessage());
+    }
+  }
+
+  /** Learns the news. If it is old, corrects the sender and returns false. */
+  private boolean hear(int node, News news) {
+    env.atlas().learn(news);
+    boolean current = true;
+    for (ShardSpec shard : news.shards()) {
+      if (env.topology().shardOf(shard.id()).epoch() > shard.epoch()) {
+        loop.send(node, env.atlas().about(shard.id()).toFrame());
+        current = false;
+      }
+    }
+    return current;
+  }
+
+  /** Answers a frame for a shard that is not here, with where it is thought to be. */
+  private void turnAway(int node, Frames.Kind kind, int shard, Input frame) {
+    loop.send(node, env.atlas().about(shard).toFrame());
+    int leader = env.leaders().of(shard);
+    int other = leader == env.node() ? Leaders.NOBODY : leader;
+    if (kind == Frames.Kind.REQUEST) {
+      Exchange.Caller.read(node, frame).notLeader(loop, other, "");
+    } else if (kind == Frames.Kind.PARCEL) {
+      loop.send(node, Frames.redirect(frame.i32(), shard, other));
     }
   }
 
@@ -77,7 +110,7 @@ public final class Worker {
   /** Made on first use, because only the loop's own thread may draw its random numbers. */
   private Gateway gateway() {
     if (gateway == null) {
-      gateway = new Gateway(loop, index, env.topology(), env.leaders());
+      gateway = new Gateway(loop, index, env.atlas(), env.leaders());
     }
     return gateway;
   }
@@ -88,7 +121,7 @@ public final class Worker {
    */
   public boolean work() {
     boolean more = false;
-    for (ShardSlot slot : shards.values()) {
+    for (ShardSlot slot : replicas.all()) {
       more |= slot.test(Shard::work);
     }
     return more;
@@ -98,7 +131,7 @@ public final class Worker {
    * The thread in {@link #work} was abandoned in the application's code, and this is its successor.
    */
   public void abandonTurn() {
-    shards.values().forEach(slot -> slot.with(Shard::abandonTurn));
+    replicas.all().forEach(slot -> slot.with(Shard::abandonTurn));
   }
 
   private void tick() {
@@ -107,13 +140,16 @@ public final class Worker {
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
     boolean allHealthy = true;
     int led = 0;
-    for (ShardSlot slot : shards.values()) {
+    for (ShardSlot slot : replicas.all()) {
       slot.tick(retiring);
       allHealthy &= slot.test(Shard::healthy);
       led += slot.test(Shard::leads) ? 1 : 0;
       if (secondEnds) {
         slot.endSecond();
       }
+    }
+    if (secondEnds) {
+      replicas.dropUninvited();
     }
     healthy = allHealthy;
     leading = led;
@@ -127,17 +163,21 @@ public final class Worker {
     return leading;
   }
 
+  Replicas replicas() {
+    return replicas;
+  }
+
   void execute(Runnable task) {
     loop.execute(task);
   }
 
   void suspect(int node) {
     gateway().suspect(node);
-    shards.values().forEach(slot -> slot.with(shard -> shard.replica().suspect(node)));
+    replicas.all().forEach(slot -> slot.with(shard -> shard.replica().suspect(node)));
   }
 
   void assumeLost(int node) {
-    shards.values().forEach(slot -> slot.assumeLost(node));
+    replicas.all().forEach(slot -> slot.assumeLost(node));
   }
 
   void retire() {
@@ -145,6 +185,6 @@ public final class Worker {
   }
 
   List<ShardStatus> status() {
-    return shards.values().stream().map(ShardSlot::status).toList();
+    return replicas.all().stream().map(ShardSlot::status).toList();
   }
 }

@@ -1,5 +1,8 @@
 package dev.skald.core.port;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** A node's data folder. What it opens is used on the given loop, and calls back there. */
 public interface Storage {
   /** Opens a replica's share of the node's log, which is empty if the disk has none. */
@@ -7,4 +10,16 @@ public interface Storage {
 
   /** Opens a replica's store, which is empty if the disk has none or it is damaged. */
   Store openStore(int shard, Loop loop);
+
+  /** The shards that had a store on the disk when it was opened. */
+  List<Integer> found();
+
+  /** Closes and deletes an open store, once its work is done. It may be opened after that. */
+  void dropStore(int shard, Loop loop, Runnable done);
+
+  /** What {@link #saveMap} last saved, or null if there is nothing or it can't be read. */
+  byte @Nullable [] loadMap();
+
+  /** Replaces the node's copy of the map atomically and durably, trying until it can. */
+  void saveMap(byte[] map, Loop loop, Runnable done);
 }

@@ -67,6 +67,10 @@ final class Feed {
     return seat.now() - heardAt < millis;
   }
 
+  boolean full() {
+    return full;
+  }
+
   boolean electable() {
     return electable && !full && heardWithin(Timing.HAND_OVER);
   }

@@ -3,6 +3,7 @@ package dev.skald.core.replication;
 import dev.skald.core.replication.Message.TakeOver;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,9 @@ final class Leadership {
   /** The log is no longer kept for a follower that has been silent this long. */
   private static final long PIN_MILLIS = 10_000;
 
+  /** A little over the tick of those who ask whether a follower has just answered. */
+  private static final long JUST_NOW_MILLIS = 30;
+
   final int term;
 
   /** The index of the empty entry that opens the term. */
@@ -25,6 +29,8 @@ final class Leadership {
   private final Tail tail;
   private final SyncGate gate;
   private final List<Feed> feeds = new ArrayList<>();
+  private final Appends appends;
+  private @Nullable Feed learner;
   private @Nullable Feed successor;
   private boolean successorAsked;
 
@@ -35,17 +41,45 @@ final class Leadership {
     this.gate = gate;
     term = consensus.term();
     firstIndex = tail.last().index();
-    Appends appends = new Appends(seat, consensus, tail);
+    appends = new Appends(seat, consensus, tail);
     seat.peers.forEach(peer -> feeds.add(new Feed(seat, peer, term, tail, appends)));
   }
 
   Feed feed(int peer) {
-    return feeds.get(seat.peers.indexOf(peer));
+    return learner != null && learner.peer == peer ? learner : feeds.get(seat.peers.indexOf(peer));
+  }
+
+  boolean teaches(int node) {
+    return learner != null && learner.peer == node;
+  }
+
+  void teach(int node) {
+    if (!teaches(node)) {
+      if (learner != null) {
+        learner.close();
+      }
+      learner = node == Replica.NOBODY ? null : new Feed(seat, node, term, tail, appends);
+    }
+  }
+
+  boolean inStep(int node) {
+    Feed feed = feed(node);
+    return feed.heardWithin(JUST_NOW_MILLIS)
+        && (teaches(node) ? !feed.full() : feed.electable())
+        && feed.match() >= Math.max(firstIndex, tail.last().index() - CLOSE_BEHIND);
+  }
+
+  boolean holdsAll(int node) {
+    long last = tail.last().index();
+    return gate.synced().index() == last && (node == seat.node || feed(node).match() == last);
   }
 
   void pump() {
     for (Feed feed : feeds) {
       feed.pump();
+    }
+    if (learner != null) {
+      learner.pump();
     }
   }
 
@@ -69,6 +103,9 @@ final class Leadership {
   void tick() {
     successorAsked = false;
     feeds.forEach(Feed::tick);
+    if (learner != null) {
+      learner.tick();
+    }
   }
 
   /** Why this replica should stop leading, or null if it should go on. */
@@ -107,7 +144,7 @@ final class Leadership {
 
   /** The index after which some follower that is in touch still needs the log. */
   long wanted() {
-    return feeds.stream()
+    return Stream.concat(feeds.stream(), Stream.ofNullable(learner))
         .filter(feed -> feed.heardWithin(PIN_MILLIS))
         .mapToLong(Feed::match)
         .min()
@@ -116,5 +153,6 @@ final class Leadership {
 
   void close() {
     feeds.forEach(Feed::close);
+    teach(Replica.NOBODY);
   }
 }

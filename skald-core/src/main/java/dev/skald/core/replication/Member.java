@@ -263,7 +263,7 @@ final class Member {
   }
 
   private boolean mayLead() {
-    return guard.caughtUp() && !frozen && seat.log.trouble() == null;
+    return !seat.learner && guard.caughtUp() && !frozen && seat.log.trouble() == null;
   }
 
   private boolean electable() {

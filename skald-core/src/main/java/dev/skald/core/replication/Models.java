@@ -15,6 +15,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.persistence.RestoredRaftState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds MicroRaft's objects from ours. */
@@ -61,7 +62,12 @@ final class Models {
 
   /** A snapshot with no contents at {@code applied}, and the entries after it. */
   static RestoredRaftState restored(Seat seat, Position applied, List<Log.Entry> rest) {
-    List<RaftEndpoint> all = seat.spec.nodes().stream().<RaftEndpoint>map(Endpoint::new).toList();
+    // A learner lists itself too. It is never asked for a vote, and never stands.
+    List<RaftEndpoint> all =
+        Stream.concat(seat.spec.nodes().stream(), Stream.of(seat.node))
+            .distinct()
+            .<RaftEndpoint>map(Endpoint::new)
+            .toList();
     var members =
         FACTORY
             .createRaftGroupMembersViewBuilder()

@@ -19,7 +19,9 @@ import dev.skald.core.replication.Message.VoteWanted;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,7 @@ public final class RaftReplica implements Replica {
   private final Seat seat;
   private final Owner owner;
   private final RestartGuard guard;
+  private final Set<Integer> probedBack = new HashSet<>();
   private Recovery.@Nullable Result recovered;
   private @Nullable Member member;
   private @Nullable SnapshotReceiver incoming;
@@ -50,17 +53,25 @@ public final class RaftReplica implements Replica {
       int node, ShardSpec spec, Loop loop, Log log, Store store, Replica.Owner owner) {
     this.seat = new Seat(node, spec, loop, log, store, owner);
     this.owner = owner;
-    this.guard = new RestartGuard(seat.peers, loop.random().nextLong(), log.term());
+    this.guard =
+        new RestartGuard(
+            seat.learner ? List.of() : seat.peers, loop.random().nextLong(), log.term());
   }
 
   @Override
   public void start() {
+    resume(seat.store.position());
+  }
+
+  @Override
+  public void resume(Position from) {
     checkpointed = seat.store.position().index();
     seat.log.onSynced(this::settle);
     tick();
     new Recovery(
             seat,
             owner,
+            from,
             result -> {
               recovered = result;
               settle();
@@ -70,15 +81,20 @@ public final class RaftReplica implements Replica {
 
   @Override
   public void receive(int node, Input frame) {
-    if (!seat.peers.contains(node)) {
+    if (!hears(node)) {
       throw new MalformedException("node " + node + " is no peer in shard " + seat.spec.id());
     }
     Message message = Codec.read(frame);
-    if (seat.closed()) {
+    boolean reply =
+        message instanceof Accepted || message instanceof Rejected || message instanceof Pull;
+    if (seat.closed() || !(reply || seat.peers.contains(node))) {
       return;
     }
     if (message instanceof Probe probe) {
       seat.send(node, report(probe));
+      if (guard.unheard().contains(node) && probedBack.add(node)) {
+        seat.send(node, guard.probe()); // It started later, and missed the first one.
+      }
       suspect(node); // A leader that probes has restarted.
     } else if (message instanceof Report report) {
       guard.take(node, report);
@@ -121,6 +137,39 @@ public final class RaftReplica implements Replica {
   public boolean canHandOverTo(int node) {
     Leadership leadership = leadership();
     return leadership != null && leadership.canHandOverTo(node);
+  }
+
+  @Override
+  public boolean hears(int node) {
+    Leadership leadership = leadership();
+    return seat.peers.contains(node) || (leadership != null && leadership.teaches(node));
+  }
+
+  @Override
+  public void teach(int node) {
+    Leadership leadership = leadership();
+    if (leadership != null) {
+      leadership.teach(node);
+    }
+  }
+
+  @Override
+  public boolean inStep(int node) {
+    Leadership leadership = leadership();
+    return leadership != null && hears(node) && leadership.inStep(node);
+  }
+
+  @Override
+  public boolean holdsAll(int node) {
+    Leadership leadership = leadership();
+    return leadership != null
+        && hears(node)
+        && leadership.holdsAll(guard.assumesLost(node) ? seat.node : node);
+  }
+
+  @Override
+  public boolean installing() {
+    return member != null && member.frozen();
   }
 
   @Override
@@ -193,6 +242,9 @@ public final class RaftReplica implements Replica {
     if (incoming != null && incoming.pulling()) {
       return "receiving a snapshot, " + incoming.percent() + "% done";
     }
+    if (seat.learner) {
+      return "taking a copy, at entry " + member.tail().last().index();
+    }
     if (!caughtUp()) {
       return "catching up, at entry " + member.tail().last().index() + " of " + guard.bar().index();
     }
@@ -263,7 +315,7 @@ public final class RaftReplica implements Replica {
           tick();
           settle();
         });
-    if (!guard.caughtUp()) {
+    if (!guard.caughtUp() && !seat.learner) {
       seat.broadcast(guard.probe());
     }
     if (member != null) {

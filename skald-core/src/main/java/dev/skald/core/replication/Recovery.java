@@ -30,12 +30,13 @@ final class Recovery {
   private Position applied;
   private Position last;
 
-  Recovery(Seat seat, Replica.Owner owner, Consumer<Result> done) {
+  /** {@code stored} is how far the owner has got without the log. */
+  Recovery(Seat seat, Replica.Owner owner, Position stored, Consumer<Result> done) {
     this.seat = seat;
     this.log = seat.log;
     this.owner = owner;
     this.done = done;
-    stored = seat.store.position();
+    this.stored = stored;
     applied = stored;
     last = stored;
   }

@@ -4,7 +4,10 @@ import dev.skald.core.port.Position;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 
-/** One node's member of one shard's Raft group. Use it only on its loop. */
+/**
+ * One node's member of one shard's Raft group, whose members never change. On a node outside the
+ * group it is a learner, which only takes the log. Use it only on its loop.
+ */
 public interface Replica {
   /** The value of {@link #leader} when none is known. */
   int NOBODY = -1;
@@ -37,6 +40,27 @@ public interface Replica {
 
   /** Applies what the log knows to be committed, then joins the group. */
   void start();
+
+  /** As {@link #start}, for an owner that has already applied the log up to {@code applied}. */
+  void resume(Position applied);
+
+  /** Whether {@code node} is a peer, or is being taught. */
+  boolean hears(int node);
+
+  /**
+   * For the rest of this leadership, also sends the log to {@code node}, which is no member and
+   * counts for nothing. {@link #NOBODY} stops that.
+   */
+  void teach(int node);
+
+  /** Whether this replica leads, and {@code node} has just answered and is close behind. */
+  boolean inStep(int node);
+
+  /** Whether this replica leads, and it and {@code node} (unless lost) have synced all its log. */
+  boolean holdsAll(int node);
+
+  /** Whether a snapshot is replacing the store. */
+  boolean installing();
 
   /** Takes a frame from a peer. Throws {@code MalformedException} if it can't be read. */
   void receive(int node, Input frame);

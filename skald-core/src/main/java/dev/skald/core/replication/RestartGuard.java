@@ -7,7 +7,9 @@ import dev.skald.core.replication.Message.VoteWanted;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Keeps a replica whose disk may be old or empty from breaking promises that it has forgotten.
@@ -27,6 +29,7 @@ final class RestartGuard {
   /** The least that each peer has reported, since a peer may lose entries it never synced. */
   private final Map<Integer, Position> reported = new TreeMap<>();
 
+  private final Set<Integer> lost = new TreeSet<>();
   private int floor;
   private boolean guessing;
   private boolean caughtUp;
@@ -50,7 +53,12 @@ final class RestartGuard {
     }
   }
 
+  boolean assumesLost(int peer) {
+    return lost.contains(peer);
+  }
+
   void assumeLost(int peer) {
+    lost.add(peer);
     if (peers.contains(peer) && reported.put(peer, Position.NONE) == null) {
       guessing = true;
     }

@@ -11,6 +11,7 @@ import java.util.List;
 final class Seat {
   final int node;
   final ShardSpec spec;
+  final boolean learner;
   final List<Integer> peers;
   final Loop loop;
   final Log log;
@@ -23,9 +24,7 @@ final class Seat {
   private boolean closed;
 
   Seat(int node, ShardSpec spec, Loop loop, Log log, Store store, Replica.Owner owner) {
-    if (!spec.nodes().contains(node)) {
-      throw new IllegalArgumentException("node " + node + " is not one of " + spec.nodes());
-    }
+    this.learner = !spec.nodes().contains(node);
     this.node = node;
     this.spec = spec;
     this.peers = spec.nodes().stream().filter(member -> member != node).toList();

@@ -71,7 +71,7 @@ public final class Exchange {
     return readList(frame, Response::read);
   }
 
-  private static <T> List<T> readList(Input frame, Function<Input, T> reader) {
+  public static <T> List<T> readList(Input frame, Function<Input, T> reader) {
     List<T> items = new ArrayList<>();
     for (int left = frame.count(); left > 0; left--) {
       items.add(reader.apply(frame));

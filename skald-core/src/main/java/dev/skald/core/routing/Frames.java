@@ -27,7 +27,11 @@ public final class Frames {
     /** Clients' requests, for the leader. */
     REQUEST,
     /** The answers, for the loop that asked. */
-    RESPONSE
+    RESPONSE,
+    /** Part of the cluster's map, for any node. */
+    NEWS,
+    /** A leader asks a node to take a copy of its shard. */
+    INVITATION
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -36,6 +40,11 @@ public final class Frames {
 
   public static Output start(Kind kind, int target, int capacity) {
     return new Output(capacity + 16).u8(kind.ordinal()).i32(target);
+  }
+
+  /** Tells the shard {@code source} who leads {@code shard}, or -1 if that is not known. */
+  public static byte[] redirect(int source, int shard, int leader) {
+    return start(Kind.REDIRECT, source, 8).i32(shard).varint(leader + 1L).toBytes();
   }
 
   /** Reads the kind, and leaves {@code frame} at the target. */

@@ -80,7 +80,7 @@ public final class Gateway {
 
   private final Loop loop;
   private final int index;
-  private final Topology topology;
+  private final Atlas atlas;
   private final Leaders leaders;
 
   /** By the id of their latest attempt. An answer to an earlier attempt is ignored. */
@@ -91,10 +91,10 @@ public final class Gateway {
   private long pendingBytes;
 
   /** {@code index} is the loop's number on its node. */
-  public Gateway(Loop loop, int index, Topology topology, Leaders leaders) {
+  public Gateway(Loop loop, int index, Atlas atlas, Leaders leaders) {
     this.loop = loop;
     this.index = index;
-    this.topology = topology;
+    this.atlas = atlas;
     this.leaders = leaders;
     // An answer meant for an earlier run of this process must match nothing.
     nextId = loop.random().nextLong() >>> 8;
@@ -131,7 +131,8 @@ public final class Gateway {
   }
 
   private int shardOf(Request request) {
-    return topology
+    return atlas
+        .topology()
         .shardOf(
             request.forWholeShard() ? Integer.parseInt(request.key()) : request.address().hash())
         .id();

@@ -1,8 +1,9 @@
 package dev.skald.core.routing;
 
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** A node's beliefs about who leads each shard. They only guide frames. Any thread may use it. */
 public final class Leaders {
@@ -12,22 +13,24 @@ public final class Leaders {
   /** How often those who send to leaders look at their time-outs, and at these beliefs. */
   public static final int TICK_MILLIS = 20;
 
-  private final Topology topology;
-  private final AtomicIntegerArray guesses;
-  private final AtomicIntegerArray certain;
+  private record Belief(int node, boolean certain) {}
+
+  private final Atlas atlas;
+
+  /** By shard id. A shard with no entry is thought to have its preferred leader. */
+  private final Map<Integer, Belief> beliefs = new ConcurrentHashMap<>();
+
   private final AtomicInteger changes = new AtomicInteger();
 
-  public Leaders(Topology topology) {
-    this.topology = topology;
-    guesses =
-        new AtomicIntegerArray(
-            topology.shards().stream().mapToInt(shard -> shard.nodes().getFirst()).toArray());
-    certain = new AtomicIntegerArray(guesses.length());
+  public Leaders(Atlas atlas) {
+    this.atlas = atlas;
+    atlas.onChange(this::forgetMoved);
   }
 
   /** The node to try. */
   public int of(int shard) {
-    return guesses.get(topology.ordinalOf(shard));
+    Belief belief = beliefs.get(shard);
+    return belief != null ? belief.node() : members(shard).getFirst();
   }
 
   /** Grows whenever a belief changes, which is a sign of trouble in the cluster. */
@@ -36,33 +39,41 @@ public final class Leaders {
   }
 
   /** What this node's own replica knows, which outranks what others say. */
-  public void observe(int shard, int leader) {
-    int ordinal = topology.ordinalOf(shard);
-    certain.set(ordinal, leader == NOBODY ? 0 : 1);
-    if (leader != NOBODY) {
-      believe(ordinal, leader);
-    }
+  public synchronized void observe(int shard, int leader) {
+    believe(shard, leader == NOBODY ? of(shard) : leader, leader != NOBODY);
   }
 
   /**
    * {@code node} is silent or does not lead. Try {@code leader} if it named one, or else the next
    * replica.
    */
-  public void doubt(int shard, int node, int leader) {
-    int ordinal = topology.ordinalOf(shard);
-    if (certain.get(ordinal) == 0 && guesses.get(ordinal) == node) {
-      List<Integer> members = topology.shards().get(ordinal).nodes();
+  public synchronized void doubt(int shard, int node, int leader) {
+    Belief belief = beliefs.get(shard);
+    if ((belief == null || !belief.certain()) && of(shard) == node) {
+      List<Integer> members = members(shard);
       believe(
-          ordinal,
+          shard,
           members.contains(leader)
               ? leader
-              : members.get((members.indexOf(node) + 1) % members.size()));
+              : members.get((members.indexOf(node) + 1) % members.size()),
+          false);
     }
   }
 
-  private void believe(int ordinal, int leader) {
-    if (guesses.getAndSet(ordinal, leader) != leader) {
+  private void believe(int shard, int leader, boolean certain) {
+    if (of(shard) != leader) {
       changes.incrementAndGet();
     }
+    beliefs.put(shard, new Belief(leader, certain));
+  }
+
+  private synchronized void forgetMoved() {
+    beliefs
+        .entrySet()
+        .removeIf(entry -> !members(entry.getKey()).contains(entry.getValue().node()));
+  }
+
+  private List<Integer> members(int shard) {
+    return atlas.topology().shardOf(shard).nodes();
   }
 }

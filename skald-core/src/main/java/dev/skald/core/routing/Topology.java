@@ -3,18 +3,17 @@ package dev.skald.core.routing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 
-/** A cluster's shards. Nodes are numbered from 0. */
+/** A cluster's shards, which cover every hash. It never changes. Nodes are numbered from 0. */
 public final class Topology {
   /** Hashes run from 0 up to this. */
   public static final int HASHES = 1 << 30;
 
-  private final int nodes;
   private final List<ShardSpec> shards;
   private final int[] starts;
 
-  private Topology(int nodes, List<ShardSpec> shards) {
-    this.nodes = nodes;
+  private Topology(List<ShardSpec> shards) {
     this.shards = List.copyOf(shards);
     this.starts = shards.stream().mapToInt(ShardSpec::id).toArray();
   }
@@ -39,15 +38,43 @@ public final class Topology {
       shards.add(
           new ShardSpec(boundary(i, shardCount), boundary(i + 1, shardCount), members, slot));
     }
-    return new Topology(nodes, shards);
+    return new Topology(shards);
   }
 
   private static int boundary(int shard, int shardCount) {
     return (int) ((long) HASHES * shard / shardCount);
   }
 
-  public int nodes() {
-    return nodes;
+  /**
+   * Takes in each account that is later than the one held, and gives this same object if none is. A
+   * boundary never goes away, so one half of a split is enough to tell that the other exists.
+   */
+  public Topology with(List<ShardSpec> accounts) {
+    if (accounts.stream().noneMatch(account -> isNews(account, shardOf(account.id())))) {
+      return this;
+    }
+    TreeMap<Integer, ShardSpec> byId = new TreeMap<>();
+    shards.forEach(shard -> byId.put(shard.id(), shard));
+    for (ShardSpec account : accounts) {
+      ShardSpec held = byId.floorEntry(account.id()).getValue();
+      if (isNews(account, held)) {
+        int end = Math.min(account.end(), held.end());
+        if (held.id() < account.id()) {
+          byId.put(held.id(), held.endingAt(account.id()));
+        }
+        byId.put(account.id(), account.endingAt(end));
+        if (end < held.end()) {
+          byId.put(
+              end,
+              new ShardSpec(end, held.end(), account.nodes(), held.slot(), ShardSpec.GUESS, 0));
+        }
+      }
+    }
+    return new Topology(List.copyOf(byId.values()));
+  }
+
+  private static boolean isNews(ShardSpec account, ShardSpec held) {
+    return held.id() != account.id() || account.epoch() > held.epoch();
   }
 
   /** In hash order. */
@@ -56,7 +83,7 @@ public final class Topology {
   }
 
   public List<ShardSpec> shardsOn(int node) {
-    return shards.stream().filter(shard -> shard.nodes().contains(node)).toList();
+    return shards.stream().filter(shard -> shard.isOn(node)).toList();
   }
 
   /** The shard that holds {@code hash}, which may be a shard's id. */

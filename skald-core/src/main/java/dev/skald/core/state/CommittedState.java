@@ -50,6 +50,10 @@ public final class CommittedState {
     return applied.index();
   }
 
+  public Position position() {
+    return applied;
+  }
+
   public long checkpointed() {
     return checkpointed;
   }

@@ -51,7 +51,11 @@ public enum Table {
   /** An object or saga whose code never returned. */
   QUARANTINE(21),
   /** A deleted object whose collections and schedules are still to be removed. */
-  PURGE(22);
+  PURGE(22),
+  /** The shard's own range and replicas. */
+  PLACEMENT(23),
+  /** The cluster's nodes and shards, in the shard that holds the directory. */
+  DIRECTORY(24);
 
   /** Where the address starts in a key made by {@link #key(Address)}. */
   public static final int OWNER_AT = 5;

@@ -59,6 +59,11 @@ final class DataFolder implements AutoCloseable {
     return root.resolve("stores");
   }
 
+  /** The node's copy of the cluster's map. */
+  Path map() {
+    return root.resolve("map");
+  }
+
   /** Holds work in progress, and is emptied at each start. */
   Path scratch() {
     return root.resolve("scratch");

@@ -1,5 +1,7 @@
 package dev.skald.node.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.log.LogLimits;
 import dev.skald.core.log.WriteAheadLog;
 import dev.skald.core.port.DamagedException;
@@ -13,6 +15,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /** A node's data folder. Whatever can't be used throws {@link StorageException}. */
@@ -26,6 +29,8 @@ public final class NodeStorage implements Storage, AutoCloseable {
   private final RocksSettings settings;
   private final boolean onlyCopy;
   private final Map<Integer, RocksStore> stores = new ConcurrentHashMap<>();
+  private final MapFile map;
+  private final List<Integer> found;
   private boolean closed;
 
   private NodeStorage(DataFolder folder, boolean onlyCopy, long memoryBytes, long retainedLogBytes)
@@ -33,7 +38,13 @@ public final class NodeStorage implements Storage, AutoCloseable {
     this.folder = folder;
     this.onlyCopy = onlyCopy;
     RocksLibrary.load(folder.scratch());
+    found =
+        Folders.names(folder.stores()).stream()
+            .filter(name -> name.matches("[0-9]{1,10}"))
+            .map(Integer::parseUnsignedInt)
+            .toList();
     threads = new StorageThreads();
+    map = new MapFile(folder.map(), threads);
     log =
         new WriteAheadLog(
             new FileDisk(folder.log()),
@@ -96,6 +107,31 @@ public final class NodeStorage implements Storage, AutoCloseable {
   @Override
   public Store openStore(int shard, Loop loop) {
     return stores.computeIfAbsent(shard, unused -> newStore(shard, loop));
+  }
+
+  @Override
+  public List<Integer> found() {
+    return found;
+  }
+
+  @Override
+  public void dropStore(int shard, Loop loop, Runnable done) {
+    requireNonNull(stores.get(shard), "the store is not open")
+        .drop(
+            () -> {
+              stores.remove(shard);
+              loop.execute(done);
+            });
+  }
+
+  @Override
+  public byte @Nullable [] loadMap() {
+    return map.load();
+  }
+
+  @Override
+  public void saveMap(byte[] bytes, Loop loop, Runnable done) {
+    map.save(bytes, () -> loop.execute(done));
   }
 
   /** Call it after the loops have stopped. Work that was not reported done may be dropped. */

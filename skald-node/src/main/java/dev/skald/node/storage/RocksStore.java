@@ -130,6 +130,20 @@ final class RocksStore implements Store {
     return trouble;
   }
 
+  /** Closes the store and deletes its files. {@code done} runs on the store's own thread. */
+  void drop(Runnable done) {
+    worker.execute(
+        () -> {
+          live.stop();
+          try {
+            folder.delete();
+          } catch (IOException e) {
+            LOG.warn("{} could not be deleted: {}", folder.path, e.toString());
+          }
+          done.run();
+        });
+  }
+
   void close() {
     live.stop();
   }

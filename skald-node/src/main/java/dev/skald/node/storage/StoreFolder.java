@@ -3,15 +3,17 @@ package dev.skald.node.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.RocksDBException;
 
 /** Where one replica's store lives, and how its contents are replaced atomically. */
 final class StoreFolder {
+  private static final AtomicLong SCRATCH_NAMES = new AtomicLong();
+
   final Path path;
   private final Path scratch;
   private final String name;
-  private final AtomicLong scratchNames = new AtomicLong();
 
   StoreFolder(DataFolder data, int shard) {
     name = Integer.toUnsignedString(shard);
@@ -21,7 +23,7 @@ final class StoreFolder {
 
   /** A path for temporary work, on the same file system. */
   Path newScratchPath() {
-    return scratch.resolve(name + "-" + scratchNames.incrementAndGet());
+    return scratch.resolve(name + "-" + SCRATCH_NAMES.incrementAndGet());
   }
 
   /** Commits to a complete, synced folder as the next contents. A crash can't undo this. */
@@ -63,6 +65,17 @@ final class StoreFolder {
       Path aside = path.resolveSibling(name + ".damaged");
       Folders.delete(aside);
       Folders.move(path, aside);
+    }
+  }
+
+  /** Deletes a closed store. A crash leaves all of it or none. */
+  void delete() throws IOException {
+    for (Path contents : List.of(next(), path)) {
+      if (Files.exists(contents)) {
+        Path doomed = newScratchPath();
+        Folders.move(contents, doomed);
+        Folders.delete(doomed);
+      }
     }
   }
 

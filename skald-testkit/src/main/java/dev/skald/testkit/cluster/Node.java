@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.core.host.Host;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Storage;
+import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ShardSpec;
@@ -91,7 +92,7 @@ public final class Node {
     host =
         new Host(
             cluster.app(),
-            cluster.topology(),
+            new Atlas(cluster.topology(), List.of()),
             index,
             layout.settings(),
             storage,

@@ -29,6 +29,8 @@ public final class SimStorage {
     private final MemoryDisk log;
     private final Map<Integer, StoreContents> stores = new TreeMap<>();
 
+    private byte @Nullable [] map;
+
     private Image(MemoryDisk log) {
       this.log = log;
     }
@@ -36,6 +38,7 @@ public final class SimStorage {
     private Image copy() {
       Image copy = new Image(log.copy());
       stores.forEach((shard, contents) -> copy.stores.put(shard, contents.copy()));
+      copy.map = map;
       return copy;
     }
   }
@@ -177,6 +180,7 @@ public final class SimStorage {
     private final WriteAheadLog log;
     private final SimProcess owner;
     private final Map<Integer, Store> stores = new TreeMap<>();
+    private final List<Integer> found = List.copyOf(disk.stores.keySet());
 
     Running(WriteAheadLog log, SimProcess owner) {
       this.log = log;
@@ -192,6 +196,41 @@ public final class SimStorage {
     public Store openStore(int shard, Loop loop) {
       return stores.computeIfAbsent(
           shard, unused -> new MemoryStore(new ShardHome(shard), loop, owner, random));
+    }
+
+    @Override
+    public List<Integer> found() {
+      return found;
+    }
+
+    @Override
+    public void dropStore(int shard, Loop loop, Runnable done) {
+      openStore(shard, loop)
+          .discard(
+              () -> {
+                stores.remove(shard);
+                disk.stores.remove(shard);
+                done.run();
+              });
+    }
+
+    @Override
+    public byte @Nullable [] loadMap() {
+      return disk.map;
+    }
+
+    @Override
+    public void saveMap(byte[] map, Loop loop, Runnable done) {
+      owner.after(
+          2000,
+          () -> {
+            if (disk.log.full) {
+              owner.later(100, () -> saveMap(map, loop, done));
+            } else {
+              disk.map = map;
+              owner.after(300, () -> loop.execute(done));
+            }
+          });
     }
   }
 

@@ -1,0 +1,84 @@
+package dev.skald.core.host;
+
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.Storage;
+import dev.skald.core.routing.Atlas;
+import dev.skald.core.routing.News;
+import dev.skald.core.routing.Topology;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the node's map on its disk. Replicas follow only the saved map, so that a restart can't
+ * bring back a group that they have left: the map is their tombstone.
+ */
+final class MapKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(MapKeeper.class);
+  private static final int FORMAT = 1;
+
+  private final Atlas atlas;
+  private final Storage storage;
+  private final Loop loop;
+  private final Runnable onSaved;
+  private final AtomicBoolean changed = new AtomicBoolean();
+  private volatile Topology saved;
+  private boolean saving;
+
+  /** Adds what the disk knows to {@code atlas}. {@code onSaved} runs on {@code loop}. */
+  MapKeeper(Atlas atlas, Storage storage, Loop loop, Runnable onSaved) {
+    this.atlas = atlas;
+    this.storage = storage;
+    this.loop = loop;
+    this.onSaved = onSaved;
+    byte[] map = storage.loadMap();
+    if (map != null) {
+      load(map);
+    }
+    saved = atlas.topology();
+    atlas.onChange(
+        () -> {
+          if (!changed.getAndSet(true)) {
+            loop.execute(this::save);
+          }
+        });
+  }
+
+  /** Any thread may ask. */
+  Topology saved() {
+    return saved;
+  }
+
+  private void load(byte[] map) {
+    int length = map.length - Long.BYTES;
+    if (length < 1 || Bytes.getLong(map, length) != Bytes.hash(map, 0, length)) {
+      LOG.error("DAMAGE: this node's map fails its checksum, and will be learned from its peers");
+    } else if (map[0] != FORMAT) {
+      throw new IllegalStateException(
+          "This node's map has format " + map[0] + ". Run the release that wrote it.");
+    } else {
+      atlas.learn(News.read(new Input(map, 1, length)));
+    }
+  }
+
+  private void save() {
+    if (saving || !changed.getAndSet(false)) {
+      return;
+    }
+    saving = true;
+    Topology topology = atlas.topology();
+    Output out = new News(atlas.nodes(), topology.shards()).writeTo(new Output(1024).u8(FORMAT));
+    storage.saveMap(
+        out.i64(Bytes.hash(out.array(), 0, out.size())).toBytes(),
+        loop,
+        () -> {
+          saving = false;
+          saved = topology;
+          onSaved.run();
+          save();
+        });
+  }
+}

@@ -1,0 +1,145 @@
+package dev.skald.core.host;
+
+import dev.skald.core.context.Environment;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.Storage;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.routing.Topology;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicas on one loop, which it opens and drops as the node's saved map changes. */
+final class Replicas {
+  private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+
+  private final Environment env;
+  private final Loop loop;
+  private final Storage storage;
+  private final IntPredicate ownsSlot;
+  private final Supplier<Topology> saved;
+  private final Map<Integer, ShardSlot> byId = new TreeMap<>();
+  private final Set<Integer> dropping = new HashSet<>();
+  private List<ShardSlot> all = List.of();
+
+  Replicas(
+      Environment env,
+      Loop loop,
+      Storage storage,
+      IntPredicate ownsSlot,
+      Supplier<Topology> saved) {
+    this.env = env;
+    this.loop = loop;
+    this.storage = storage;
+    this.ownsSlot = ownsSlot;
+    this.saved = saved;
+  }
+
+  @Nullable ShardSlot get(int shard) {
+    return byId.get(shard);
+  }
+
+  /** A list that later changes leave as it is. */
+  List<ShardSlot> all() {
+    return all;
+  }
+
+  /** Opens, regroups and drops replicas to match the saved map. */
+  void follow() {
+    for (ShardSpec spec : saved.get().shards()) {
+      if (spec.epoch() != ShardSpec.GUESS && ownsSlot.test(spec.slot())) {
+        follow(spec);
+      }
+    }
+  }
+
+  private void follow(ShardSpec spec) {
+    ShardSlot slot = byId.get(spec.id());
+    if (slot == null) {
+      if (spec.isOn(env.node()) && !dropping.contains(spec.id())) {
+        open(spec);
+      }
+    } else if (spec.generation() > slot.spec().generation() && !spec.isOn(env.node())) {
+      drop(spec.id());
+    } else if (spec.epoch() > slot.spec().epoch()) {
+      slot.follow(spec);
+    }
+  }
+
+  /** The shard's leader wants to copy it here, with a view to a move. */
+  void invited(ShardSpec spec) {
+    ShardSlot slot = byId.get(spec.id());
+    if (slot != null) {
+      slot.invited();
+    } else if (ownsSlot.test(spec.slot())
+        && !dropping.contains(spec.id())
+        && !env.topology().shardOf(spec.id()).isOn(env.node())
+        && !saved.get().shardOf(spec.id()).isOn(env.node())) {
+      if (storage.openLog(spec.id(), loop).lastIndex() > 0
+          || storage.openStore(spec.id(), loop).position().index() > 0) {
+        // It is left from an earlier group. The leader will ask again.
+        drop(spec.id());
+      } else {
+        open(spec);
+      }
+    }
+  }
+
+  /** Drops the copies that were made for a move that has been given up. */
+  void dropUninvited() {
+    for (ShardSlot slot : all) {
+      int shard = slot.spec().id();
+      if (slot.uninvited() && !env.topology().shardOf(shard).isOn(env.node())) {
+        drop(shard);
+      }
+    }
+  }
+
+  /** Deletes the data of shards that moved away while the node was down. */
+  void dropLeftovers() {
+    for (int shard : storage.found()) {
+      ShardSpec spec = saved.get().shardOf(shard);
+      if (spec.id() == shard
+          && spec.epoch() != ShardSpec.GUESS
+          && ownsSlot.test(spec.slot())
+          && !env.topology().shardOf(shard).isOn(env.node())
+          && !byId.containsKey(shard)
+          && !dropping.contains(shard)) {
+        drop(shard);
+      }
+    }
+  }
+
+  private void open(ShardSpec spec) {
+    ShardSlot slot = new ShardSlot(env, spec, loop, storage);
+    byId.put(spec.id(), slot);
+    all = List.copyOf(byId.values());
+    slot.open();
+  }
+
+  private void drop(int shard) {
+    LOG.info("Shard {} has no replica here any more, so its data is deleted.", shard);
+    ShardSlot slot = byId.remove(shard);
+    if (slot != null) {
+      all = List.copyOf(byId.values());
+      slot.close();
+    }
+    dropping.add(shard);
+    storage.openLog(shard, loop).clear();
+    storage.openStore(shard, loop);
+    storage.dropStore(
+        shard,
+        loop,
+        () -> {
+          dropping.remove(shard);
+          follow();
+        });
+  }
+}

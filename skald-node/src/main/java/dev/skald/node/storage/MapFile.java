@@ -1,0 +1,64 @@
+package dev.skald.node.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The file with a node's copy of the map. It has its own thread, since a move waits for it. */
+final class MapFile {
+  private static final Logger LOG = LoggerFactory.getLogger(MapFile.class);
+  private static final long RETRY_MILLIS = 500;
+
+  private final Path path;
+  private final StorageThreads threads;
+  private final Executor writer;
+
+  MapFile(Path path, StorageThreads threads) {
+    this.path = path;
+    this.threads = threads;
+    writer = threads.pool("map", 1);
+  }
+
+  byte @Nullable [] load() {
+    try {
+      return Files.readAllBytes(path);
+    } catch (NoSuchFileException neverSaved) {
+      return null;
+    } catch (IOException e) {
+      LOG.error("{} can't be read, and will be learned from peers: {}", path, e.toString());
+      return null;
+    }
+  }
+
+  void save(byte[] bytes, Runnable done) {
+    writer.execute(
+        () -> {
+          for (boolean first = true; !write(bytes, first); first = false) {
+            if (!threads.pause(RETRY_MILLIS)) {
+              return;
+            }
+          }
+          done.run();
+        });
+  }
+
+  private boolean write(byte[] bytes, boolean report) {
+    Path draft = path.resolveSibling(path.getFileName() + ".new");
+    try {
+      Files.write(draft, bytes);
+      Folders.sync(draft);
+      Folders.move(draft, path);
+      return true;
+    } catch (IOException e) {
+      if (report) {
+        LOG.error("{} can't be written, so moves wait: {}", path, e.toString());
+      }
+      return false;
+    }
+  }
+}
