@@ -15,9 +15,11 @@ import dev.skald.simulation.load.RelayLoad;
 import dev.skald.simulation.load.ShelfLoad;
 import dev.skald.simulation.load.TapeLoad;
 import dev.skald.simulation.load.TripLoad;
+import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.Nemesis;
 import dev.skald.testkit.cluster.Pace;
+import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.cluster.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,10 +82,12 @@ final class Run {
       operator.arrive();
     }
     upsetProvider();
+    nemesis.setOmen(() -> burst(loads, 0, random.nextInt(6)));
     nemesis.start();
     drive(loads);
     nemesis.heal();
     world.provider().setMoods(() -> Provider.Mood.NORMAL);
+    settle();
     finishWork(loads);
     if (recipe.hangChance() > 0) {
       releaseQuarantines();
@@ -109,7 +113,7 @@ final class Run {
         List.of(
             () -> new CheckoutLoad(client, dice, time, world.provider()),
             () -> new TripLoad(client, dice, time, world.provider(), world.post()),
-            () -> new TapeLoad(client, dice),
+            () -> new TapeLoad(client, dice, time, recipe.layout().settings().retention()),
             () -> new CustomerLoad(client, dice, time),
             () -> new RelayLoad(client, dice),
             () -> new AlarmLoad(client, dice, time),
@@ -140,13 +144,30 @@ final class Run {
   private void drive(List<Load> loads) {
     int left = recipe.operations();
     while (left > 0) {
-      int burst = random.nextInt(8) == 0 ? random.nextInt(2, 16) : 1;
-      long at = random.nextLong(recipe.millis() * 1000);
-      for (int i = 0; i < burst; i++, left--) {
-        time.afterMicros(at + random.nextInt(5000), loads.get(random.nextInt(loads.size()))::act);
-      }
+      int size = random.nextInt(8) == 0 ? random.nextInt(2, 16) : 1;
+      burst(loads, random.nextLong(recipe.millis()), size);
+      left -= size;
     }
-    time.runFor(recipe.millis() + 5);
+    time.runFor(recipe.millis());
+  }
+
+  private void burst(List<Load> loads, long afterMillis, int size) {
+    for (int i = 0; i < size; i++) {
+      world
+          .client()
+          .later(afterMillis + random.nextInt(4), loads.get(random.nextInt(loads.size()))::act);
+    }
+  }
+
+  /** Waits for the directory to finish moving replicas. */
+  private void settle() {
+    Cluster cluster = world.cluster();
+    if (cluster.nodes().size() > 1 && recipe.faults().contains(Fault.MOVE)) {
+      world.awaitHealth();
+      Invariant.EVERYTHING_ENDS.require(
+          new Reshaper(cluster).settle(CLIENT_PATIENCE_MILLIS),
+          () -> "Replicas never stop moving: " + cluster.describe());
+    }
   }
 
   private void finishWork(List<Load> loads) {

@@ -2,9 +2,11 @@ package dev.skald.node;
 
 import dev.skald.api.App;
 import dev.skald.core.host.Host;
+import dev.skald.core.host.Worker;
 import dev.skald.core.port.Observer;
 import dev.skald.core.routing.Atlas;
 import dev.skald.node.api.Api;
+import dev.skald.node.api.Core;
 import dev.skald.node.api.Guard;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
@@ -78,19 +80,20 @@ final class Node {
         IntStream.range(0, config.loops()).mapToObj(i -> new Reactor(i, Node::halt)).toList();
     cleanUp.push(new Watchdog(reactors, config.handlerTimeout())::close);
     cleanUp.push(this::stopLoops);
-    Transport transport = new Transport(config, peerTls, reactors, new Frames());
+    Atlas atlas = config.atlas();
+    Transport transport = new Transport(config, atlas, peerTls, reactors, new Frames());
     int callsEach = Math.ceilDiv(config.outboundConnections(), reactors.size());
     List<NodeLoop> loops =
         reactors.stream()
             .map(r -> new NodeLoop(r, transport.port(r.index()), new HttpCaller(r, callsEach)))
             .toList();
-    var topology = config.topology();
     host =
         new Host(
             app,
-            new Atlas(topology, List.of()),
+            atlas,
             config.node(),
             config.settings(),
+            config.growth(),
             storage,
             loops,
             observer);
@@ -99,9 +102,7 @@ final class Node {
     server =
         new HttpServer(
             reactors,
-            r ->
-                new Api(
-                    r, host.worker(r.index())::submit, views, topology, guard, metrics.requests()),
+            r -> new Api(r, coreOn(r), views, atlas::topology, guard, metrics.requests()),
             clientTls,
             HttpServer.Limits.of(http.maxConnections(), config.httpMemory()));
 
@@ -159,6 +160,11 @@ final class Node {
         config.retainedLog());
   }
 
+  private Core coreOn(Reactor loop) {
+    Worker worker = host.worker(loop.index());
+    return (requests, done) -> loop.guarded(() -> worker.submit(requests, done));
+  }
+
   private URI listen(Transport transport) {
     String what = "peers on " + config.peer().listen();
     try {
@@ -175,10 +181,11 @@ final class Node {
     }
   }
 
+  /** Its thread is the one that keeps the process alive until the node is closed. */
   private ScheduledExecutorService keepHouse(Instant certificateEnd) {
     ScheduledExecutorService chores =
         Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("skald-chores").daemon().factory());
+            Thread.ofPlatform().name("skald-chores").daemon(false).factory());
     chores.scheduleWithFixedDelay(guard.clients()::reload, 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(guard.admins()::reload, 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(

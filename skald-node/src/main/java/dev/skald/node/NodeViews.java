@@ -9,8 +9,9 @@ import dev.skald.core.host.ShardStatus;
 import dev.skald.core.json.Json;
 import dev.skald.core.openapi.OpenApi;
 import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Atlas;
+import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
 import dev.skald.core.wire.Bytes;
 import dev.skald.node.api.Views;
 import dev.skald.node.config.NodeConfig.Member;
@@ -19,12 +20,13 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,22 +44,20 @@ final class NodeViews implements Views {
   private static final String LOST = "lost ";
 
   private final Node node;
-  private final List<Member> members;
   private final int self;
-  private final Topology topology;
+  private final Atlas atlas;
   private volatile byte @Nullable [] openApi;
 
   NodeViews(Node node) {
     this.node = node;
-    members = node.config.nodes();
     self = node.config.node();
-    topology = node.config.topology();
+    atlas = node.host.atlas();
   }
 
   CompletableFuture<byte[]> answer(String question) {
     if (question.startsWith(LOST)) {
       int lost = Integer.parseInt(question.substring(LOST.length()));
-      LOG.warn("An operator has declared that {} will never return", members.get(lost).name());
+      LOG.warn("An operator has declared that {} will never return", name(lost));
       node.host.assumeLost(lost);
     }
     return question.equals(VIEW) ? node().thenApply(Answer::body) : completedFuture(Bytes.EMPTY);
@@ -113,10 +113,10 @@ final class NodeViews implements Views {
           view.putPOJO("objects", node.app.objects().stream().map(ObjectType::name).toList());
           view.putPOJO("sagas", node.app.sagas().stream().map(Saga::name).distinct().toList());
           ArrayNode nodes = view.putArray("nodes");
-          for (int i = 0; i < members.size(); i++) {
+          for (int i : answers.keySet()) {
             ObjectNode absent =
                 heading(i, false).put("healthy", false).putPOJO("shards", List.of());
-            nodes.add(answers.get(i).map(Json::tree).orElse(absent));
+            nodes.add(answers.getOrDefault(i, Optional.empty()).map(Json::tree).orElse(absent));
           }
           return Answer.json(view);
         });
@@ -124,25 +124,25 @@ final class NodeViews implements Views {
 
   @Override
   public Answer routes() {
-    ObjectNode view = object().put("self", members.get(self).http().toString());
+    ObjectNode view = object().put("self", url(self));
     ArrayNode shards = view.putArray("shards");
-    for (ShardSpec shard : topology.shards()) {
+    for (ShardSpec shard : atlas.topology().shards()) {
       shards
           .addObject()
           .put("start", shard.id())
           .put("end", shard.end())
-          .put("leader", leader(shard).map(m -> m.http().toString()).orElse(null));
+          .put("leader", leader(shard).map(this::url).orElse(null));
     }
     return Answer.json(view);
   }
 
   @Override
   public Answer locate(Address address) {
-    ShardSpec shard = topology.shardOf(address.hash());
+    ShardSpec shard = atlas.topology().shardOf(address.hash());
     return Answer.json(
         object()
             .put("shard", shard.id())
-            .put("leader", leader(shard).map(Member::name).orElse(null))
+            .put("leader", leader(shard).map(this::name).orElse(null))
             .putPOJO("nodes", shard.nodes().stream().map(this::name).toList()));
   }
 
@@ -158,7 +158,12 @@ final class NodeViews implements Views {
 
   @Override
   public CompletableFuture<Answer> assumeLost(String name) {
-    int lost = members.stream().map(Member::name).toList().indexOf(name);
+    int lost =
+        atlas.nodes().stream()
+            .filter(each -> each.name().equals(name))
+            .mapToInt(NodeSpec::id)
+            .findFirst()
+            .orElse(-1);
     if (lost < 0) {
       return completedFuture(Answer.problem(404, "No node has that name"));
     }
@@ -172,21 +177,21 @@ final class NodeViews implements Views {
                     : askAll(LOST + lost, answers -> told(lost, answers)));
   }
 
-  private Answer told(int lost, List<Optional<byte[]>> answers) {
+  private Answer told(int lost, Map<Integer, Optional<byte[]>> answers) {
     ObjectNode view = object().put("lost", name(lost));
     ArrayNode told = view.putArray("told");
     ArrayNode unreachable = view.putArray("unreachable");
-    for (int i = 0; i < members.size(); i++) {
+    for (int i : answers.keySet()) {
       if (i != lost) {
-        (answers.get(i).isPresent() ? told : unreachable).add(name(i));
+        (answers.getOrDefault(i, Optional.empty()).isPresent() ? told : unreachable).add(name(i));
       }
     }
     return Answer.json(view);
   }
 
-  private Optional<Member> leader(ShardSpec shard) {
+  private Optional<Integer> leader(ShardSpec shard) {
     int leader = node.host.leaderOf(shard.id());
-    return leader < 0 ? Optional.empty() : Optional.of(members.get(leader));
+    return Optional.of(leader).filter(number -> atlas.node(number) != null);
   }
 
   private CompletableFuture<Answer> fromStatus(Function<List<ShardStatus>, Answer> view) {
@@ -194,23 +199,36 @@ final class NodeViews implements Views {
   }
 
   private CompletableFuture<Answer> askAll(
-      String question, Function<List<Optional<byte[]>>, Answer> view) {
-    var asked =
-        IntStream.range(0, members.size()).mapToObj(i -> node.questions.ask(i, question)).toList();
+      String question, Function<Map<Integer, Optional<byte[]>>, Answer> view) {
+    Map<Integer, CompletableFuture<Optional<byte[]>>> asked = new TreeMap<>();
+    atlas.nodes().stream()
+        .filter(each -> each.state() != NodeSpec.State.REMOVED)
+        .forEach(each -> asked.put(each.id(), node.questions.ask(each.id(), question)));
     return CompletableFuture.supplyAsync(
-        () -> view.apply(asked.stream().map(CompletableFuture::join).toList()), OFF_LOOP);
+        () -> {
+          Map<Integer, Optional<byte[]>> answers = new TreeMap<>();
+          asked.forEach((number, answer) -> answers.put(number, answer.join()));
+          return view.apply(answers);
+        },
+        OFF_LOOP);
   }
 
   private ObjectNode heading(int number, boolean reachable) {
     return object()
         .put("name", name(number))
         .put("node", number)
-        .put("http", members.get(number).http().toString())
+        .put("http", url(number))
         .put("reachable", reachable);
   }
 
+  private String url(int number) {
+    Member member = Objects.requireNonNull(node.config.member(number, atlas));
+    return (member.http().getPort() == 0 ? node.uri : member.http()).toString();
+  }
+
   private String name(int number) {
-    return members.get(number).name();
+    Member member = node.config.member(number, atlas);
+    return member == null ? "node " + number : member.name();
   }
 
   private static ObjectNode object() {

@@ -107,7 +107,9 @@ public final class Sim {
     Cluster cluster = new Cluster(app, new Layout(3, 1, 3, CRAMPED), seed, reader);
     try {
       // A wrong clock may rightly delay a deadline by a day, which few scenarios would expect.
-      Sim sim = new Sim(cluster, EnumSet.complementOf(EnumSet.of(Fault.CLOCK_STEP)));
+      Set<Fault> faults = EnumSet.allOf(Fault.class);
+      faults.removeIf(fault -> fault == Fault.CLOCK_STEP || fault.reshapes());
+      Sim sim = new Sim(cluster, faults);
       scenario.run(sim);
       sim.settle();
     } catch (Exception | AssertionError e) {

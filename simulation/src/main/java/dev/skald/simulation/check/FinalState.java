@@ -32,6 +32,8 @@ public final class FinalState {
           Table.COLLECTION,
           Table.CHANNEL,
           Table.INBOX_MARK,
+          Table.PLACEMENT,
+          Table.DIRECTORY,
           Table.SERVICE);
 
   private FinalState() {}
@@ -71,6 +73,13 @@ public final class FinalState {
       List<ShardStatus> replicas = cluster.status(node);
       if (node.up() && replicas.size() < cluster.topology().shardsOn(node.index()).size()) {
         return false;
+      }
+      for (ShardSpec shard : cluster.topology().shards()) {
+        if (node.up()
+            && !shard.isOn(node.index())
+            && node.disk().position(shard.id()).index() > 0) {
+          return false; // A replica that has moved must be deleted.
+        }
       }
       for (ShardStatus replica : replicas) {
         if (replica.checkpointed() < replica.applied()

@@ -7,6 +7,8 @@ public final class Ops {
   public static final List<Class<?>> COMMANDS =
       List.of(
           StatusCommand.class,
+          NodesCommand.class,
+          DrainCommand.class,
           CallCommand.class,
           GetCommand.class,
           JournalCommand.class,

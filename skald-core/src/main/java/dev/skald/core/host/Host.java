@@ -2,7 +2,10 @@ package dev.skald.core.host;
 
 import dev.skald.api.App;
 import dev.skald.core.context.Environment;
+import dev.skald.core.directory.Agent;
+import dev.skald.core.directory.Order;
 import dev.skald.core.model.Catalog;
+import dev.skald.core.port.Growth;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Settings;
@@ -10,6 +13,9 @@ import dev.skald.core.port.Storage;
 import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
+import dev.skald.core.routing.NodeSpec;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.routing.Topology;
 import dev.skald.core.wire.Input;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,10 +35,13 @@ public final class Host {
       Atlas atlas,
       int node,
       Settings settings,
+      Growth growth,
       Storage storage,
       List<? extends Loop> loops,
       Observer observer) {
-    env = new Environment(node, atlas, new Catalog(app), settings, new Leaders(atlas), observer);
+    env =
+        new Environment(
+            node, atlas, new Catalog(app), settings, growth, new Leaders(atlas), observer);
     MapKeeper map =
         new MapKeeper(
             atlas,
@@ -43,7 +52,8 @@ public final class Host {
       int loop = i;
       Replicas replicas =
           new Replicas(env, loops.get(i), storage, slot -> slot % loops.size() == loop, map::saved);
-      workers.add(new Worker(env, loops.get(i), i, replicas));
+      Agent agent = i == 0 ? new Agent(env, loops.get(i), new AgentsOwner()) : null;
+      workers.add(new Worker(env, loops.get(i), i, replicas, agent));
     }
   }
 
@@ -64,9 +74,17 @@ public final class Host {
     return Math.floorMod(forLoop ? target : env.topology().shardOf(target).slot(), workers.size());
   }
 
-  /** Whether every replica has caught up and knows its leader. */
+  /** Whether it has all the replicas that it should, each caught up and knowing its leader. */
   public boolean healthy() {
-    return workers.stream().allMatch(Worker::healthy);
+    Topology topology = env.topology();
+    NodeSpec self = env.atlas().node(env.node());
+    // Until the directory has told a node of itself, an empty disk could be missing anything.
+    boolean informed =
+        topology.shards().getFirst().nodes().size() == 1
+            || (self != null && self.revision() > 0 && self.state() != NodeSpec.State.REMOVED);
+    return informed
+        && workers.stream().allMatch(Worker::healthy)
+        && workers.stream().mapToInt(Worker::members).sum() >= topology.shardsOn(env.node()).size();
   }
 
   /** The node believed to lead a shard. */
@@ -87,6 +105,12 @@ public final class Host {
   /** Starts handing every shard's leadership to other nodes, before a stop. */
   public void retire() {
     onEachLoop(Worker::retire);
+  }
+
+  /** Acts on an order, if this node leads its shard. */
+  public void carryOut(Order order) {
+    Worker worker = workers.get(env.topology().shardOf(order.shard()).slot() % workers.size());
+    worker.execute(() -> worker.carryOut(order));
   }
 
   /** How many shards this node leads. */
@@ -111,5 +135,25 @@ public final class Host {
 
   private void onEachLoop(Consumer<Worker> task) {
     workers.forEach(worker -> worker.execute(() -> task.accept(worker)));
+  }
+
+  private final class AgentsOwner implements Agent.Owner {
+    @Override
+    public List<ShardSpec> led() {
+      return workers.stream()
+          .flatMap(worker -> worker.takingOrders().stream())
+          .map(env.topology()::shardOf)
+          .toList();
+    }
+
+    @Override
+    public void carryOut(Order order) {
+      Host.this.carryOut(order);
+    }
+
+    @Override
+    public void informed() {
+      onEachLoop(worker -> worker.replicas().trustMap());
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.skald.core.host;
 
 import dev.skald.core.context.Context;
+import dev.skald.core.directory.Directory;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.ShardSpec;
@@ -128,7 +129,8 @@ final class Mover {
       announced = true;
       context.env.atlas().learn(moved);
       byte[] news = context.env.atlas().about(group.id()).toFrame();
-      Stream.concat(others(moved.nodes()), others(group.nodes()))
+      Stream.of(moved.nodes(), group.nodes(), List.of(context.env.leaders().of(Directory.SHARD)))
+          .flatMap(this::others)
           .distinct()
           .forEach(node -> context.loop.send(node, news));
     }

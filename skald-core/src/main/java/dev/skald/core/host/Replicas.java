@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ final class Replicas {
   private final Set<Integer> dropping = new HashSet<>();
   private List<ShardSlot> all = List.of();
 
+  /** The shards that were on the disk at the start, and have been neither opened nor dropped. */
+  private final Set<Integer> unclaimed;
+
+  private boolean mapTrusted;
+
   Replicas(
       Environment env,
       Loop loop,
@@ -40,6 +46,7 @@ final class Replicas {
     this.storage = storage;
     this.ownsSlot = ownsSlot;
     this.saved = saved;
+    unclaimed = new TreeSet<>(storage.found());
   }
 
   @Nullable ShardSlot get(int shard) {
@@ -92,8 +99,16 @@ final class Replicas {
     }
   }
 
-  /** Drops the copies that were made for a move that has been given up. */
-  void dropUninvited() {
+  /** The directory has brought the map up to date, so data that it does not claim can go. */
+  void trustMap() {
+    mapTrusted = true;
+  }
+
+  /** Drops the copies for moves that were given up, or that ended while the node was down. */
+  void tidy() {
+    if (mapTrusted) {
+      List.copyOf(unclaimed).forEach(this::dropIfElsewhere);
+    }
     for (ShardSlot slot : all) {
       int shard = slot.spec().id();
       if (slot.uninvited() && !env.topology().shardOf(shard).isOn(env.node())) {
@@ -102,22 +117,20 @@ final class Replicas {
     }
   }
 
-  /** Deletes the data of shards that moved away while the node was down. */
-  void dropLeftovers() {
-    for (int shard : storage.found()) {
-      ShardSpec spec = saved.get().shardOf(shard);
-      if (spec.id() == shard
-          && spec.epoch() != ShardSpec.GUESS
-          && ownsSlot.test(spec.slot())
-          && !env.topology().shardOf(shard).isOn(env.node())
-          && !byId.containsKey(shard)
-          && !dropping.contains(shard)) {
-        drop(shard);
-      }
+  private void dropIfElsewhere(int shard) {
+    ShardSpec spec = saved.get().shardOf(shard);
+    if (spec.id() != shard || spec.epoch() == ShardSpec.GUESS) {
+      return;
+    }
+    if (!ownsSlot.test(spec.slot())) {
+      unclaimed.remove(shard);
+    } else if (!spec.isOn(env.node()) && !env.topology().shardOf(shard).isOn(env.node())) {
+      drop(shard);
     }
   }
 
   private void open(ShardSpec spec) {
+    unclaimed.remove(spec.id());
     ShardSlot slot = new ShardSlot(env, spec, loop, storage);
     byId.put(spec.id(), slot);
     all = List.copyOf(byId.values());
@@ -131,6 +144,7 @@ final class Replicas {
       all = List.copyOf(byId.values());
       slot.close();
     }
+    unclaimed.remove(shard);
     dropping.add(shard);
     storage.openLog(shard, loop).clear();
     storage.openStore(shard, loop);

@@ -1,6 +1,9 @@
 package dev.skald.core.host;
 
 import dev.skald.core.context.Environment;
+import dev.skald.core.directory.Agent;
+import dev.skald.core.directory.Directory;
+import dev.skald.core.directory.Order;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Frames;
@@ -12,6 +15,7 @@ import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,10 @@ public final class Worker {
   private final Loop loop;
   private final int index;
   private final Replicas replicas;
+
+  /** Only the first loop has it, and the directory's frames come there. */
+  private final @Nullable Agent agent;
+
   private @Nullable Gateway gateway;
   private long ticks;
   private boolean retiring;
@@ -34,8 +42,11 @@ public final class Worker {
   // For other threads, as of the last tick.
   private volatile boolean healthy;
   private volatile int leading;
+  private volatile int members;
+  private volatile List<Integer> takingOrders = List.of();
 
-  Worker(Environment env, Loop loop, int index, Replicas replicas) {
+  Worker(Environment env, Loop loop, int index, Replicas replicas, @Nullable Agent agent) {
+    this.agent = agent;
     this.env = env;
     this.loop = loop;
     this.index = index;
@@ -45,6 +56,9 @@ public final class Worker {
   /** Opens and starts this loop's replicas. Call it before anything else. */
   public void start() {
     replicas.follow();
+    if (agent != null) {
+      agent.start();
+    }
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
   }
 
@@ -56,6 +70,7 @@ public final class Worker {
       int target = in.i32();
       switch (kind) {
         case RESPONSE -> gateway().receive(in);
+        case HELLO, BULLETIN -> forDirectory(node, kind, in);
         case NEWS -> hear(node, News.read(in));
         case INVITATION -> {
           News news = News.read(in);
@@ -74,6 +89,17 @@ public final class Worker {
       }
     } catch (MalformedException malformed) {
       LOG.error("Dropped a frame from node {}: {}", node + 1, malformed.getMessage());
+    }
+  }
+
+  private void forDirectory(int node, Frames.Kind kind, Input frame) {
+    ShardSlot slot = replicas.get(Directory.SHARD);
+    if (agent == null) {
+      throw new MalformedException("the directory is not in that shard");
+    } else if (kind == Frames.Kind.BULLETIN) {
+      agent.receive(node, frame);
+    } else if (slot == null || !slot.test(shard -> shard.receiveHello(node, frame))) {
+      agent.redirect(node);
     }
   }
 
@@ -140,19 +166,27 @@ public final class Worker {
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
     boolean allHealthy = true;
     int led = 0;
+    int held = 0;
+    List<Integer> taking = new ArrayList<>();
     for (ShardSlot slot : replicas.all()) {
       slot.tick(retiring);
       allHealthy &= slot.test(Shard::healthy);
       led += slot.test(Shard::leads) ? 1 : 0;
+      held += slot.spec().isOn(env.node()) ? 1 : 0;
+      if (slot.test(Shard::takesOrders)) {
+        taking.add(slot.spec().id());
+      }
       if (secondEnds) {
         slot.endSecond();
       }
     }
     if (secondEnds) {
-      replicas.dropUninvited();
+      replicas.tidy();
     }
     healthy = allHealthy;
     leading = led;
+    members = held;
+    takingOrders = taking;
   }
 
   boolean healthy() {
@@ -161,6 +195,22 @@ public final class Worker {
 
   int leading() {
     return leading;
+  }
+
+  /** How many replicas it has, learners aside. */
+  int members() {
+    return members;
+  }
+
+  List<Integer> takingOrders() {
+    return takingOrders;
+  }
+
+  void carryOut(Order order) {
+    ShardSlot slot = replicas.get(order.shard());
+    if (slot != null && !order.splits()) {
+      slot.with(shard -> shard.move(order.epoch(), order.nodes()));
+    }
   }
 
   Replicas replicas() {

@@ -6,6 +6,7 @@ import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.Receipt;
 import dev.skald.core.context.Context;
+import dev.skald.core.directory.Directory;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.routing.Address;
@@ -37,6 +38,7 @@ public final class Leader {
   private final Calls calls;
   private final ObjectEngine objects;
   private final SagaEngine sagas;
+  private final @Nullable Directory directory;
   private final Dispatcher dispatcher;
   private final RequestQueue starts;
   private final RequestQueue others;
@@ -53,7 +55,8 @@ public final class Leader {
     calls = new Calls(context);
     objects = new ObjectEngine(context, journal, outbox, calls);
     sagas = new SagaEngine(context, journal, outbox, calls);
-    dispatcher = new Dispatcher(context, outbox, calls, objects, sagas);
+    directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
+    dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, directory);
     starts = new RequestQueue(context, STARTS_PER_BATCH, dispatcher::run);
     others = new RequestQueue(context, CALLS_PER_BATCH, dispatcher::run);
   }
@@ -68,6 +71,12 @@ public final class Leader {
 
   public void receiveParcel(int node, Input frame) {
     inbox.receive(node, frame);
+  }
+
+  public void receiveHello(int node, Input frame) {
+    if (directory != null) {
+      directory.receive(node, frame);
+    }
   }
 
   public void receiveReceipt(Input frame) {
@@ -134,6 +143,9 @@ public final class Leader {
     inbox.tick();
     calls.tick();
     sagas.tick();
+    if (directory != null) {
+      directory.tick();
+    }
     starts.shed();
     others.shed();
   }

@@ -31,7 +31,11 @@ public final class Frames {
     /** Part of the cluster's map, for any node. */
     NEWS,
     /** A leader asks a node to take a copy of its shard. */
-    INVITATION
+    INVITATION,
+    /** A node's report to the directory. */
+    HELLO,
+    /** The directory's answer. */
+    BULLETIN
   }
 
   private static final Kind[] KINDS = Kind.values();

@@ -67,7 +67,12 @@ public record Request(
      * Gives {@code {"stalled": [{"type", "key", "what", "call"?, "reason", "since", "failures"}],
      * "next"}} for the shard {@code key}, paged as RUNNING is.
      */
-    STALLED
+    STALLED,
+    /**
+     * Asks the directory, in the shard {@code key}, to do {@code name} (list, add, drain, remove or
+     * activate) to the node called {@code type}. Gives the cluster's overview.
+     */
+    CLUSTER
   }
 
   private static final Op[] OPS = Op.values();
@@ -83,6 +88,11 @@ public record Request(
 
   public static Request start(String type, String id, byte[] body, int waitMillis) {
     return new Request(Op.START, type, id, "", body, "", "", waitMillis, "");
+  }
+
+  /** Asks the directory, which is in the first shard. */
+  public static Request cluster(String verb, String node, byte[] body) {
+    return new Request(Op.CLUSTER, node, "0", verb, body, "", "", 0, "");
   }
 
   public Request with(String name, byte[] body, int number) {
@@ -113,7 +123,7 @@ public record Request(
 
   /** Whether {@code key} is a shard's id. */
   public boolean forWholeShard() {
-    return op == Op.RUNNING || op == Op.STALLED;
+    return op == Op.RUNNING || op == Op.STALLED || op == Op.CLUSTER;
   }
 
   /** Whether sending it twice does no more than sending it once. */

@@ -1,6 +1,7 @@
 package dev.skald.node.config;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
 import dev.skald.node.config.NodeConfig.Identity;
 import dev.skald.node.config.NodeConfig.Member;
@@ -28,24 +29,30 @@ final class ConfigReader {
 
   static NodeConfig read(String text, Path file) {
     try {
+      if (text.isBlank()) {
+        throw new ConfigException("the file is empty");
+      }
       Table root = new Table(TomlMapper.shared().readTree(text), "");
       return new ConfigReader(file.toAbsolutePath()).config(root);
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
-      throw new ConfigException(file + line + ": not valid TOML: " + e.getOriginalMessage(), e);
+      String hint = text.contains("\u00A0") ? " (the file has a no-break space)" : "";
+      throw new ConfigException(
+          file + line + ": not valid TOML: " + e.getOriginalMessage() + hint, e);
     } catch (ConfigException e) {
       throw new ConfigException(file + ": " + e.getMessage(), e);
     }
   }
 
   private NodeConfig config(Table root) {
-    if (root.has("version") && root.number("version", 0, Integer.MAX_VALUE) != VERSION) {
+    if (root.has("version") && root.number("version", 1, 1000) != VERSION) {
       throw root.wrong("version", "must be " + VERSION + " for this release");
     }
     root.allowing(
         "version",
         "cluster",
         "node",
+        "founders",
         "shards",
         "data",
         "loops",
@@ -53,6 +60,7 @@ final class ConfigReader {
         "retention",
         "handlerTimeout",
         "retainedLog",
+        "rebuildAfter",
         "traces",
         "peer",
         "http",
@@ -68,6 +76,7 @@ final class ConfigReader {
         root.parsed("cluster", ConfigReader::name),
         node,
         nodes,
+        root.has("founders") ? root.number("founders", 3, nodes.size()) : nodes.size(),
         root.number("shards", 1, 65_536),
         path(root, "data", "data"),
         root.has("loops") ? root.number("loops", 1, 256) : runtime.availableProcessors(),
@@ -75,6 +84,7 @@ final class ConfigReader {
         root.duration("retention", Settings.DEFAULT.retention(), "1s"),
         root.duration("handlerTimeout", Duration.ofSeconds(2), "100ms"),
         root.size("retainedLog", 2L << 30, "1MiB"),
+        root.duration("rebuildAfter", Growth.DEFAULT_REBUILD_AFTER, "5s"),
         peer(root.table("peer"), nodes.get(node)),
         http(root.table("http"), nodes.get(node)),
         root.has("traces") ? root.parsed("traces", ConfigReader::url) : null,
@@ -84,7 +94,14 @@ final class ConfigReader {
   /** A line added at the end of the file lands in this table, where it would be ignored. */
   private static Map<String, String> app(Table table) {
     for (String key :
-        List.of("loops", "memory", "retention", "handlerTimeout", "retainedLog", "traces")) {
+        List.of(
+            "loops",
+            "memory",
+            "retention",
+            "handlerTimeout",
+            "retainedLog",
+            "rebuildAfter",
+            "traces")) {
       if (table.has(key)) {
         throw table.wrong(key, "belongs at the top of the file, before the first [table]");
       }
@@ -96,12 +113,15 @@ final class ConfigReader {
     List<Member> members = new ArrayList<>();
     Set<Object> seen = new HashSet<>();
     for (Table table : root.tables("nodes")) {
-      table.allowing("name", "peer", "http");
+      table.allowing("name", "peer", "http", "machine", "zone");
+      Endpoint peer = table.parsed("peer", Endpoint::parse);
       Member member =
           new Member(
               table.parsed("name", ConfigReader::name),
-              table.parsed("peer", Endpoint::parse),
-              table.parsed("http", ConfigReader::url));
+              peer,
+              table.parsed("http", ConfigReader::url),
+              table.has("machine") ? table.parsed("machine", ConfigReader::name) : peer.host(),
+              table.has("zone") ? table.parsed("zone", ConfigReader::name) : "");
       if (!seen.add(member.name())) {
         throw table.wrong("name", "is the same as an earlier node's");
       }

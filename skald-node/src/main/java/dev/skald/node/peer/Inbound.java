@@ -38,9 +38,11 @@ final class Inbound extends ChannelInboundHandlerAdapter {
       NodeName self = port.transport.tls.self();
       if (!far.cluster().equals(self.cluster())
           || far.number() == self.number()
-          || far.number() < 0
-          || far.number() >= port.transport.config.nodes().size()) {
+          || far.number() < 0) {
         throw new ProtocolException(far + " is not a peer of " + self);
+      }
+      if (port.transport.removed(far.number())) {
+        throw new ProtocolException(far + " has been removed from the cluster");
       }
       sender = far.number();
       channel = context.channel();

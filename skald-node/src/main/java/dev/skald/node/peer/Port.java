@@ -87,6 +87,10 @@ public final class Port {
 
   private void enqueue(int node, byte[] frame) {
     Link link = links.get(node);
+    if (link == null && !transport.knows(node)) {
+      transport.counters.framesDropped().increment();
+      return;
+    }
     if (link == null) {
       link = new Link(this, node);
       links.put(node, link);

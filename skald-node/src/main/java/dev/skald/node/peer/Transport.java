@@ -1,5 +1,7 @@
 package dev.skald.node.peer;
 
+import dev.skald.core.routing.Atlas;
+import dev.skald.core.routing.NodeSpec;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.loop.Reactor;
 import dev.skald.node.loop.Sockets;
@@ -7,6 +9,7 @@ import dev.skald.node.security.Tls;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -36,15 +39,24 @@ public final class Transport {
   final Counters counters =
       new Counters(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
 
+  private final Atlas atlas;
   private final int lanes;
   private final Map<Integer, Long> lastWarning = new ConcurrentHashMap<>();
 
-  public Transport(NodeConfig config, Tls.Peers tls, List<Reactor> loops, FrameSink sink) {
-    this(config, tls, loops, sink, CONNECTION_BUDGET);
+  public Transport(
+      NodeConfig config, Atlas atlas, Tls.Peers tls, List<Reactor> loops, FrameSink sink) {
+    this(config, atlas, tls, loops, sink, CONNECTION_BUDGET);
   }
 
-  Transport(NodeConfig config, Tls.Peers tls, List<Reactor> loops, FrameSink sink, int budget) {
+  Transport(
+      NodeConfig config,
+      Atlas atlas,
+      Tls.Peers tls,
+      List<Reactor> loops,
+      FrameSink sink,
+      int budget) {
     this.config = config;
+    this.atlas = atlas;
     this.tls = tls;
     this.sink = sink;
     lanes = Math.clamp(budget / config.nodes().size(), 1, loops.size());
@@ -70,6 +82,21 @@ public final class Transport {
     return lanes == ports.size() ? loop : (peer + loop % lanes) % ports.size();
   }
 
+  /** Whether it has an address for the node. The directory's news of a new one takes a moment. */
+  boolean knows(int node) {
+    return atlas.node(node) != null;
+  }
+
+  boolean removed(int node) {
+    NodeSpec spec = atlas.node(node);
+    return spec != null && spec.state() == NodeSpec.State.REMOVED;
+  }
+
+  /** A node that it {@link #knows}. */
+  NodeConfig.Member member(int node) {
+    return Objects.requireNonNull(config.member(node, atlas));
+  }
+
   void turnAway(Object address, String reason) {
     counters.turnedAway.increment();
     warn(-1, "Turned away a peer connection from " + address + ": " + reason);
@@ -87,7 +114,7 @@ public final class Transport {
 
   void reached(int node) {
     if (lastWarning.remove(node) != null) {
-      LOG.info("Reached {}", config.nodes().get(node).name());
+      LOG.info("Reached {}", member(node).name());
     }
   }
 }

@@ -65,7 +65,7 @@ abstract class ApiFixture {
     server =
         new HttpServer(
             loops.all,
-            loop -> new Api(loop, fake, namesItself, Topology.even(1, 40), guard, meters),
+            loop -> new Api(loop, fake, namesItself, () -> Topology.even(1, 40), guard, meters),
             tls,
             limits);
     port = server.listen(new InetSocketAddress(TestLoops.LOOPBACK, 0));

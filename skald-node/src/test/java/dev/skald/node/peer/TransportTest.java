@@ -281,7 +281,7 @@ class TransportTest {
     final Transport transport;
 
     Peer(NodeConfig config, int budget) {
-      transport = new Transport(config, Tls.peers(config), loops.all, this, budget);
+      transport = new Transport(config, config.atlas(), Tls.peers(config), loops.all, this, budget);
     }
 
     void send(int loop, int node, List<byte[]> frames) {

@@ -2,6 +2,8 @@ package dev.skald.testkit.cluster;
 
 import dev.skald.api.App;
 import dev.skald.core.host.ShardStatus;
+import dev.skald.core.routing.Atlas;
+import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.Topology;
@@ -13,19 +15,22 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Nodes that run one application, and all that surrounds them. Nothing moves until time does. */
 public final class Cluster {
   private final App app;
   private final Layout layout;
-  private final Topology topology;
+  private final Topology founding;
+  private final List<NodeSpec> founders;
   private final SplittableRandom random;
   private final Timeline time = new Timeline();
   private final Trace trace;
   private final Network network;
   private final Outside outside;
   private final List<Node> nodes = new ArrayList<>();
+  private Topology topology;
 
   /**
    * Formats the disks and starts every node.
@@ -35,7 +40,8 @@ public final class Cluster {
   public Cluster(App app, Layout layout, long seed, @Nullable Consumer<String> reader) {
     this.app = app;
     this.layout = layout;
-    topology = Topology.even(layout.nodes(), layout.shards());
+    topology = founding = Topology.even(layout.nodes(), layout.shards());
+    founders = IntStream.range(0, layout.nodes()).mapToObj(this::describe).toList();
     random = new SplittableRandom(seed);
     trace = new Trace(time, reader);
     network = new Network(this, random.split());
@@ -54,8 +60,30 @@ public final class Cluster {
     return layout;
   }
 
+  /** The latest that any node has ever known. */
   public Topology topology() {
     return topology;
+  }
+
+  /** What a node knows before it reads its disk. */
+  Atlas newAtlas() {
+    Atlas atlas = new Atlas(founding, founders);
+    atlas.onChange(() -> topology = topology.with(atlas.topology().shards()));
+    return atlas;
+  }
+
+  /** A node as its configuration would describe it. Each has a machine of its own. */
+  NodeSpec describe(int index) {
+    String name = "n" + index;
+    String zone = layout.zones() == 0 ? "" : "z" + index % layout.zones();
+    return new NodeSpec(
+        index, name, name + ":2", "http://" + name + ":1", name, zone, NodeSpec.State.ACTIVE, 0);
+  }
+
+  /** Starts the next node, which the directory must already list, on an empty disk. */
+  void addNode() {
+    nodes.add(new Node(this, nodes.size(), random.split()));
+    nodes.getLast().start();
   }
 
   public Timeline time() {
@@ -88,7 +116,7 @@ public final class Cluster {
   }
 
   public boolean healthy() {
-    return nodes.stream().allMatch(Node::healthy);
+    return nodes.stream().allMatch(node -> node.healthy() || node.removed());
   }
 
   /** Throws {@code failure} out of the timeline next, where the core can't swallow it. */

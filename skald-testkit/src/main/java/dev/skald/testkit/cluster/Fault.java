@@ -35,13 +35,28 @@ public enum Fault {
   /** A node is told that a live peer's connection broke. */
   FALSE_ALARM,
   /** Calls to services are lost, come late, or lose their answers. */
-  BAD_SERVICES;
+  BAD_SERVICES,
+  /** Two of the directory's three nodes are killed. */
+  DIRECTORY_DOWN,
+  /** A node is away for long enough to have its replicas rebuilt elsewhere. */
+  LONG_OUTAGE,
+  /** A node joins. */
+  NEW_NODE,
+  /** A node is drained, removed, or put back to work. */
+  DRAIN,
+  /** A replica is ordered to another node, for no good reason. */
+  MOVE;
+
+  /** Whether it can change which nodes hold a shard. */
+  public boolean reshapes() {
+    return compareTo(LONG_OUTAGE) >= 0;
+  }
 
   /** Whether the promises hold through it with a single node. */
   boolean survivableAlone() {
     return switch (this) {
-      case EMPTY_DISK, OLD_DISK, FLIPPED_BIT, CLOCK_STEP -> false;
-      default -> true;
+      case EMPTY_DISK, OLD_DISK, FLIPPED_BIT, CLOCK_STEP, DIRECTORY_DOWN -> false;
+      default -> !reshapes();
     };
   }
 }

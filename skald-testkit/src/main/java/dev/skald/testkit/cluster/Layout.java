@@ -1,6 +1,38 @@
 package dev.skald.testkit.cluster;
 
+import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
 
-/** The size of a simulated cluster. */
-public record Layout(int nodes, int loops, int shards, Settings settings) {}
+/**
+ * The size of a simulated cluster, as it is founded.
+ *
+ * @param slowHandlers whether some turns take milliseconds, rather than no time at all
+ * @param zones how many zones the nodes are dealt into, or 0
+ */
+public record Layout(
+    int nodes,
+    int loops,
+    int shards,
+    Settings settings,
+    boolean slowHandlers,
+    Growth growth,
+    int zones) {
+  public Layout(int nodes, int loops, int shards, Settings settings, boolean slowHandlers) {
+    this(
+        nodes,
+        loops,
+        shards,
+        settings,
+        slowHandlers,
+        new Growth(0, Growth.DEFAULT_REBUILD_AFTER),
+        0);
+  }
+
+  public Layout(int nodes, int loops, int shards, Settings settings) {
+    this(nodes, loops, shards, settings, false);
+  }
+
+  public Layout with(Growth growth, int zones) {
+    return new Layout(nodes, loops, shards, settings, slowHandlers, growth, zones);
+  }
+}

@@ -2,6 +2,7 @@ package dev.skald.testkit.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.directory.Directory;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.testkit.storage.SimStorage;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.function.Consumer;
  */
 public final class Nemesis {
   private static final long DAY_MILLIS = 86_400_000;
+  private static final int MOST_NEW_NODES = 4;
   private static final long DISK_WATCH_MILLIS = 50;
 
   private final Cluster cluster;
@@ -36,8 +38,12 @@ public final class Nemesis {
   private final Map<Node, SimStorage.Image> copies = new HashMap<>();
 
   /** Until when each node's wrong time may still be on its way to a peer. */
-  private final long[] clockWrongUntilMicros;
+  private final Map<Node, Long> clockWrongUntilMicros = new HashMap<>();
 
+  private final Reshaper reshaper;
+  private final boolean reshaping;
+
+  private Runnable omen = () -> {};
   private int round;
 
   /** Does nothing until {@link #start}. */
@@ -50,12 +56,20 @@ public final class Nemesis {
     boolean alone = cluster.nodes().size() == 1;
     this.faults =
         faults.stream().filter(fault -> !alone || fault.survivableAlone()).sorted().toList();
-    clockWrongUntilMicros = new long[cluster.nodes().size()];
+    reshaper = new Reshaper(cluster);
+    reshaping = this.faults.stream().anyMatch(Fault::reshapes);
   }
 
   /** How often each fault has struck. */
   public Map<Fault, Integer> injected() {
     return Collections.unmodifiableMap(injected);
+  }
+
+  /**
+   * Runs {@code omen} a few milliseconds before each strike, to give the fault some work to hit.
+   */
+  public void setOmen(Runnable omen) {
+    this.omen = omen;
   }
 
   public void start() {
@@ -77,13 +91,18 @@ public final class Nemesis {
         (long) (random.nextExponential() * meanGapMillis * 1000),
         () -> {
           if (round == ownRound) {
-            Fault fault = faults.get(random.nextInt(faults.size()));
-            if (inject(fault, anyNode())) {
-              injected.merge(fault, 1, Integer::sum);
-            }
+            omen.run();
+            time.afterMicros(random.nextLong(250L << random.nextInt(8)), () -> strike(ownRound));
             strikeLater(ownRound);
           }
         });
+  }
+
+  private void strike(int ownRound) {
+    Fault fault = faults.get(random.nextInt(faults.size()));
+    if (round == ownRound && inject(fault, anyNode())) {
+      injected.merge(fault, 1, Integer::sum);
+    }
   }
 
   private boolean inject(Fault fault, Node node) {
@@ -105,7 +124,50 @@ public final class Nemesis {
       case CLOCK_STEP -> stepClock(node);
       case FALSE_ALARM -> raiseAlarm(node);
       case BAD_SERVICES -> spoilServices();
+      case DIRECTORY_DOWN -> killDirectory();
+      case LONG_OUTAGE -> stayAway(node);
+      case NEW_NODE -> grow();
+      case DRAIN -> {
+        reshaper.tell(List.of("drain", "remove", "activate").get(random.nextInt(3)), node);
+        yield true;
+      }
+      case MOVE -> move();
     };
+  }
+
+  private boolean killDirectory() {
+    List<Integer> holders = cluster.topology().shardOf(Directory.SHARD).nodes();
+    int spared = holders.get(random.nextInt(holders.size()));
+    return holders.stream()
+        .filter(index -> index != spared)
+        .allMatch(index -> stop(cluster.node(index), Node::crash));
+  }
+
+  private boolean stayAway(Node node) {
+    node.crash();
+    later(cluster.layout().growth().rebuildAfter().toMillis() + 2 * duration(), node::start);
+    return true;
+  }
+
+  private boolean grow() {
+    boolean room = cluster.nodes().size() < cluster.layout().nodes() + MOST_NEW_NODES;
+    if (room) {
+      reshaper.add();
+    }
+    return room;
+  }
+
+  /** A move is over in some tens of milliseconds, so the next fault is aimed at that time. */
+  private boolean move() {
+    if (!reshaper.misdirect()) {
+      grow();
+      return false;
+    }
+    int ownRound = round;
+    if (random.nextBoolean()) {
+      time.afterMicros(random.nextLong(250_000), () -> strike(ownRound));
+    }
+    return true;
   }
 
   private boolean spoilNetwork() {
@@ -275,7 +337,7 @@ public final class Nemesis {
 
   private boolean stepClock(Node node) {
     for (Node other : cluster.nodes()) {
-      if (arePeers(node, other) && clockWrongUntilMicros[other.index()] > time.micros()) {
+      if (arePeers(node, other) && clockWrongUntilMicros.getOrDefault(other, 0L) > time.micros()) {
         return false;
       }
     }
@@ -283,23 +345,24 @@ public final class Nemesis {
     long size = sizes[random.nextInt(sizes.length)];
     boolean alreadyWrong = node.clockError() != 0;
     node.setClockError(random.nextBoolean() ? size : -size);
-    clockWrongUntilMicros[node.index()] = Long.MAX_VALUE;
+    clockWrongUntilMicros.put(node, Long.MAX_VALUE);
     if (!alreadyWrong) {
       later(
           4 * duration(),
           () -> {
             node.setClockError(0);
-            clockWrongUntilMicros[node.index()] =
-                time.micros() + Network.LONGEST_DELAY_MILLIS * 1000;
+            clockWrongUntilMicros.put(node, time.micros() + Network.LONGEST_DELAY_MILLIS * 1000);
           });
     }
     return true;
   }
 
+  /** Where replicas move, any two nodes may come to share a shard. */
   private boolean arePeers(Node one, Node other) {
     return one.index() != other.index()
-        && cluster.topology().shardsOn(one.index()).stream()
-            .anyMatch(shard -> shard.nodes().contains(other.index()));
+        && (reshaping
+            || cluster.topology().shardsOn(one.index()).stream()
+                .anyMatch(shard -> shard.nodes().contains(other.index())));
   }
 
   /** Mostly one node, and in a large cluster sometimes up to half of them. */

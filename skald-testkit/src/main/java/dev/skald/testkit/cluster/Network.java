@@ -4,7 +4,9 @@ import dev.skald.core.routing.Frames;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -49,7 +51,10 @@ public final class Network {
 
   private final Cluster cluster;
   private final RandomGenerator random;
-  private final int[][] cuts;
+
+  /** How many cuts each link has, by {@link #link}. */
+  private final Map<Long, Integer> cuts = new HashMap<>();
+
   private final int latencyMicros;
   private final List<Trap> traps = new ArrayList<>();
   private Weather weather = Weather.CALM;
@@ -58,7 +63,6 @@ public final class Network {
   Network(Cluster cluster, RandomGenerator random) {
     this.cluster = cluster;
     this.random = random;
-    cuts = new int[cluster.layout().nodes()][cluster.layout().nodes()];
     latencyMicros = random.nextInt(50, 1000);
   }
 
@@ -95,7 +99,10 @@ public final class Network {
   }
 
   List<Integer> others(List<Integer> side) {
-    return IntStream.range(0, cuts.length).boxed().filter(node -> !side.contains(node)).toList();
+    return IntStream.range(0, cluster.nodes().size())
+        .boxed()
+        .filter(node -> !side.contains(node))
+        .toList();
   }
 
   private void change(List<Integer> senders, List<Integer> receivers, int by) {
@@ -104,7 +111,7 @@ public final class Network {
         .note(() -> "network: " + (by > 0 ? "cut " : "mended ") + senders + " -> " + receivers);
     for (int from : senders) {
       for (int to : receivers) {
-        cuts[from][to] += by;
+        cuts.merge(link(from, to), by, (a, b) -> a + b == 0 ? null : a + b);
       }
     }
   }
@@ -131,13 +138,17 @@ public final class Network {
       sendToSelf(frame);
       return;
     }
-    if (cuts[from][to] > 0 || happens(weather.loss)) {
+    if ((!cuts.isEmpty() && cuts.containsKey(link(from, to))) || happens(weather.loss)) {
       return;
     }
     deliverAfter(delayMicros(), frame);
     if (happens(weather.repeat) && Frames.mayRepeat(bytes)) {
       deliverAfter(delayMicros(), frame);
     }
+  }
+
+  private static long link(int from, int to) {
+    return (long) from * 100_003 + to;
   }
 
   private void sendToSelf(Frame frame) {
@@ -157,7 +168,14 @@ public final class Network {
   private void deliverAfter(long micros, Frame frame) {
     cluster
         .time()
-        .arriveAfterMicros(micros, () -> cluster.node(frame.to).receive(frame.from, frame.bytes));
+        .arriveAfterMicros(
+            micros,
+            () -> {
+              // The directory lists a node before it starts.
+              if (frame.to < cluster.nodes().size()) {
+                cluster.node(frame.to).receive(frame.from, frame.bytes);
+              }
+            });
   }
 
   private long delayMicros() {

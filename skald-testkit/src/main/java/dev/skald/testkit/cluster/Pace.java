@@ -102,7 +102,7 @@ public final class Pace {
 
   private Outlook look() {
     Collection<ShardStatus> leaders = cluster.leaders().values();
-    boolean busy = leaders.size() < cluster.layout().shards();
+    boolean busy = leaders.size() < cluster.topology().shards().size();
     long entries = 0;
     long nextDue = NEVER;
     long nextWorkDue = NEVER;

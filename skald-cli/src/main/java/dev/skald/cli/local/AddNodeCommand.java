@@ -1,0 +1,107 @@
+package dev.skald.cli.local;
+
+import dev.skald.core.directory.Overview;
+import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.Endpoint;
+import dev.skald.node.setup.ClusterSetup;
+import dev.skald.node.setup.NodeSetup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code skald add-node}. */
+@Command(
+    name = "add-node",
+    sortOptions = false,
+    description = "Add nodes to a running cluster, which then moves replicas to them.")
+public final class AddNodeCommand extends FolderCommand {
+  private static final int PORTS_A_NODE = 10;
+
+  @Option(names = "--count", paramLabel = "N", description = "How many to add. Default: 1.")
+  private int count = 1;
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "Their address, if the cluster was made with --hosts.")
+  private @Nullable String host;
+
+  @Option(
+      names = "--machine",
+      paramLabel = "NAME",
+      description = "Nodes of one machine share no shard, if it can be helped. Default: the host.")
+  private @Nullable String machine;
+
+  @Option(names = "--zone", paramLabel = "NAME", description = "Likewise. Default: none.")
+  private @Nullable String zone;
+
+  @Mixin private Patience patience = new Patience();
+
+  @Override
+  void run() throws IOException, InterruptedException {
+    if (count < 1) {
+      throw new ConfigException("--count must be at least 1");
+    }
+    try (LocalCluster local = LocalCluster.lock(dir);
+        DirectoryClient directory = new DirectoryClient(local.file())) {
+      ClusterFile cluster = local.file();
+      if (cluster.separateHosts() != (host != null)) {
+        throw new ConfigException("Give --host if, and only if, the cluster was made with --hosts");
+      }
+      NodeSetup setup =
+          new NodeSetup(Path.of(cluster.dir()), Path.of(cluster.nodes().getFirst().config()));
+      List<ClusterFile.Node> added = new ArrayList<>();
+      for (int i = 0; i < count; i++) {
+        added.add(add(cluster, directory, setup));
+        cluster = cluster.plus(added.getLast());
+        cluster.write();
+        say("%-9s%s".formatted(added.getLast().name() + " ", added.getLast().http()));
+      }
+      if (cluster.separateHosts()) {
+        say("Copy each new folder and lib to its machine, and start the node there.");
+      } else {
+        local.start(added, patience.timeout());
+      }
+      say("Follow the rebalancing with: skald nodes --dir " + dir);
+    }
+  }
+
+  private ClusterFile.Node add(ClusterFile cluster, DirectoryClient directory, NodeSetup setup)
+      throws IOException {
+    List<Overview.Node> listed = directory.list().nodes();
+    Overview.Node last = listed.getLast();
+    // An earlier run may have ended between listing its node and writing the folder.
+    boolean unfinished =
+        last.state().equals("joining")
+            && cluster.nodes().stream().noneMatch(node -> node.name().equals(last.name()));
+    int number = unfinished ? listed.size() : listed.size() + 1;
+    String name = "n" + number;
+    int port = Endpoint.parse(listed.getFirst().peer()).port() - 1 + PORTS_A_NODE * (number - 1);
+    Endpoint http = Endpoint.parse((host == null ? "127.0.0.1" : host) + ":" + port);
+    Map<String, String> details = new LinkedHashMap<>();
+    details.put("peer", new Endpoint(http.host(), port + 1).toString());
+    details.put("http", setup.url(http).toString());
+    details.put("machine", machine == null ? http.host() : machine);
+    if (zone != null) {
+      details.put("zone", zone);
+    }
+    List<Overview.Node> all = directory.add(name, details).nodes();
+    int id = all.stream().map(Overview.Node::name).toList().indexOf(name);
+    ClusterSetup.Node made = setup.write(all.subList(0, id + 1));
+    ClusterFile.Node model = cluster.nodes().getFirst();
+    String config = made.config().toString();
+    return new ClusterFile.Node(
+        name,
+        made.http(),
+        config,
+        made.dataDir().toString(),
+        model.command().stream().map(word -> word.equals(model.config()) ? config : word).toList());
+  }
+}

@@ -1,0 +1,62 @@
+package dev.skald.cli.local;
+
+import dev.skald.client.ClientOptions;
+import dev.skald.client.HttpCall;
+import dev.skald.client.SkaldException;
+import dev.skald.client.Transport;
+import dev.skald.core.directory.Overview;
+import dev.skald.core.json.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+
+/** Asks a running cluster's directory, through any of its nodes. */
+final class DirectoryClient implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  private final Transport transport;
+
+  DirectoryClient(ClusterFile cluster) {
+    List<URI> nodes = cluster.nodes().stream().map(ClusterFile.Node::http).toList();
+    ClientOptions options =
+        ClientOptions.of(nodes, cluster.adminToken())
+            .withRouteToLeaders(false)
+            .withTimeout(PATIENCE);
+    boolean https = nodes.stream().anyMatch(node -> node.getScheme().equals("https"));
+    transport =
+        new Transport(https ? options.withAuthority(Path.of(cluster.authority())) : options);
+  }
+
+  Overview list() throws IOException {
+    return ask(HttpCall.of("GET", "v1", "admin", "nodes"));
+  }
+
+  Overview add(String name, Map<String, String> details) throws IOException {
+    return ask(HttpCall.of("PUT", "v1", "admin", "nodes", name).withBody(Json.write(details)));
+  }
+
+  Overview remove(String name) throws IOException {
+    return ask(HttpCall.of("POST", "v1", "admin", "nodes", name, "remove"));
+  }
+
+  private Overview ask(HttpCall call) throws IOException {
+    try {
+      return Json.mapper().treeToValue(transport.send(call).join(), Overview.class);
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof SkaldException failure) {
+        String advice = failure.outcomeUnknown() ? " (is the cluster up? Run this again)" : "";
+        throw new IOException(failure.getMessage() + advice, e);
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+}

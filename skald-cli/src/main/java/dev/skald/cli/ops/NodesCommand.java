@@ -1,0 +1,48 @@
+package dev.skald.cli.ops;
+
+import dev.skald.cli.ops.Screen.Column;
+import dev.skald.client.HttpCall;
+import dev.skald.client.Transport;
+import java.util.Locale;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+
+@CommandLine.Command(
+    name = "nodes",
+    description = "List the cluster's nodes, what each holds, and whether replicas are moving.")
+class NodesCommand extends ClusterCommand {
+  @Override
+  JsonNode ask(Transport cluster) {
+    return cluster.send(HttpCall.of("GET", "v1", "admin", "nodes")).join();
+  }
+
+  @Override
+  final void show(JsonNode answer, Screen screen) {
+    screen.table(
+        answer.path("nodes").valueStream().toList(),
+        Column.field("NODE", "name"),
+        Column.field("STATE", "state"),
+        new Column("ALIVE", node -> node.path("alive").asBoolean() ? "yes" : "no"),
+        Column.field("MACHINE", "machine"),
+        Column.field("ZONE", "zone"),
+        Column.field("REPLICAS", "replicas"),
+        Column.field("LEADS", "leads"),
+        new Column(
+            "OF ALL DATA",
+            node -> String.format(Locale.ROOT, "%.1f%%", 100 * node.path("share").asDouble())));
+    int orders = answer.path("orders").size();
+    String progress = orders > 0 ? orders + " changing" : "waiting for reports";
+    screen.line(
+        answer.path("shards").asInt()
+            + " shards, "
+            + (answer.path("settled").asBoolean() ? "settled" : progress)
+            + ".");
+    int crowded = answer.path("crowdedShards").asInt();
+    if (crowded > 0) {
+      screen.line(crowded + " have two replicas on one machine or in one zone.");
+    }
+    if (answer.path("rebuildsHeld").asBoolean()) {
+      screen.line("Too many nodes are silent to rebuild any unasked. See: skald remove-node");
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.routing.Exchange;
+import dev.skald.core.routing.Frames;
+import dev.skald.core.routing.News;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.List;
+
+/**
+ * The answer to a {@link Hello}.
+ *
+ * @param leader the sender if it leads the directory, or else who it thinks does, or -1
+ * @param news all that the directory recorded after version {@code after}, up to {@code upTo}
+ */
+record Bulletin(int leader, long after, long upTo, News news, List<Order> orders) {
+  static Bulletin read(Input in) {
+    return new Bulletin(
+        in.varint() - 1,
+        in.varlong(),
+        in.varlong(),
+        News.read(in),
+        Exchange.readList(in, Order::read));
+  }
+
+  byte[] toFrame() {
+    Output out = Frames.start(Frames.Kind.BULLETIN, Directory.SHARD, 64);
+    news.writeTo(out.varint(leader + 1L).varint(after).varint(upTo)).varint(orders.size());
+    orders.forEach(order -> order.writeTo(out));
+    return out.toBytes();
+  }
+}

@@ -1,0 +1,168 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.News;
+import dev.skald.core.routing.NodeSpec;
+import dev.skald.core.routing.NodeSpec.State;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.routing.Topology;
+import dev.skald.core.wire.Input;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The directory, as run by the leader of the first shard. Only the {@link Register} is stored. Who
+ * is alive and what has been ordered start afresh with each leader, which can only delay a move.
+ */
+public final class Directory {
+  /** The shard whose Raft group holds it. No split or move ever changes this id. */
+  public static final int SHARD = 0;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
+  private static final long PLAN_MILLIS = 200;
+
+  /** A node or a shard that has not been heard of for this long is given no orders. */
+  private static final long SILENCE_MILLIS = 3 * Agent.HELLO_MILLIS + 500;
+
+  /** Longer than a leader acts on an order that is no longer repeated. */
+  private static final long LAPSE_MILLIS = 7000;
+
+  private record Report(int leader, long at) {}
+
+  private final Context context;
+  private final Register register;
+  private final long openedAt;
+  private final Map<Integer, Long> heardAt = new HashMap<>();
+  private final Map<Integer, Long> neededAt = new HashMap<>();
+  private final Map<Integer, Report> reports = new HashMap<>();
+  private final Map<Integer, Order> orders = new TreeMap<>();
+  private @Nullable Survey planned;
+  private long plannedAt;
+
+  public Directory(Context context) {
+    this.context = context;
+    register = new Register(context);
+    openedAt = plannedAt = context.loop.millis();
+    if (register.nodes().isEmpty() && context.shard.nodes().size() > 1) {
+      context.env.atlas().nodes().forEach(founder -> register.put(founder.in(State.ACTIVE)));
+    }
+  }
+
+  /** Takes a node's {@link Hello}. The answer needs no commit, as it may be old without harm. */
+  public void receive(int sender, Input frame) {
+    Hello hello = Hello.read(frame);
+    long now = context.loop.millis();
+    heardAt.put(sender, now);
+    NodeSpec node = register.node(sender);
+    if (node != null && node.state() == State.JOINING) {
+      LOG.info("{} has joined the cluster.", node.name());
+      register.put(node.in(State.ACTIVE));
+    }
+    context.env.atlas().learn(new News(List.of(), hello.led()));
+    hello.led().forEach(shard -> reports.put(shard.id(), new Report(sender, now)));
+    List<Order> its =
+        hello.led().stream().map(shard -> orders.get(shard.id())).filter(Objects::nonNull).toList();
+    tell(sender, hello.version(), its);
+  }
+
+  private void tell(int node, long seen, List<Order> its) {
+    Bulletin bulletin =
+        new Bulletin(
+            context.env.node(), seen, register.publishedVersion(), register.since(seen), its);
+    context.loop.send(node, bulletin.toFrame());
+  }
+
+  /** Answers {@link Request.Op#CLUSTER}. */
+  public Response run(Request request) throws Failure {
+    new Roster(register).change(request.name(), request.type(), request.body());
+    Survey survey = survey(context.loop.millis());
+    plan(survey);
+    return Response.ok(Json.write(Overview.of(survey, List.copyOf(orders.values()), ready())));
+  }
+
+  public void tick() {
+    long now = context.loop.millis();
+    if (now - plannedAt >= PLAN_MILLIS && !register.nodes().isEmpty()) {
+      plannedAt = now;
+      Survey survey = survey(now);
+      plan(survey);
+      removeEmptied(survey.topology(), now);
+    }
+  }
+
+  /** Whether every live node has had time to find this leader. */
+  private boolean ready() {
+    return context.loop.millis() - openedAt >= SILENCE_MILLIS;
+  }
+
+  private Survey survey(long now) {
+    Set<Integer> live = new HashSet<>();
+    Set<Integer> dead = new HashSet<>();
+    long rebuildAfter = context.env.growth().rebuildAfter().toMillis();
+    for (NodeSpec node : register.nodes()) {
+      long silence = now - heardAt.getOrDefault(node.id(), openedAt);
+      if (silence >= Math.max(SILENCE_MILLIS, rebuildAfter)) {
+        dead.add(node.id());
+      } else if (silence < SILENCE_MILLIS && heardAt.containsKey(node.id())) {
+        live.add(node.id());
+      }
+    }
+    Set<Integer> led = new HashSet<>();
+    reports.forEach(
+        (shard, report) -> {
+          if (now - report.at() < SILENCE_MILLIS) {
+            led.add(shard);
+          }
+        });
+    return new Survey(context.env.topology(), List.copyOf(register.nodes()), live, dead, led);
+  }
+
+  private void plan(Survey survey) {
+    if (!ready() || survey.equals(planned)) {
+      return;
+    }
+    planned = survey;
+    survey.topology().shards().forEach(register::offer);
+    orders.values().removeIf(order -> !survey.allows(order));
+    Planner planner = new Planner(survey, orders.values(), context.env.growth().shardsPerNode());
+    for (Order order : planner.plan()) {
+      orders.put(order.shard(), order);
+      Report report = Objects.requireNonNull(reports.get(order.shard()));
+      tell(report.leader(), register.publishedVersion(), List.of(order));
+    }
+  }
+
+  /**
+   * A node goes once every shard has reported, after any order that named the node had lapsed, that
+   * it is elsewhere. Otherwise a move to it might have committed unseen.
+   */
+  private void removeEmptied(Topology topology, long now) {
+    orders.values().forEach(order -> order.nodes().forEach(node -> neededAt.put(node, now)));
+    List<NodeSpec> leaving =
+        register.nodes().stream().filter(node -> node.state() == State.LEAVING).toList();
+    for (NodeSpec node : leaving) {
+      long quietFrom = neededAt.getOrDefault(node.id(), openedAt) + LAPSE_MILLIS;
+      if (topology.shards().stream().allMatch(shard -> isClear(shard, node.id(), quietFrom))) {
+        LOG.info("{} holds no replica, and is removed from the cluster.", node.name());
+        register.put(node.in(State.REMOVED));
+      }
+    }
+  }
+
+  private boolean isClear(ShardSpec shard, int node, long since) {
+    Report report = reports.get(shard.id());
+    return !shard.nodes().contains(node) && report != null && report.at() >= since;
+  }
+}

@@ -1,0 +1,27 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.routing.Exchange;
+import dev.skald.core.routing.Frames;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.List;
+
+/**
+ * What each node tells the directory once a second.
+ *
+ * @param version how much of the directory's record the node has seen
+ * @param led the shards that it leads
+ */
+record Hello(long version, List<ShardSpec> led) {
+  static Hello read(Input in) {
+    return new Hello(in.varlong(), Exchange.readList(in, ShardSpec::read));
+  }
+
+  byte[] toFrame() {
+    Output out = Frames.start(Frames.Kind.HELLO, Directory.SHARD, 128);
+    out.varint(version).varint(led.size());
+    led.forEach(shard -> shard.writeTo(out));
+    return out.toBytes();
+  }
+}

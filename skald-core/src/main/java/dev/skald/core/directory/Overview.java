@@ -1,0 +1,80 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.routing.NodeSpec;
+import dev.skald.core.routing.ShardSpec;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The directory's answer to an operator.
+ *
+ * @param settled whether every shard has a leader and nothing more can be improved for now
+ * @param rebuildsHeld whether so many nodes are silent that none is rebuilt unasked
+ * @param crowdedShards how many have two replicas on one machine or in one zone
+ */
+public record Overview(
+    boolean settled,
+    boolean rebuildsHeld,
+    int shards,
+    int crowdedShards,
+    List<Node> nodes,
+    List<Order> orders) {
+
+  /**
+   * One node, in order of id.
+   *
+   * @param leads how many shards prefer it as their leader
+   * @param share the fraction of all hashes of which it holds a copy
+   */
+  public record Node(
+      int id,
+      String name,
+      String peer,
+      String http,
+      String machine,
+      String zone,
+      String state,
+      boolean alive,
+      int replicas,
+      int leads,
+      double share) {}
+
+  static Overview of(Survey survey, List<Order> orders, boolean planning) {
+    int[] replicas = new int[survey.nodes().size()];
+    int[] leads = new int[replicas.length];
+    double[] shares = new double[replicas.length];
+    int crowded = 0;
+    List<ShardSpec> shards = survey.topology().shards();
+    for (ShardSpec shard : shards) {
+      leads[shard.nodes().getFirst()]++;
+      crowded += shard.nodes().stream().anyMatch(n -> survey.clashes(shard, n, n) > 0) ? 1 : 0;
+      for (int node : shard.nodes()) {
+        replicas[node]++;
+        shares[node] += shard.share();
+      }
+    }
+    List<Node> nodes =
+        survey.nodes().stream()
+            .map(n -> describe(n, survey, replicas[n.id()], leads[n.id()], shares[n.id()]))
+            .toList();
+    boolean settled = planning && orders.isEmpty() && survey.led().size() == shards.size();
+    return new Overview(
+        settled, planning && survey.massLoss(), shards.size(), crowded, nodes, orders);
+  }
+
+  private static Node describe(
+      NodeSpec node, Survey survey, int replicas, int leads, double share) {
+    return new Node(
+        node.id(),
+        node.name(),
+        node.peer(),
+        node.http(),
+        node.machine(),
+        node.zone(),
+        node.state().name().toLowerCase(Locale.ROOT),
+        survey.live().contains(node.id()),
+        replicas,
+        leads,
+        share);
+  }
+}

@@ -1,0 +1,228 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.routing.ShardSpec;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the next few orders, most urgent first. A node's load is the range of hashes that it
+ * holds. Every order lessens the replicas in danger, the clashes or the unevenness, so they end.
+ */
+final class Planner {
+  /** The most copies and splits that a node takes part in at once. */
+  private static final int TASKS_PER_NODE = 2;
+
+  private final Survey survey;
+  private final int shardsPerNode;
+  private final List<Integer> takers;
+  private final List<Order> fresh = new ArrayList<>();
+  private final Set<Integer> ordered = new HashSet<>();
+
+  // By node, as they will be once all orders are done.
+  private final long[] held;
+  private final long[] leading;
+  private final int[] tasks;
+
+  private int allowance;
+  private int shardCount;
+
+  Planner(Survey survey, Collection<Order> underWay, int shardsPerNode) {
+    this.survey = survey;
+    this.shardsPerNode = shardsPerNode;
+    int nodes = survey.nodes().size();
+    takers = IntStream.range(0, nodes).filter(survey::takes).boxed().toList();
+    held = new long[nodes];
+    leading = new long[nodes];
+    tasks = new int[nodes];
+    allowance = Math.max(2, takers.size() / 2);
+    shardCount = survey.topology().shards().size();
+    survey.topology().shards().forEach(shard -> weigh(shard.nodes(), width(shard)));
+    underWay.forEach(this::count);
+  }
+
+  List<Order> plan() {
+    evacuate();
+    separate();
+    if (!survey.massLoss()) {
+      // Splitting comes first, so that less is copied.
+      if (!split()) {
+        evenReplicas();
+      }
+      evenLeaders();
+    }
+    return fresh;
+  }
+
+  /** Rebuilds the replicas of dead nodes, and then empties the nodes that an operator has named. */
+  private void evacuate() {
+    boolean rebuilding = !survey.massLoss();
+    for (boolean lostOnly : List.of(true, false)) {
+      for (ShardSpec shard : free()) {
+        for (int node : shard.nodes()) {
+          boolean unwanted =
+              switch (survey.nodes().get(node).state()) {
+                case JOINING, ACTIVE -> rebuilding && survey.dead().contains(node);
+                case DRAINING, LEAVING, REMOVED -> true;
+              };
+          if (unwanted && !(lostOnly && survey.live().contains(node))) {
+            rehome(shard, node, Integer.MAX_VALUE);
+          }
+        }
+      }
+    }
+  }
+
+  /** Parts replicas that share a machine or a zone, where another node would share less. */
+  private void separate() {
+    for (ShardSpec shard : free()) {
+      for (int node : shard.nodes().reversed()) {
+        int clashes = survey.clashes(shard, node, node);
+        if (clashes > 0 && survey.live().contains(node)) {
+          rehome(shard, node, clashes - 1);
+        }
+      }
+    }
+  }
+
+  /** Waits for one of the best-separated nodes to be free, rather than take a worse one. */
+  private void rehome(ShardSpec shard, int leaver, int mostClashes) {
+    if (allowance <= 0) {
+      return;
+    }
+    List<Integer> outside = takers.stream().filter(node -> !shard.nodes().contains(node)).toList();
+    int least =
+        outside.stream().mapToInt(node -> survey.clashes(shard, leaver, node)).min().orElse(0);
+    if (least <= mostClashes) {
+      outside.stream()
+          .filter(node -> survey.clashes(shard, leaver, node) == least && idle(node))
+          .min(Comparator.comparingLong(node -> held[node]))
+          .ifPresent(node -> move(shard, leaver, node));
+    }
+  }
+
+  /** Halves the widest shards while the nodes want more. Returns whether any is being halved. */
+  private boolean split() {
+    List<ShardSpec> shards = survey.topology().shards();
+    long widest = shards.stream().mapToLong(Planner::width).max().orElse(0);
+    for (ShardSpec shard : free()) {
+      if (shardCount < (long) shardsPerNode * takers.size()
+          && 3 * width(shard) > 2 * widest
+          && allowance > 0
+          && shard.nodes().stream().allMatch(this::idle)) {
+        issue(new Order(shard.id(), shard.epoch(), List.of()));
+      }
+    }
+    // A few nodes can't split for hundreds, so shards spread out once there are enough to go round.
+    long holders = takers.stream().filter(node -> held[node] > 0).count();
+    return shardCount > shards.size() && shards.size() < 2 * shardsPerNode * holders;
+  }
+
+  private void evenReplicas() {
+    List<List<ShardSpec>> byNode = new ArrayList<>();
+    survey.nodes().forEach(node -> byNode.add(new ArrayList<>()));
+    free().forEach(shard -> shard.nodes().forEach(node -> byNode.get(node).add(shard)));
+    List<Integer> byLoad =
+        takers.stream().sorted(Comparator.comparingLong(node -> held[node])).toList();
+    for (int light : byLoad) {
+      for (int heavy : byLoad.reversed()) {
+        if (allowance <= 0 || !idle(light) || held[heavy] <= held[light]) {
+          break;
+        }
+        for (ShardSpec shard : byNode.get(heavy)) {
+          if (evens(held[heavy] - held[light], shard)
+              && !shard.nodes().contains(light)
+              && survey.clashes(shard, heavy, light) <= survey.clashes(shard, heavy, heavy)) {
+            move(shard, heavy, light);
+          }
+        }
+      }
+    }
+  }
+
+  private void evenLeaders() {
+    for (ShardSpec shard : free()) {
+      int first = shard.nodes().getFirst();
+      int least = Collections.min(shard.nodes(), Comparator.comparingLong(node -> leading[node]));
+      if (survey.takes(least) && evens(leading[first] - leading[least], shard)) {
+        List<Integer> next = new ArrayList<>(shard.nodes());
+        Collections.swap(next, 0, next.indexOf(least));
+        issue(new Order(shard.id(), shard.epoch(), next));
+      }
+    }
+  }
+
+  /** Whether handing the shard across a gap in load narrows it by enough to be worth the work. */
+  private static boolean evens(long gap, ShardSpec shard) {
+    return 4 * gap > 5 * width(shard);
+  }
+
+  private void move(ShardSpec shard, int leaver, int newcomer) {
+    List<Integer> next = new ArrayList<>(shard.nodes());
+    next.set(next.indexOf(leaver), newcomer);
+    if (allowance > 0 && idle(newcomer) && idle(source(shard))) {
+      issue(new Order(shard.id(), shard.epoch(), next));
+    }
+  }
+
+  private void issue(Order order) {
+    if (!ordered.contains(order.shard()) && survey.allows(order)) {
+      fresh.add(order);
+      count(order);
+    }
+  }
+
+  private void count(Order order) {
+    ShardSpec shard = survey.topology().shardOf(order.shard());
+    ordered.add(shard.id());
+    if (order.splits()) {
+      shardCount++;
+      allowance--;
+      shard.nodes().forEach(node -> tasks[node]++);
+      return;
+    }
+    weigh(shard.nodes(), -width(shard));
+    weigh(order.nodes(), width(shard));
+    for (int node : order.nodes()) {
+      if (!shard.nodes().contains(node)) {
+        allowance--;
+        tasks[node]++;
+        tasks[source(shard)]++;
+      }
+    }
+  }
+
+  private void weigh(List<Integer> nodes, long width) {
+    leading[nodes.getFirst()] += width;
+    nodes.forEach(node -> held[node] += width);
+  }
+
+  /** The node that most likely leads the shard, and so sends the copy. */
+  private int source(ShardSpec shard) {
+    return shard.nodes().stream()
+        .filter(survey.live()::contains)
+        .findFirst()
+        .orElse(shard.nodes().getFirst());
+  }
+
+  private boolean idle(int node) {
+    return tasks[node] < TASKS_PER_NODE;
+  }
+
+  /** The shards that have a leader and no order. */
+  private List<ShardSpec> free() {
+    return survey.topology().shards().stream()
+        .filter(shard -> survey.led().contains(shard.id()) && !ordered.contains(shard.id()))
+        .filter(shard -> shard.epoch() != ShardSpec.GUESS)
+        .toList();
+  }
+
+  private static long width(ShardSpec shard) {
+    return (long) shard.end() - shard.id();
+  }
+}

@@ -1,0 +1,108 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.context.Failure;
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.NodeSpec;
+import dev.skald.core.routing.NodeSpec.State;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/** An operator's changes to the list of nodes. Each may be repeated. */
+final class Roster {
+  /** Removed nodes count, since they keep their ids. */
+  private static final int MAX_NODES = 10_000;
+
+  private static final int COPIES = 3;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,39}");
+  private static final Pattern LABEL = Pattern.compile("[A-Za-z0-9._:\\[\\]-]{1,253}");
+  private static final String HOST_AND_PORT =
+      "([A-Za-z0-9.-]{1,253}|\\[[0-9A-Fa-f:.]{2,45}\\]):"
+          + "([1-9]\\d{0,3}|[1-5]\\d{4}|6[0-4]\\d{3}|65[0-4]\\d{2}|655[0-2]\\d|6553[0-5])";
+  private static final Pattern PEER = Pattern.compile(HOST_AND_PORT);
+  private static final Pattern HTTP = Pattern.compile("https?://" + HOST_AND_PORT);
+
+  private final Register register;
+
+  Roster(Register register) {
+    this.register = register;
+  }
+
+  void change(String verb, String name, byte[] body) throws Failure {
+    if (register.nodes().isEmpty()) {
+      throw new Failure(409, "a cluster of one node can't grow; found one with three or more");
+    }
+    switch (verb) {
+      case "list" -> {}
+      case "add" -> add(name, body);
+      case "drain" -> set(name, State.DRAINING);
+      case "remove" -> set(name, State.LEAVING);
+      case "activate" -> set(name, State.ACTIVE);
+      default -> throw new Failure(404, "a node can be told to drain, remove or activate");
+    }
+  }
+
+  private void add(String name, byte[] body) throws Failure {
+    if (!NAME.matcher(name).matches()) {
+      throw new Failure(400, "a node's name has up to 40 letters, digits, dots, _ and -");
+    }
+    JsonNode json;
+    try {
+      json = Json.tree(body);
+    } catch (BadJsonException e) {
+      throw new Failure(400, "the body is not JSON");
+    }
+    String peer = field(json, "peer", PEER, "HOST:PORT");
+    String http = field(json, "http", HTTP, "http://HOST:PORT or https://HOST:PORT");
+    String machine = field(json, "machine", LABEL, "a name such as a host's");
+    String zone = json.has("zone") ? field(json, "zone", LABEL, "a name such as a host's") : "";
+    NodeSpec same = named(name).orElse(null);
+    int id = same == null ? register.nodes().size() : same.id();
+    int revision = same == null ? 1 : same.revision();
+    NodeSpec added = new NodeSpec(id, name, peer, http, machine, zone, State.JOINING, revision);
+    if (added.equals(same)) {
+      return;
+    }
+    if (same != null) {
+      throw new Failure(409, "the name " + name + " is taken, and names are never used again");
+    }
+    for (NodeSpec other : register.nodes()) {
+      if (other.peer().equals(peer)) {
+        throw new Failure(409, other.name() + " has or had the address " + peer);
+      }
+    }
+    if (id >= MAX_NODES) {
+      throw new Failure(409, "a cluster can have " + MAX_NODES + " nodes in its life");
+    }
+    register.put(added);
+  }
+
+  private static String field(JsonNode json, String name, Pattern form, String description)
+      throws Failure {
+    JsonNode value = json.path(name);
+    if (!value.isString() || !form.matcher(value.asString()).matches()) {
+      throw new Failure(400, "\"" + name + "\" must be " + description);
+    }
+    return value.asString();
+  }
+
+  private void set(String name, State state) throws Failure {
+    NodeSpec node = named(name).orElseThrow(() -> new Failure(404, "no node has that name"));
+    if (node.state() == state || (node.state() == State.REMOVED && state == State.LEAVING)) {
+      return;
+    }
+    if (node.state() == State.REMOVED) {
+      throw new Failure(409, name + " has been removed for good; add a new node instead");
+    }
+    long active = register.nodes().stream().filter(each -> each.state() == State.ACTIVE).count();
+    if (node.state() == State.ACTIVE && active <= COPIES) {
+      throw new Failure(409, "three copies need three active nodes; add and start another first");
+    }
+    register.put(node.in(state));
+  }
+
+  private Optional<NodeSpec> named(String name) {
+    return register.nodes().stream().filter(node -> node.name().equals(name)).findFirst();
+  }
+}
