@@ -32,7 +32,8 @@ public final class ShardClock {
   /** Takes what a peer's clock said when it sent a frame. */
   public void report(int node, long wallMillis) {
     int index = others.indexOf(node);
-    if (index < 0) {
+    // A learner has three others, and never leads.
+    if (index < 0 || others.size() > peers.length) {
       return;
     }
     Peer peer = peers[index];
