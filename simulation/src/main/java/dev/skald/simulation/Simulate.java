@@ -44,6 +44,13 @@ public final class Simulate implements Callable<Integer> {
   @Nullable Long replay;
 
   @Option(
+      names = "--scale",
+      paramLabel = "NODES",
+      split = ",",
+      description = "Instead of seeds, measure a node's costs in a cluster of each size, from 6.")
+  List<Integer> scale = new ArrayList<>();
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Show this help.")
@@ -65,6 +72,9 @@ public final class Simulate implements Callable<Integer> {
     if (replay != null) {
       return replay(replay);
     }
+    if (!scale.isEmpty()) {
+      return measureScale();
+    }
     if (seeds < 1 || threads < 1) {
       System.err.println("--seeds and --threads must be at least 1");
       return CommandLine.ExitCode.USAGE;
@@ -78,6 +88,16 @@ public final class Simulate implements Callable<Integer> {
       worker.join();
     }
     return report((System.nanoTime() - start) / 1e9);
+  }
+
+  private int measureScale() {
+    if (scale.stream().anyMatch(size -> size < 6)) {
+      System.err.println("--scale needs at least 6 nodes");
+      return CommandLine.ExitCode.USAGE;
+    }
+    System.out.println(Scale.HEADING);
+    scale.forEach(size -> System.out.println(new Scale(size).run()));
+    return 0;
   }
 
   private static int replay(long seed) {

@@ -37,9 +37,10 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** Three nodes whose faults a test scripts. Shards are named by their place, from 0. */
+/** A cluster whose faults a test scripts. Shards are named by their place, from 0. */
 final class Stage {
   static final Duration RETENTION = Duration.ofHours(1);
 
@@ -53,10 +54,8 @@ final class Stage {
   final Provider provider;
   final List<String> trace = new ArrayList<>();
 
-  private Stage(int shards, long seed) {
-    world =
-        World.start(
-            new Layout(3, 2, shards, new Settings(RETENTION, 4 << 10, 8)), seed, 0, trace::add);
+  private Stage(Layout layout, long seed) {
+    world = World.start(layout, seed, 0, trace::add);
     cluster = world.cluster();
     client = world.client();
     time = world.time();
@@ -66,8 +65,12 @@ final class Stage {
 
   /** Plays the script under a few seeds, which vary all that it leaves open. */
   static void play(int shards, Consumer<Stage> script) {
+    play(new Layout(3, 2, shards, new Settings(RETENTION, 4 << 10, 8)), script);
+  }
+
+  static void play(Layout layout, Consumer<Stage> script) {
     for (long seed = 1; seed <= SEEDS; seed++) {
-      Stage stage = new Stage(shards, seed);
+      Stage stage = new Stage(layout, seed);
       try {
         script.accept(stage);
       } catch (RuntimeException | AssertionError e) {
@@ -82,11 +85,12 @@ final class Stage {
     return cluster.topology().shards().get(shard).id();
   }
 
-  /** An unused key that falls on that shard. */
-  String keyOn(int shard, String type) {
+  /** An unused key that falls on that shard for each of the types. */
+  String keyOn(int shard, String... types) {
     while (true) {
-      String key = client.newName(type);
-      if (cluster.topology().ordinalOf(new Address(type, key).hash()) == shard) {
+      String key = client.newName(types[0]);
+      if (Stream.of(types)
+          .allMatch(type -> cluster.topology().ordinalOf(new Address(type, key).hash()) == shard)) {
         return key;
       }
     }

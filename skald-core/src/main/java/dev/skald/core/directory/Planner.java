@@ -1,5 +1,6 @@
 package dev.skald.core.directory;
 
+import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.ShardSpec;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -7,7 +8,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -18,9 +21,15 @@ final class Planner {
   /** The most copies and splits that a node takes part in at once. */
   private static final int TASKS_PER_NODE = 2;
 
+  private static final int MORE_THAN_COPIES = 4;
+
   private final Survey survey;
   private final int shardsPerNode;
   private final List<Integer> takers;
+
+  /** A few takers of each zone, among which is one of the best separated from any shard. */
+  private final List<Integer> specimens;
+
   private final List<Order> fresh = new ArrayList<>();
   private final Set<Integer> ordered = new HashSet<>();
 
@@ -37,6 +46,7 @@ final class Planner {
     this.shardsPerNode = shardsPerNode;
     int nodes = survey.nodes().size();
     takers = IntStream.range(0, nodes).filter(survey::takes).boxed().toList();
+    specimens = specimens();
     held = new long[nodes];
     leading = new long[nodes];
     tasks = new int[nodes];
@@ -46,14 +56,27 @@ final class Planner {
     underWay.forEach(this::count);
   }
 
+  private List<Integer> specimens() {
+    Map<String, Map<String, List<Integer>>> zones = new TreeMap<>();
+    for (int taker : takers) {
+      NodeSpec node = survey.nodes().get(taker);
+      zones
+          .computeIfAbsent(node.zone(), zone -> new TreeMap<>())
+          .computeIfAbsent(node.machine(), machine -> new ArrayList<>())
+          .add(taker);
+    }
+    return zones.values().stream()
+        .flatMap(machines -> machines.values().stream().limit(MORE_THAN_COPIES))
+        .flatMap(nodes -> nodes.stream().limit(MORE_THAN_COPIES))
+        .toList();
+  }
+
   List<Order> plan() {
     evacuate();
     separate();
     if (!survey.massLoss()) {
-      // Splitting comes first, so that less is copied.
-      if (!split()) {
-        evenReplicas();
-      }
+      split();
+      evenReplicas();
       evenLeaders();
     }
     return fresh;
@@ -92,35 +115,38 @@ final class Planner {
 
   /** Waits for one of the best-separated nodes to be free, rather than take a worse one. */
   private void rehome(ShardSpec shard, int leaver, int mostClashes) {
-    if (allowance <= 0) {
+    if (allowance <= 0 || !idle(source(shard))) {
       return;
     }
-    List<Integer> outside = takers.stream().filter(node -> !shard.nodes().contains(node)).toList();
     int least =
-        outside.stream().mapToInt(node -> survey.clashes(shard, leaver, node)).min().orElse(0);
+        specimens.stream()
+            .filter(node -> !shard.nodes().contains(node))
+            .mapToInt(node -> survey.clashes(shard, leaver, node))
+            .min()
+            .orElse(0);
     if (least <= mostClashes) {
-      outside.stream()
-          .filter(node -> survey.clashes(shard, leaver, node) == least && idle(node))
+      takers.stream()
+          .filter(node -> idle(node) && !shard.nodes().contains(node))
+          .filter(node -> survey.clashes(shard, leaver, node) == least)
           .min(Comparator.comparingLong(node -> held[node]))
           .ifPresent(node -> move(shard, leaver, node));
     }
   }
 
-  /** Halves the widest shards while the nodes want more. Returns whether any is being halved. */
-  private boolean split() {
+  /** Halves the widest shards. Holders split for at most as many again, and then spread out. */
+  private void split() {
+    long holders = takers.stream().filter(node -> held[node] > 0).count();
+    long wanted = shardsPerNode * Math.min(takers.size(), 2 * holders);
     List<ShardSpec> shards = survey.topology().shards();
     long widest = shards.stream().mapToLong(Planner::width).max().orElse(0);
     for (ShardSpec shard : free()) {
-      if (shardCount < (long) shardsPerNode * takers.size()
+      if (shardCount < wanted
           && 3 * width(shard) > 2 * widest
           && allowance > 0
           && shard.nodes().stream().allMatch(this::idle)) {
         issue(new Order(shard.id(), shard.epoch(), List.of()));
       }
     }
-    // A few nodes can't split for hundreds, so shards spread out once there are enough to go round.
-    long holders = takers.stream().filter(node -> held[node] > 0).count();
-    return shardCount > shards.size() && shards.size() < 2 * shardsPerNode * holders;
   }
 
   private void evenReplicas() {
@@ -129,11 +155,13 @@ final class Planner {
     free().forEach(shard -> shard.nodes().forEach(node -> byNode.get(node).add(shard)));
     List<Integer> byLoad =
         takers.stream().sorted(Comparator.comparingLong(node -> held[node])).toList();
+    long narrowest = survey.topology().shards().stream().mapToLong(Planner::width).min().orElse(0);
     for (int light : byLoad) {
       for (int heavy : byLoad.reversed()) {
-        if (allowance <= 0 || !idle(light) || held[heavy] <= held[light]) {
+        if (allowance <= 0 || !idle(light) || held[heavy] - held[light] <= narrowest) {
           break;
         }
+        byNode.get(heavy).removeIf(shard -> ordered.contains(shard.id()) || !idle(source(shard)));
         for (ShardSpec shard : byNode.get(heavy)) {
           if (evens(held[heavy] - held[light], shard)
               && !shard.nodes().contains(light)
@@ -204,10 +232,8 @@ final class Planner {
 
   /** The node that most likely leads the shard, and so sends the copy. */
   private int source(ShardSpec shard) {
-    return shard.nodes().stream()
-        .filter(survey.live()::contains)
-        .findFirst()
-        .orElse(shard.nodes().getFirst());
+    int first = shard.nodes().getFirst();
+    return survey.live().contains(first) ? first : shard.nodes().get(1);
   }
 
   private boolean idle(int node) {

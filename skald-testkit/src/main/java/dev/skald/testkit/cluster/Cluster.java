@@ -6,6 +6,7 @@ import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.routing.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,6 +32,7 @@ public final class Cluster {
   private final Outside outside;
   private final List<Node> nodes = new ArrayList<>();
   private Topology topology;
+  private Consumer<ShardSpec> onChange = shard -> {};
 
   /**
    * Formats the disks and starts every node.
@@ -68,8 +70,23 @@ public final class Cluster {
   /** What a node knows before it reads its disk. */
   Atlas newAtlas() {
     Atlas atlas = new Atlas(founding, founders);
-    atlas.onChange(() -> topology = topology.with(atlas.topology().shards()));
+    atlas.onChange(() -> learn(atlas.topology()));
     return atlas;
+  }
+
+  private void learn(Topology known) {
+    Topology before = topology;
+    topology = before.with(known.shards());
+    if (!topology.equals(before)) {
+      topology.shards().stream()
+          .filter(shard -> shard.epoch() > before.shardOf(shard.id()).epoch())
+          .forEach(onChange);
+    }
+  }
+
+  /** Shows {@code watcher} each shard the moment that any node knows it to have changed. */
+  void onChange(Consumer<ShardSpec> watcher) {
+    onChange = watcher;
   }
 
   /** A node as its configuration would describe it. Each has a machine of its own. */

@@ -79,6 +79,7 @@ public final class Nemesis {
     if (!faults.isEmpty()) {
       started = true;
       strikeLater(++round);
+      cluster.onChange(this::ambush);
       List.copyOf(badDisks).forEach(node -> watchDisk(node, round, true));
     }
   }
@@ -95,6 +96,7 @@ public final class Nemesis {
   public void heal() {
     started = false;
     round++;
+    cluster.onChange(shard -> {});
     cluster.trace().note(() -> "healing");
     List.copyOf(repairs).forEach(this::repair);
   }
@@ -111,9 +113,22 @@ public final class Nemesis {
         });
   }
 
+  /** A shard is most exposed in the milliseconds after it changes. */
+  private void ambush(ShardSpec shard) {
+    int ownRound = round;
+    if (random.nextInt(3) == 0) {
+      Node member = cluster.node(shard.nodes().get(random.nextInt(shard.nodes().size())));
+      time.afterMicros(random.nextLong(250L << random.nextInt(7)), () -> strike(ownRound, member));
+    }
+  }
+
   private void strike(int ownRound) {
+    strike(ownRound, anyNode());
+  }
+
+  private void strike(int ownRound, Node node) {
     Fault fault = faults.get(random.nextInt(faults.size()));
-    if (round == ownRound && inject(fault, anyNode())) {
+    if (round == ownRound && inject(fault, node)) {
       injected.merge(fault, 1, Integer::sum);
     }
   }

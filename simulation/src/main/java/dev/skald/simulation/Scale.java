@@ -1,0 +1,164 @@
+package dev.skald.simulation;
+
+import dev.skald.core.port.Growth;
+import dev.skald.core.port.Settings;
+import dev.skald.core.routing.Frames;
+import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.load.SpreadLoad;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Network;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** What one node of a simulated cluster sends and holds, idle and loaded, at a given size. */
+final class Scale {
+  static final String HEADING =
+      """
+      nodes | idle: frames/s  peers (most)  directory frames/s  heap MB \
+      | loaded: frames/s  peers (most)  heap MB | killed  added  checkouts audited""";
+
+  private static final int SHARDS_A_NODE = 4;
+  private static final int CHECKOUTS_A_NODE_A_SECOND = 5;
+  private static final int MEASURED_SECONDS = 3;
+  private static final Duration REBUILD_AFTER = Duration.ofSeconds(4);
+
+  /** Frames to other nodes. The peers that a node sends to are the connections it would dial. */
+  static final class Traffic {
+    private final List<BitSet> peers;
+    private long frames;
+    private long hellos;
+
+    private Traffic(int nodes) {
+      peers = Stream.generate(BitSet::new).limit(nodes).toList();
+    }
+
+    private void count(Network.Frame frame) {
+      if (frame.from() != frame.to()) {
+        frames++;
+        hellos += frame.kind() == Frames.Kind.HELLO ? 1 : 0;
+        peers.get(frame.from()).set(frame.to());
+      }
+    }
+
+    double framesPerNodeSecond() {
+      return (double) frames / peers.size() / MEASURED_SECONDS;
+    }
+
+    double meanPeers() {
+      return peers.stream().mapToInt(BitSet::cardinality).average().orElseThrow();
+    }
+
+    private int mostPeers() {
+      return peers.stream().mapToInt(BitSet::cardinality).max().orElseThrow();
+    }
+  }
+
+  private final int size;
+  private final long heapBefore = heap();
+  private final World world;
+  private final Cluster cluster;
+  private final SplittableRandom random;
+
+  Scale(int size) {
+    this.size = size;
+    Layout layout = new Layout(size, 1, SHARDS_A_NODE * size, Settings.DEFAULT);
+    world = World.start(layout.with(new Growth(0, REBUILD_AFTER), 0), 1, 0, null);
+    cluster = world.cluster();
+    random = cluster.newRandom();
+    world.time().runFor(2000);
+  }
+
+  /** Measures it, then kills, cuts off and adds nodes under load, and audits. Gives a line. */
+  String run() {
+    Traffic idle = measure();
+    double idleHeap = heapPerNode();
+    SpreadLoad load = new SpreadLoad(world.client(), random, SHARDS_A_NODE * size);
+    drive(load, MEASURED_SECONDS);
+    Traffic loaded = measure();
+    double loadedHeap = heapPerNode();
+
+    drive(load, MEASURED_SECONDS);
+    List<Node> killed = strangers(Math.max(1, size / 100));
+    killed.forEach(Node::losePower);
+    Runnable mend = cluster.network().isolate(List.of(random.nextInt(size)));
+    world.time().afterMillis(1500, mend);
+    Reshaper reshaper = new Reshaper(cluster);
+    for (int i = 0; i < killed.size(); i++) {
+      reshaper.add();
+      world.time().runFor(200);
+    }
+    for (int waited = 0; !killed.stream().allMatch(this::emptied); waited++) {
+      Invariant.EVERYTHING_ENDS.require(waited < 60, () -> "Dead nodes keep their replicas");
+      world.time().runFor(1000);
+    }
+    return String.format(
+        Locale.ROOT,
+        "%5d | %14.0f %6.1f (%4d) %19.0f %8.2f | %16.0f %6.1f (%4d) %8.2f | %6d %6d %18d",
+        size,
+        idle.framesPerNodeSecond(),
+        idle.meanPeers(),
+        idle.mostPeers(),
+        (double) idle.hellos / MEASURED_SECONDS,
+        idleHeap,
+        loaded.framesPerNodeSecond(),
+        loaded.meanPeers(),
+        loaded.mostPeers(),
+        loadedHeap,
+        killed.size(),
+        cluster.nodes().size() - size,
+        load.audit());
+  }
+
+  Traffic measure() {
+    Traffic traffic = new Traffic(size);
+    cluster.network().watch(traffic::count);
+    world.time().runFor(MEASURED_SECONDS * 1000L);
+    cluster.network().watch(frame -> {});
+    return traffic;
+  }
+
+  private void drive(SpreadLoad load, int seconds) {
+    for (int i = 0; i < CHECKOUTS_A_NODE_A_SECOND * size * seconds; i++) {
+      world.time().afterMicros(random.nextLong(seconds * 1_000_000L), load::act);
+    }
+  }
+
+  /** Nodes that share no shard, so that all can die and every shard keep its quorum. */
+  private List<Node> strangers(int count) {
+    List<Node> all = new ArrayList<>(cluster.nodes());
+    Collections.shuffle(all, random);
+    List<Node> chosen = new ArrayList<>();
+    BitSet near = new BitSet();
+    for (Node node : all) {
+      if (chosen.size() < count && !near.get(node.index())) {
+        chosen.add(node);
+        cluster.topology().shardsOn(node.index()).forEach(each -> each.nodes().forEach(near::set));
+      }
+    }
+    return chosen;
+  }
+
+  private boolean emptied(Node node) {
+    return cluster.topology().shardsOn(node.index()).isEmpty();
+  }
+
+  /** It includes the simulated disks, and this thread must be the only one at work. */
+  private double heapPerNode() {
+    return (heap() - heapBefore) / 1e6 / size;
+  }
+
+  private static long heap() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}
