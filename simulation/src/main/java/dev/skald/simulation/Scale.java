@@ -82,7 +82,7 @@ final class Scale {
   String run() {
     Traffic idle = measure();
     double idleHeap = heapPerNode();
-    SpreadLoad load = new SpreadLoad(world.client(), random, SHARDS_A_NODE * size);
+    SpreadLoad load = new SpreadLoad(world.client(), world.time(), random, SHARDS_A_NODE * size);
     drive(load, MEASURED_SECONDS);
     Traffic loaded = measure();
     double loadedHeap = heapPerNode();

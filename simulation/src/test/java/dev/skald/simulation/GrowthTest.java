@@ -220,7 +220,7 @@ class GrowthTest {
   }
 
   private static SpreadLoad drive(Stage stage) {
-    SpreadLoad load = new SpreadLoad(stage.client, stage.cluster.newRandom(), 20);
+    SpreadLoad load = new SpreadLoad(stage.client, stage.time, stage.cluster.newRandom(), 20);
     for (int i = 0; i < CHECKOUTS; i++) {
       stage.time.afterMillis(40L * i, load::act);
     }

@@ -4,6 +4,7 @@ import dev.skald.core.json.Json;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.simulation.check.Invariant;
+import dev.skald.testkit.cluster.Timeline;
 import dev.skald.tidewell.Checkout;
 import dev.skald.tidewell.Order;
 import dev.skald.tidewell.Stock;
@@ -16,15 +17,18 @@ import java.util.stream.IntStream;
 
 /** Plain checkouts over so many items and wallets that no shard is hot, for large clusters. */
 public final class SpreadLoad {
+  private static final int PATIENCE_MILLIS = 30_000;
   private static final long PLENTY = 1_000_000;
 
   private final Client client;
+  private final Timeline time;
   private final RandomGenerator random;
   private final List<String> keys;
   private final List<String> orders = new ArrayList<>();
 
   /** Fills a shop of {@code size} items and wallets before it returns. */
-  public SpreadLoad(Client client, RandomGenerator random, int size) {
+  public SpreadLoad(Client client, Timeline time, RandomGenerator random, int size) {
+    this.time = time;
     this.client = client;
     this.random = random;
     keys = IntStream.range(0, size).mapToObj(i -> client.newName("spread")).toList();
@@ -53,13 +57,26 @@ public final class SpreadLoad {
 
   /** Waits for all to end, checks that the books balance, and returns how many completed. */
   public long audit() {
+    Invariant.EVERYTHING_ENDS.require(
+        time.runUntil(client::idle, PATIENCE_MILLIS), () -> "A start gets no answer");
     List<Request> waits =
         orders.stream()
-            .map(id -> Request.of(Request.Op.SAGA, "checkout", id).with("", new byte[0], 30_000))
+            .map(
+                id ->
+                    Request.of(Request.Op.SAGA, "checkout", id)
+                        .with("", new byte[0], PATIENCE_MILLIS))
             .toList();
-    List<String> ends = client.ask(waits).stream().map(SpreadLoad::status).toList();
+    List<Response> answers = client.ask(waits);
+    List<String> ends = answers.stream().map(SpreadLoad::status).toList();
     Invariant.EVERYTHING_ENDS.require(
-        ends.stream().allMatch(status -> status.endsWith("ed")), () -> "A checkout has not ended");
+        ends.stream().allMatch(status -> status.endsWith("ed")),
+        () ->
+            "Not ended: "
+                + answers.stream()
+                    .filter(a -> !status(a).endsWith("ed"))
+                    .limit(5)
+                    .map(a -> Json.tree(a.body()))
+                    .toList());
     long completed = ends.stream().filter("completed"::equals).count();
     long shipped =
         client.states("order", orders, Order.class).stream()

@@ -62,11 +62,16 @@ final class ShardSlot {
     pending = next;
     if (!test(open -> open.replica().installing())) {
       pending = null;
-      if (next.generation() > spec.generation()) {
-        assumedLost.clear();
-      }
       spec = next;
       with(open -> open.follow(next));
+      with(open -> assumedLost.forEach(open.replica()::assumeLost));
+    }
+  }
+
+  /** A node that speaks was not lost after all, and a later group must wait for it as usual. */
+  void heard(int node) {
+    if (!assumedLost.isEmpty()) {
+      assumedLost.remove(node);
     }
   }
 

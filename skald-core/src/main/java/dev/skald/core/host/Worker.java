@@ -83,6 +83,7 @@ public final class Worker {
           if (slot == null || (kind != Frames.Kind.REPLICATION && !slot.spec().isOn(env.node()))) {
             turnAway(node, kind, target, in);
           } else {
+            slot.heard(node);
             slot.with(shard -> shard.receive(node, kind, in));
           }
         }

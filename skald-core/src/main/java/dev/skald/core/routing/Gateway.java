@@ -20,6 +20,10 @@ import java.util.function.Predicate;
 public final class Gateway {
   private static final long PATIENCE_MILLIS = 4000;
   private static final long SILENCE_MILLIS = 1200;
+
+  /** How long a replaced leader has to say that it did not take a call that can't be repeated. */
+  private static final long FAREWELL_MILLIS = 500;
+
   private static final int PROMPT_REDIRECTS = 2;
   private static final long MAX_PENDING_BYTES = 64 << 20;
 
@@ -219,7 +223,8 @@ public final class Gateway {
       leaders.doubt(group.shard, group.target, Leaders.NOBODY);
     }
     return now >= group.deadline
-        || group.target != leaders.of(group.shard)
+        || (group.target != leaders.of(group.shard)
+            && (group.repeatable || now - group.sentAt > FAREWELL_MILLIS))
         || (silent && group.repeatable);
   }
 
