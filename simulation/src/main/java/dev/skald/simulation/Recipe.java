@@ -52,7 +52,11 @@ record Recipe(
     if (reshaping) {
       faults.add(Fault.MOVE);
     }
-    Growth growth = new Growth(0, Duration.ofSeconds(reshaping ? 4 : 300));
+    if (random.nextInt(4) == 0) {
+      faults.add(Fault.SPLIT);
+    }
+    Growth growth =
+        new Growth(reshaping ? random.nextInt(3) : 0, Duration.ofSeconds(reshaping ? 4 : 300));
     int scale = random.nextInt(100) == 0 ? 5 : 1;
     return new Recipe(
         new Layout(nodes, random.nextInt(1, 4), shards, settings, random.nextInt(3) == 0)

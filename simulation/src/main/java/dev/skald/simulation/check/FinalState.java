@@ -47,9 +47,11 @@ public final class FinalState {
         requireContained(cluster, shard, first, cluster.node(index));
         requireContained(cluster, shard, cluster.node(index), first);
       }
-      for (byte[] key : first.disk().rows(shard.id()).keySet()) {
+      NavigableMap<byte[], byte[]> rows = first.disk().rows(shard.id());
+      for (Map.Entry<byte[], byte[]> row : rows.entrySet()) {
+        byte[] key = row.getKey();
         Invariant.NOTHING_LEFT_BEHIND.require(
-            LASTING.contains(tableOf(key)),
+            LASTING.contains(tableOf(key)) && !isStray(shard, key, row.getValue()),
             () -> "Shard " + shard.id() + " still has " + describe(key));
       }
     }
@@ -118,6 +120,17 @@ public final class FinalState {
                   twin == null ? expired : Arrays.equals(value, twin),
                   () -> one + " and " + other + " differ in " + describe(key));
             });
+  }
+
+  /** Whether a split has left it in the wrong half for good. */
+  private static boolean isStray(ShardSpec shard, byte[] key, byte[] value) {
+    return switch (tableOf(key)) {
+      case OBJECT, COLLECTION -> !shard.holds(Bytes.getInt(key, 1));
+      case CLIENT_KEY, SAGA ->
+          !shard.holds(Bytes.getInt(key, 1)) && Bytes.getLong(value, 0) == Long.MAX_VALUE;
+      case DIRECTORY -> shard.id() != 0;
+      default -> false;
+    };
   }
 
   private static Table tableOf(byte[] key) {

@@ -51,7 +51,7 @@ final class ServiceQueue implements Row {
     key = Key.of(Table.SERVICE.key().string(name));
     fresh = context.newQueue(Table.CALL.key().string(name).u8(0));
     undos = context.newQueue(Table.CALL.key().string(name).u8(1));
-    marked = context.newQueue(Table.CALL.key().string(name).u8(2));
+    marked = context.newQueue(markedPrefix());
     queues = new DueQueue[] {fresh, undos, marked};
     context.rows.get(key, this::restore);
     ServiceModel model = context.env.catalog().service(name);
@@ -68,12 +68,29 @@ final class ServiceQueue implements Row {
   private ServiceQueue restore(Input in) {
     savedNormal = in.varint();
     unsettled = in.varint();
+    int hashes = in.varint();
+    if (hashes != hashes()) {
+      // The figures are from before a split.
+      savedNormal = (int) Math.ceil((double) savedNormal * hashes() / hashes);
+      unsettled = 0;
+      for (Key row : context.rows.keys(markedPrefix(), Integer.MAX_VALUE)) {
+        unsettled += counts(context.rows.require(row, Call::read)) ? 1 : 0;
+      }
+    }
     return this;
+  }
+
+  private Output markedPrefix() {
+    return Table.CALL.key().string(name).u8(2);
+  }
+
+  private int hashes() {
+    return context.shard.end() - context.shard.id();
   }
 
   @Override
   public void writeTo(Output out) {
-    out.varint(savedNormal).varint(unsettled);
+    out.varint(savedNormal).varint(unsettled).varint(hashes());
   }
 
   int inFlight() {

@@ -9,6 +9,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,9 @@ final class Channel implements Row {
   private final int destination;
   private final Lane lane;
   private final Key key;
+  private int end;
+  private Predecessor predecessor = Predecessor.NONE;
+  private Loans loans = Loans.NONE;
 
   // Parcels before `confirmed` are gone, those before `committed` may be sent, and `next` is
   // unused.
@@ -66,26 +70,87 @@ final class Channel implements Row {
   private long patience = FIRST_PATIENCE_MILLIS;
   private long rewoundAt;
 
-  Channel(Context context, int destination, Lane lane) {
+  /** A channel with nothing on it, for the hashes from {@code destination} up to {@code end}. */
+  Channel(Context context, int destination, int end, Lane lane) {
     this.context = context;
     this.destination = destination;
+    this.end = end;
     this.lane = lane;
     key = fillingKey = Key.of(Table.CHANNEL.key().i32(destination).u8(lane.ordinal()));
     heardAt = context.loop.millis();
     rewoundAt = heardAt - REWIND_GAP_MILLIS;
-    context.rows.get(key, this::restore);
+  }
+
+  static Channel load(Context context, Key key) {
+    Input name = key.from(1);
+    int destination = name.i32();
+    Lane lane = Lane.read(name);
+    return context.rows.require(
+        key, in -> new Channel(context, destination, in.i32(), lane).restore(in));
   }
 
   private Channel restore(Input in) {
-    confirmed = in.varlong();
-    committed = next = in.varlong();
-    backlogBytes = in.varlong();
+    int source = in.i32();
+    long first = in.varlong();
+    long unused = in.varlong();
+    predecessor = first == 0 ? Predecessor.read(in) : Predecessor.NONE;
+    if (source == context.shard.id()) {
+      confirmed = first;
+      committed = next = unused;
+      backlogBytes = in.varlong();
+      loans = Loans.read(in);
+    } else if (first < unused) {
+      // This shard was split off from the one that wrote the row, which still sends those parcels.
+      predecessor = new Predecessor(source, unused);
+    }
     return this;
   }
 
   @Override
   public void writeTo(Output out) {
-    out.varint(confirmed).varint(next).varint(backlogBytes);
+    out.i32(end).i32(context.shard.id()).varint(confirmed).varint(next);
+    if (confirmed == 0) {
+      predecessor.writeTo(out);
+    }
+    loans.writeTo(out.varint(backlogBytes), confirmed);
+  }
+
+  /**
+   * The receiver has split at {@code middle}. Gives the channel to the upper half, which has
+   * inherited the mark, and so is sent the same parcels under the same numbers.
+   */
+  Channel divide(int middle) {
+    Channel upper = new Channel(context, middle, end, lane);
+    upper.confirmed = confirmed;
+    upper.committed = committed;
+    upper.next = next;
+    upper.backlogBytes = backlogBytes;
+    upper.predecessor = predecessor;
+    upper.loans = loans = loans.and(destination, next);
+    end = middle;
+    filling = null;
+    context.rows.put(key, this);
+    context.rows.put(upper.key, upper);
+    long shared = next;
+    context.afterCommit(
+        () -> {
+          upper.committed = shared;
+          upper.sendWhatFits();
+        });
+    return upper;
+  }
+
+  int destination() {
+    return destination;
+  }
+
+  int end() {
+    return end;
+  }
+
+  /** Whether it has yet to have this shared parcel confirmed. */
+  private boolean needs(long number, int owner) {
+    return number >= confirmed && loans.shared(number) && loans.owner(number, destination) == owner;
   }
 
   long backlogBytes() {
@@ -127,7 +192,13 @@ final class Channel implements Row {
   }
 
   private Key parcelKey(long number) {
-    return Key.of(Table.OUTBOX.key().i32(destination).u8(lane.ordinal()).i64(number));
+    return Key.of(
+        Table.OUTBOX
+            .key()
+            .i32(context.shard.id())
+            .i32(loans.owner(number, destination))
+            .u8(lane.ordinal())
+            .i64(number));
   }
 
   private Parcel load(long number) {
@@ -144,21 +215,25 @@ final class Channel implements Row {
       waitingSince = context.loop.millis();
     }
     Output frame = Frames.start(Frames.Kind.PARCEL, destination, parcel.weight() + 16);
-    parcel.writeTo(
-        frame.i32(context.shard.id()).u8(lane.ordinal()).varint(confirmed + sent.size()));
+    long number = confirmed + sent.size();
+    frame.i32(context.shard.id()).u8(lane.ordinal()).varint(number);
+    parcel.writeTo(number == 0 ? predecessor.writeTo(frame) : frame);
     context.loop.send(target, frame.toBytes());
     sent.add(parcel.weight());
     sentBytes += parcel.weight();
   }
 
-  void receive(Receipt receipt) {
+  /** {@code siblings} are all the channels of its lane. */
+  void receive(Receipt receipt, List<Channel> siblings) {
     long now = context.loop.millis();
     if (receipt.handled() > confirmed && receipt.handled() <= committed) {
       for (; confirmed < receipt.handled(); confirmed++) {
         Integer size = sent.poll();
         sentBytes -= size == null ? 0 : size;
         backlogBytes -= size == null ? load(confirmed).weight() : size;
-        context.rows.delete(parcelKey(confirmed));
+        if (!loans.shared(confirmed) || !neededElsewhere(confirmed, siblings)) {
+          context.rows.delete(parcelKey(confirmed));
+        }
       }
       context.rows.put(key, this);
       window = Math.min(receipt.window(), 2 * window);
@@ -169,6 +244,12 @@ final class Channel implements Row {
       rewind(receipt.resendFrom(), now);
     }
     sendWhatFits();
+  }
+
+  private boolean neededElsewhere(long number, List<Channel> siblings) {
+    int owner = loans.owner(number, destination);
+    return siblings.stream()
+        .anyMatch(other -> other.destination != destination && other.needs(number, owner));
   }
 
   /** The node that it sends to says that it does not lead, so all that was sent is lost. */

@@ -81,11 +81,12 @@ public final class Inbox {
     int shard = frame.i32();
     Lane lane = Lane.read(frame);
     long number = frame.varlong();
-    Source source =
-        sources.computeIfAbsent(2L * shard + lane.ordinal(), id -> new Source(shard, lane));
+    Source source = source(shard, lane);
+    Predecessor first = number == 0 ? Predecessor.read(frame) : Predecessor.NONE;
+    boolean early = first.parcels() > 0 && source(first.source(), lane).expected < first.parcels();
     Queue queue = queues[lane.ordinal()];
     source.node = node;
-    if (number == source.expected && queue.bytes < QUEUE_BYTES) {
+    if (number == source.expected && !early && queue.bytes < QUEUE_BYTES) {
       Arrival arrival = new Arrival(source, frame, frame.position(), frame.remaining());
       if (number == source.handled) {
         frame.skip(source.handledBytes);
@@ -95,9 +96,13 @@ public final class Inbox {
       source.expected++;
       source.gap = false;
     } else {
-      source.gap |= number > source.expected;
+      source.gap |= early || number > source.expected;
       owedReceipts.add(source);
     }
+  }
+
+  private Source source(int shard, Lane lane) {
+    return sources.computeIfAbsent(2L * shard + lane.ordinal(), id -> new Source(shard, lane));
   }
 
   /** Hands over a lane's messages, while the batch has room. */
@@ -108,7 +113,11 @@ public final class Inbox {
       Source source = arrival.source();
       Input messages = arrival.messages();
       while (messages.remaining() > 0 && context.hasRoom()) {
-        handler.accept(Envelope.read(messages));
+        Envelope envelope = Envelope.read(messages);
+        // After a split, both halves get the parcels that were made for the whole.
+        if (context.shard.holds(envelope.destination())) {
+          handler.accept(envelope);
+        }
       }
       if (messages.remaining() > 0) {
         source.handledBytes = messages.position() - arrival.start();
@@ -139,6 +148,7 @@ public final class Inbox {
     Receipt receipt =
         new Receipt(
             context.shard.id(),
+            context.shard.end(),
             source.lane,
             source.committed,
             source.gap ? source.expected : -1,

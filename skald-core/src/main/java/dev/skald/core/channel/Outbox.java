@@ -2,8 +2,8 @@ package dev.skald.core.channel;
 
 import dev.skald.core.context.Context;
 import dev.skald.core.routing.Address;
+import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -24,7 +24,7 @@ public final class Outbox {
   private static final long CROWDED_OBJECT_MILLIS = 2000;
 
   private final Context context;
-  private final Map<Integer, Channel> channels = new HashMap<>();
+  private final Routes[] routes = {new Routes(), new Routes()};
   private final Set<Channel> busy = new LinkedHashSet<>();
   private final Map<Address, Long> crowdedUntil = new HashMap<>();
   private long backlogBytes;
@@ -35,17 +35,21 @@ public final class Outbox {
     context.rows.forEachKey(
         Table.CHANNEL,
         key -> {
-          Input in = key.from(1);
-          busy.add(channel(in.i32(), Lane.read(in)));
+          Channel channel = Channel.load(context, key);
+          routes[Lane.read(key.from(1 + Integer.BYTES)).ordinal()].add(channel);
+          busy.add(channel);
         });
   }
 
   private Channel channel(int hash, Lane lane) {
-    int ordinal = context.env.topology().ordinalOf(hash);
-    Channel channel = channels.get(2 * ordinal + lane.ordinal());
+    Routes known = routes[lane.ordinal()];
+    Channel channel = known.carrying(hash);
     if (channel == null) {
-      channel = new Channel(context, context.env.topology().shards().get(ordinal).id(), lane);
-      channels.put(2 * ordinal + lane.ordinal(), channel);
+      // Any boundary that has ever been seen is still one, so the narrowest range is the latest.
+      ShardSpec shard = context.env.topology().shardOf(hash);
+      int start = Math.max(shard.id(), known.gapStart(hash));
+      channel = new Channel(context, start, Math.min(shard.end(), known.gapEnd(hash)), lane);
+      known.add(channel);
     }
     return channel;
   }
@@ -59,13 +63,27 @@ public final class Outbox {
   }
 
   public void receive(Receipt receipt) {
-    channel(receipt.destination(), receipt.lane()).receive(receipt);
+    Routes known = routes[receipt.lane().ordinal()];
+    Channel channel = known.to(receipt.destination());
+    if (channel == null) {
+      return;
+    }
+    // This must come first: the receipt does not speak for messages beyond the receiver's end.
+    if (receipt.end() < channel.end()) {
+      Channel upper = channel.divide(receipt.end());
+      known.add(upper);
+      busy.add(upper);
+    }
+    channel.receive(receipt, known.all());
   }
 
   /** {@code node} does not lead {@code shard}. */
   public void redirected(int shard, int node) {
     for (Lane lane : Lane.values()) {
-      channel(shard, lane).redirected(node);
+      Channel channel = routes[lane.ordinal()].to(shard);
+      if (channel != null) {
+        channel.redirected(node);
+      }
     }
   }
 

@@ -6,18 +6,22 @@ import dev.skald.core.wire.Input;
 /**
  * A receiver's word to the sender of a channel.
  *
+ * @param end where the receiver's range ends now. It has passed over messages beyond that.
  * @param handled every parcel before this one has taken effect, durably
  * @param resendFrom the parcel that it is missing, or -1
  * @param window how many bytes may be on their way
  */
-public record Receipt(int destination, Lane lane, long handled, long resendFrom, int window) {
+public record Receipt(
+    int destination, int end, Lane lane, long handled, long resendFrom, int window) {
   public static Receipt read(Input in) {
-    return new Receipt(in.i32(), Lane.read(in), in.varlong(), in.varlong() - 1, in.varint());
+    return new Receipt(
+        in.i32(), in.i32(), Lane.read(in), in.varlong(), in.varlong() - 1, in.varint());
   }
 
   byte[] toFrame(int source) {
     return Frames.start(Frames.Kind.RECEIPT, source, 32)
         .i32(destination)
+        .i32(end)
         .u8(lane.ordinal())
         .varint(handled)
         .varint(resendFrom + 1)

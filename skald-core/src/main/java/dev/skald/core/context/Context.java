@@ -6,7 +6,9 @@ import dev.skald.core.routing.Address;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.DueQueue;
+import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;
+import dev.skald.core.state.Sweep;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,7 @@ public final class Context {
   public final ShardSpec shard;
   public final Loop loop;
   public final Rows rows;
+  public final Sweep sweep;
   public final Counters counters;
   public final Troubles troubles;
   public final UserCode user;
@@ -46,11 +49,12 @@ public final class Context {
       ShardClock clock,
       Counters counters) {
     this.env = env;
-    this.shard = shard;
     this.loop = loop;
     this.clock = clock;
     this.counters = counters;
     rows = new Rows(state);
+    this.shard = Placement.get(rows, shard);
+    sweep = new Sweep(rows, state, this.shard);
     passed = state.time();
     readClocks();
     idleMillis = now - state.time();

@@ -19,6 +19,7 @@ final class Checkpointer {
   private long lastApplied;
   private long changedAt;
   private long startedAt;
+  private boolean held;
 
   Checkpointer(Loop loop, Log log, CommittedState state, int limit, LongConsumer done) {
     this.loop = loop;
@@ -57,8 +58,18 @@ final class Checkpointer {
     }
   }
 
+  /** Saves all that is applied, and then nothing more until {@link #release}. */
+  void saveAndHold() {
+    state.checkpointNow(done);
+    held = true;
+  }
+
+  void release() {
+    held = false;
+  }
+
   private void start() {
-    if (state.checkpoint(done)) {
+    if (!held && state.checkpoint(done)) {
       startedAt = loop.millis();
       threshold = nextThreshold();
     }

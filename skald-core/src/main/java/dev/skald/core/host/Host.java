@@ -10,6 +10,7 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Settings;
 import dev.skald.core.port.Storage;
+import dev.skald.core.port.Store;
 import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One node's core: a {@link Worker} for each loop. Its methods may be called from any thread. */
 public final class Host {
@@ -51,7 +53,13 @@ public final class Host {
     for (int i = 0; i < loops.size(); i++) {
       int loop = i;
       Replicas replicas =
-          new Replicas(env, loops.get(i), storage, slot -> slot % loops.size() == loop, map::saved);
+          new Replicas(
+              env,
+              loops.get(i),
+              storage,
+              slot -> slot % loops.size() == loop,
+              map::saved,
+              this::deliver);
       Agent agent = i == 0 ? new Agent(env, loops.get(i), new AgentsOwner()) : null;
       workers.add(new Worker(env, loops.get(i), i, replicas, agent));
     }
@@ -131,6 +139,11 @@ public final class Host {
                       .toList());
     }
     return all;
+  }
+
+  private void deliver(Birth birth, Store.@Nullable Export copy) {
+    Worker worker = workers.get(birth.child.slot() % workers.size());
+    worker.execute(() -> worker.replicas().newborns().take(birth, copy));
   }
 
   private void onEachLoop(Consumer<Worker> task) {

@@ -26,6 +26,8 @@ final class Replicas {
   private final Storage storage;
   private final IntPredicate ownsSlot;
   private final Supplier<Topology> saved;
+  private final Birth.Nursery nursery;
+  private final Newborns newborns;
   private final Map<Integer, ShardSlot> byId = new TreeMap<>();
   private final Set<Integer> dropping = new HashSet<>();
   private List<ShardSlot> all = List.of();
@@ -40,12 +42,15 @@ final class Replicas {
       Loop loop,
       Storage storage,
       IntPredicate ownsSlot,
-      Supplier<Topology> saved) {
+      Supplier<Topology> saved,
+      Birth.Nursery nursery) {
+    this.nursery = nursery;
     this.env = env;
     this.loop = loop;
     this.storage = storage;
     this.ownsSlot = ownsSlot;
     this.saved = saved;
+    newborns = new Newborns(env, loop, storage, this);
     unclaimed = new TreeSet<>(storage.found());
   }
 
@@ -61,7 +66,9 @@ final class Replicas {
   /** Opens, regroups and drops replicas to match the saved map. */
   void follow() {
     for (ShardSpec spec : saved.get().shards()) {
-      if (spec.epoch() != ShardSpec.GUESS && ownsSlot.test(spec.slot())) {
+      if (spec.epoch() != ShardSpec.GUESS
+          && ownsSlot.test(spec.slot())
+          && !newborns.busy(spec.id())) {
         follow(spec);
       }
     }
@@ -70,8 +77,10 @@ final class Replicas {
   private void follow(ShardSpec spec) {
     ShardSlot slot = byId.get(spec.id());
     if (slot == null) {
-      if (spec.isOn(env.node()) && !dropping.contains(spec.id())) {
+      if (spec.isOn(env.node()) && !dropping.contains(spec.id()) && !newborns.expects(spec)) {
         open(spec);
+      } else if (!spec.isOn(env.node()) && newborns.ready(spec.id())) {
+        drop(spec.id());
       }
     } else if (spec.generation() > slot.spec().generation() && !spec.isOn(env.node())) {
       drop(spec.id());
@@ -86,6 +95,7 @@ final class Replicas {
     if (slot != null) {
       slot.invited();
     } else if (ownsSlot.test(spec.slot())
+        && !newborns.busy(spec.id())
         && !dropping.contains(spec.id())
         && !env.topology().shardOf(spec.id()).isOn(env.node())
         && !saved.get().shardOf(spec.id()).isOn(env.node())) {
@@ -119,7 +129,7 @@ final class Replicas {
 
   private void dropIfElsewhere(int shard) {
     ShardSpec spec = saved.get().shardOf(shard);
-    if (spec.id() != shard || spec.epoch() == ShardSpec.GUESS) {
+    if (spec.id() != shard || spec.epoch() == ShardSpec.GUESS || newborns.busy(shard)) {
       return;
     }
     if (!ownsSlot.test(spec.slot())) {
@@ -131,19 +141,41 @@ final class Replicas {
 
   private void open(ShardSpec spec) {
     unclaimed.remove(spec.id());
-    ShardSlot slot = new ShardSlot(env, spec, loop, storage);
+    ShardSlot slot = new ShardSlot(env, spec, loop, storage, nursery);
     byId.put(spec.id(), slot);
     all = List.copyOf(byId.values());
-    slot.open();
+    slot.open(newborns.opening(spec.id()));
   }
 
-  private void drop(int shard) {
-    LOG.info("Shard {} has no replica here any more, so its data is deleted.", shard);
+  Newborns newborns() {
+    return newborns;
+  }
+
+  /** Closes the shard's replica, if any, provided that it has nothing and is not getting it. */
+  boolean vacate(int shard) {
+    ShardSlot slot = byId.get(shard);
+    boolean empty =
+        !dropping.contains(shard)
+            && storage.openStore(shard, loop).position().index() == 0
+            && (slot == null || slot.test(open -> !open.replica().installing()));
+    if (empty) {
+      close(shard);
+    }
+    return empty;
+  }
+
+  private void close(int shard) {
     ShardSlot slot = byId.remove(shard);
     if (slot != null) {
       all = List.copyOf(byId.values());
       slot.close();
     }
+  }
+
+  private void drop(int shard) {
+    LOG.info("Shard {} has no replica here any more, so its data is deleted.", shard);
+    close(shard);
+    newborns.forget(shard);
     unclaimed.remove(shard);
     dropping.add(shard);
     storage.openLog(shard, loop).clear();

@@ -51,6 +51,7 @@ final class Shard implements Replica.Owner {
   private final Log log;
   private final Store store;
   private final Counters counters;
+  private final Birth.Nursery nursery;
   private final Consumer<DamagedException> onDamage;
   private ShardSpec spec;
   private ShardClock clock;
@@ -61,6 +62,9 @@ final class Shard implements Replica.Owner {
   private int leadingTerm = NO_TERM;
   private @Nullable Leader leader;
   private @Nullable Mover mover;
+  private @Nullable Splitter splitter;
+  private @Nullable Birth birth;
+  private int rangeEnd;
   private boolean proposing;
   private long proposedAt;
   private int successor = Replica.NOBODY;
@@ -79,6 +83,7 @@ final class Shard implements Replica.Owner {
       Log log,
       Store store,
       Counters counters,
+      Birth.Nursery nursery,
       Consumer<DamagedException> onDamage) {
     this.onDamage = onDamage;
     this.env = env;
@@ -87,6 +92,7 @@ final class Shard implements Replica.Owner {
     this.log = log;
     this.store = store;
     this.counters = counters;
+    this.nursery = nursery;
     clock = new ShardClock(loop, spec, env.node());
     state = new CommittedState(store);
     checkpointer = newCheckpointer(state);
@@ -144,6 +150,27 @@ final class Shard implements Replica.Owner {
     }
   }
 
+  /** Asks, if this replica leads, for the shard to be halved, if it is still in {@code epoch}. */
+  void split(int epoch) {
+    if (splitter != null) {
+      splitter.order(epoch);
+    }
+  }
+
+  /** One change at a time: a split is not over until its upper half has committed an entry. */
+  private boolean mayChange() {
+    return successor == Replica.NOBODY && birth == null && !closing();
+  }
+
+  /** Whether the leader has filled its last batch. */
+  private boolean closing() {
+    return (mover != null && mover.closing()) || (splitter != null && splitter.closing());
+  }
+
+  long applied() {
+    return state.applied();
+  }
+
   void receive(int node, Frames.Kind kind, Input frame) {
     switch (kind) {
       case REPLICATION -> {
@@ -156,9 +183,14 @@ final class Shard implements Replica.Owner {
       }
       case REQUEST -> {
         Exchange.Caller caller = Exchange.Caller.read(node, frame);
-        if (leader != null) {
+        int end = frame.i32();
+        if (leader != null && end <= rangeEnd) {
           leader.receiveRequests(caller, frame);
         } else {
+          if (leader != null) {
+            // The gateway has not heard of a split.
+            loop.send(node, env.atlas().about(spec.id()).toFrame());
+          }
           caller.notLeader(loop, replica.leader(), trouble());
         }
       }
@@ -198,9 +230,11 @@ final class Shard implements Replica.Owner {
       mover.announce();
       return false;
     }
-    boolean closing = mover != null && mover.closing();
     boolean more =
-        !closing && successor == Replica.NOBODY && !checkpointer.backlogged() && current.runTurns();
+        !closing()
+            && successor == Replica.NOBODY
+            && !checkpointer.backlogged()
+            && current.runTurns();
     // A handler may have caught the exception of a damaged read, so its batch must not go out.
     if (proposing || store.damaged()) {
       return more;
@@ -210,7 +244,12 @@ final class Shard implements Replica.Owner {
       // The new batch has room for whatever the last one had to leave.
       return true;
     }
-    if (successor != Replica.NOBODY) {
+    if (splitter != null && splitter.closing()) {
+      byte[] entry = splitter.entry(state);
+      // The lower half gets a leader of its own when the entry is applied.
+      closeLeader(env.node());
+      propose(entry);
+    } else if (successor != Replica.NOBODY) {
       int node = successor;
       stopLeading(node);
       replica.handOver(node);
@@ -244,7 +283,7 @@ final class Shard implements Replica.Owner {
   }
 
   private void applyEntry(Position position, byte[] payload) {
-    state.apply(position, payload);
+    state.apply(position, Split.isIn(payload) ? divide(position, Split.read(payload)) : payload);
     checkpointer.applied();
     if (!hung.isEmpty()) {
       hung.keySet().removeIf(owner -> state.contains(Key.of(Table.QUARANTINE.key(owner))));
@@ -262,6 +301,26 @@ final class Shard implements Replica.Owner {
     }
   }
 
+  /** Starts the upper half from the state as it is, and gives the lower half's batch. */
+  private byte[] divide(Position position, Split split) {
+    env.atlas().learn(split.lower(), split.upper());
+    // A later split proves that the one before it is over.
+    endBirth();
+    Birth begun = new Birth(split.upper(), state.position(), replica.predates(position));
+    if (split.upper().isOn(env.node()) && !begun.over(env.atlas())) {
+      LOG.info("Shard {} splits, and its upper half is shard {}.", spec.id(), split.upper().id());
+      birth = begun;
+      checkpointer.saveAndHold();
+      begun.offer(store, nursery, loop.millis());
+    }
+    return split.batch();
+  }
+
+  private void endBirth() {
+    birth = null;
+    checkpointer.release();
+  }
+
   @Override
   public void leading(int term) {
     stopLeading(env.node());
@@ -275,6 +334,8 @@ final class Shard implements Replica.Owner {
     Leader opened = new Leader(context);
     hung.keySet().forEach(opened::quarantine);
     leader = opened;
+    rangeEnd = context.shard.end();
+    splitter = new Splitter(context, replica);
     mover = new Mover(context, replica, spec);
   }
 
@@ -299,6 +360,7 @@ final class Shard implements Replica.Owner {
       leader.close(next);
       leader = null;
       mover = null;
+      splitter = null;
     }
   }
 
@@ -332,6 +394,7 @@ final class Shard implements Replica.Owner {
   @Override
   public void restored() {
     LOG.info("Shard {} was rebuilt from a peer's snapshot.", spec.id());
+    endBirth();
     stopLeading(Replica.NOBODY);
     reportingDamage(
         () -> {
@@ -341,6 +404,11 @@ final class Shard implements Replica.Owner {
   }
 
   void tick(boolean retiring) {
+    if (birth != null && birth.over(env.atlas())) {
+      endBirth();
+    } else if (birth != null) {
+      birth.offer(store, nursery, loop.millis());
+    }
     checkpointer.tick();
     if (!hung.isEmpty()) {
       hung.values().removeIf(since -> loop.millis() - since > HUNG_MEMORY_MILLIS);
@@ -348,9 +416,12 @@ final class Shard implements Replica.Owner {
     if (leader != null) {
       leader.tick();
     }
+    if (splitter != null && mayChange() && !retiring && !checkpointer.backlogged()) {
+      splitter.tick();
+    }
     if (mover != null) {
-      mover.tick(successor == Replica.NOBODY && !retiring);
-      if (successor == Replica.NOBODY && !mover.closing()) {
+      mover.tick(mayChange() && !retiring);
+      if (successor == Replica.NOBODY && !closing()) {
         successor = chooseSuccessor(retiring);
       }
     }

@@ -33,6 +33,7 @@ final class ShardSlot {
   private final Loop loop;
   private final Log log;
   private final Store store;
+  private final Birth.Nursery nursery;
   private final Counters counters = new Counters();
   private final Set<Integer> assumedLost = new TreeSet<>();
   private ShardSpec spec;
@@ -44,7 +45,8 @@ final class ShardSlot {
   private long invitedAt;
   private boolean closed;
 
-  ShardSlot(Environment env, ShardSpec spec, Loop loop, Storage storage) {
+  ShardSlot(Environment env, ShardSpec spec, Loop loop, Storage storage, Birth.Nursery nursery) {
+    this.nursery = nursery;
     this.env = env;
     this.spec = spec;
     this.loop = loop;
@@ -85,13 +87,17 @@ final class ShardSlot {
     shard = null;
   }
 
-  void open() {
+  /** {@code first} is true only if this node has certainly never been in the group. */
+  void open(boolean first) {
     if (closed) {
       return;
     }
     try {
-      Shard opened = new Shard(env, spec, loop, log, store, counters, this::rebuild);
+      Shard opened = new Shard(env, spec, loop, log, store, counters, nursery, this::rebuild);
       shard = opened;
+      if (first) {
+        opened.replica().waiveGuard();
+      }
       opened.replica().start();
       assumedLost.forEach(opened.replica()::assumeLost);
     } catch (DamagedException damage) {
@@ -158,7 +164,7 @@ final class ShardSlot {
       shard = null;
     }
     log.clear();
-    store.discard(this::open);
+    store.discard(() -> open(false));
   }
 
   ShardStatus status() {

@@ -163,6 +163,7 @@ public final class Worker {
   private void tick() {
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
     gateway().tick();
+    replicas.newborns().tick();
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
     boolean allHealthy = true;
     int led = 0;
@@ -208,7 +209,9 @@ public final class Worker {
 
   void carryOut(Order order) {
     ShardSlot slot = replicas.get(order.shard());
-    if (slot != null && !order.splits()) {
+    if (slot != null && order.splits()) {
+      slot.with(shard -> shard.split(order.epoch()));
+    } else if (slot != null) {
       slot.with(shard -> shard.move(order.epoch(), order.nodes()));
     }
   }

@@ -40,6 +40,9 @@ public final class Leader {
 
   private static final long RECENT_MILLIS = 1000;
 
+  /** The most rows that are looked at in a tick, to remove those that a split has taken away. */
+  private static final int SWEPT_PER_TICK = 512;
+
   private final Context context;
   private final Outbox outbox;
   private final Inbox inbox;
@@ -56,6 +59,7 @@ public final class Leader {
   private boolean ticked;
   private int leaderChanges;
   private long leaderChangedAt;
+  private boolean maySweep = true;
 
   public Leader(Context context) {
     this.context = context;
@@ -130,6 +134,12 @@ public final class Leader {
     starts.drain();
     context.startSlice();
     calls.dispatch(dispatcher);
+    if (maySweep && context.sweep.underWay() && context.hasRoom()) {
+      maySweep = false;
+      context.sweep.advance(Math.min(SWEPT_PER_TICK, 4 * context.env.settings().queueWindow()));
+      // The first such commit also tells the followers that the split has committed.
+      context.hurry();
+    }
     return context.sliceRanOut();
   }
 
@@ -154,6 +164,7 @@ public final class Leader {
 
   public void tick() {
     ticked = !context.batchIsEmpty();
+    maySweep = true;
     outbox.tick();
     inbox.tick();
     calls.tick();
@@ -183,8 +194,10 @@ public final class Leader {
   }
 
   public void quarantine(Address owner) {
-    context.user.quarantine(owner);
-    context.hurry();
+    if (context.shard.holds(owner.hash())) {
+      context.user.quarantine(owner);
+      context.hurry();
+    }
   }
 
   public Map<String, Long> gauges() {
@@ -194,6 +207,7 @@ public final class Leader {
     gauges.put("queuedRequests", (long) starts.size() + others.size());
     gauges.put("callsInFlight", (long) calls.inFlight());
     gauges.put("callsPaced", calls.pacing() ? 1L : 0L);
+    gauges.put("sweeping", context.sweep.underWay() ? 1L : 0L);
     gauges.put("uncommittedBytes", context.rows.weight());
     long nextWorkDue = Math.min(calls.nextDue(), Math.min(objects.nextWorkDue(), sagas.nextDue()));
     if (nextWorkDue != Long.MAX_VALUE) {

@@ -85,6 +85,12 @@ public interface Store {
 
   Import beginImport(List<Part> parts);
 
+  /**
+   * Takes an export of another store of this node as its contents, atomically and durably, without
+   * copying it. Closes the export, and says whether it worked.
+   */
+  void adopt(Export copy, Consumer<Boolean> done);
+
   /** Sets the contents aside, and leaves the store empty at {@link Position#NONE}. */
   void discard(Runnable done);
 

@@ -64,6 +64,16 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public void waiveGuard() {
+    guard.waive();
+  }
+
+  @Override
+  public boolean predates(Position position) {
+    return !seat.learner && guard.rulesOut(position);
+  }
+
+  @Override
   public void resume(Position from) {
     checkpointed = seat.store.position().index();
     seat.log.onSynced(this::settle);

@@ -44,6 +44,15 @@ public interface Replica {
   /** As {@link #start}, for an owner that has already applied the log up to {@code applied}. */
   void resume(Position applied);
 
+  /**
+   * Call it before {@link #start}, if no earlier run of this node can have been in the group. The
+   * replica then need not hear from both peers first.
+   */
+  void waiveGuard();
+
+  /** Whether the entry at {@code position} was certainly not committed when this replica began. */
+  boolean predates(Position position);
+
   /** Whether {@code node} is a peer, or is being taught. */
   boolean hears(int node);
 

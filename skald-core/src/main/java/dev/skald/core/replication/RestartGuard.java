@@ -53,6 +53,16 @@ final class RestartGuard {
     }
   }
 
+  /** The group is newer than this process, so there is nothing that it could have forgotten. */
+  void waive() {
+    peers.forEach(peer -> reported.put(peer, Position.NONE));
+  }
+
+  /** Whether an entry there was uncommitted at the start, since a peer would have had it. */
+  boolean rulesOut(Position position) {
+    return heardAll() && lost.isEmpty() && bar().compareTo(position) < 0;
+  }
+
   boolean assumesLost(int peer) {
     return lost.contains(peer);
   }

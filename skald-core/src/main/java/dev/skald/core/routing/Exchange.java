@@ -23,7 +23,9 @@ public final class Exchange {
 
   /** Where a group's answer goes. */
   public record Caller(int node, int loop, long id) {
-    /** Reads the start of a request frame, and leaves it at the requests. */
+    /**
+     * Reads the start of a request frame, up to the end of the range that the gateway had in mind.
+     */
     public static Caller read(int node, Input frame) {
       return new Caller(node, frame.varint(), frame.varlong());
     }
@@ -49,11 +51,13 @@ public final class Exchange {
 
   private Exchange() {}
 
-  static byte[] requestFrame(int shard, int loop, long id, List<Request> requests, int bytes) {
+  static byte[] requestFrame(
+      ShardSpec shard, int loop, long id, List<Request> requests, int bytes) {
     Output frame =
-        Frames.start(Frames.Kind.REQUEST, shard, bytes)
+        Frames.start(Frames.Kind.REQUEST, shard.id(), bytes)
             .varint(loop)
             .varint(id)
+            .i32(shard.end())
             .varint(requests.size());
     requests.forEach(request -> request.writeTo(frame));
     return frame.toBytes();

@@ -51,6 +51,7 @@ public final class Gateway {
    */
   private static final class Group {
     final Submission submission;
+    final ShardSpec range;
     final int shard;
     final List<Request> requests = new ArrayList<>(1);
     final List<Integer> positions = new ArrayList<>(1);
@@ -64,9 +65,10 @@ public final class Gateway {
     boolean mayHaveRun;
     String trouble = "";
 
-    Group(Submission submission, int shard) {
+    Group(Submission submission, ShardSpec range) {
       this.submission = submission;
-      this.shard = shard;
+      this.range = range;
+      shard = range.id();
     }
 
     void add(int position, Request request) {
@@ -111,9 +113,7 @@ public final class Gateway {
       Request request = requests.get(i);
       try {
         request.check();
-        groups
-            .computeIfAbsent(shardOf(request), shard -> new Group(submission, shard))
-            .add(i, request);
+        groupFor(request, submission, groups).add(i, request);
       } catch (IllegalArgumentException invalid) {
         submission.answer(i, Response.problem(400, String.valueOf(invalid.getMessage())));
       }
@@ -130,12 +130,34 @@ public final class Gateway {
     }
   }
 
-  private int shardOf(Request request) {
-    return atlas
-        .topology()
-        .shardOf(
-            request.forWholeShard() ? Integer.parseInt(request.key()) : request.address().hash())
-        .id();
+  private Group groupFor(Request request, Submission submission, Map<Integer, Group> groups) {
+    ShardSpec shard =
+        atlas
+            .topology()
+            .shardOf(
+                request.forWholeShard()
+                    ? Integer.parseInt(request.key())
+                    : request.address().hash());
+    return groups.computeIfAbsent(shard.id(), id -> new Group(submission, shard));
+  }
+
+  /** Sends a group again, in several if its shard is now known to have split. */
+  private void resend(Group whole) {
+    if (atlas.topology().shardOf(whole.shard).end() == whole.range.end()) {
+      send(whole);
+      return;
+    }
+    Map<Integer, Group> parts = new LinkedHashMap<>();
+    for (int i = 0; i < whole.requests.size(); i++) {
+      Request request = whole.requests.get(i);
+      groupFor(request, whole.submission, parts).add(whole.positions.get(i), request);
+    }
+    for (Group part : parts.values()) {
+      part.deadline = Math.min(whole.deadline, loop.millis() + part.waitMillis + PATIENCE_MILLIS);
+      part.redirects = whole.redirects;
+      part.mayHaveRun = whole.mayHaveRun;
+      send(part);
+    }
   }
 
   private void send(Group group) {
@@ -144,7 +166,7 @@ public final class Gateway {
     group.sentAt = loop.millis();
     sent.put(id, group);
     loop.send(
-        group.target, Exchange.requestFrame(group.shard, index, id, group.requests, group.bytes));
+        group.target, Exchange.requestFrame(group.range, index, id, group.requests, group.bytes));
   }
 
   public void receive(Input frame) {
@@ -168,7 +190,7 @@ public final class Gateway {
         group.trouble = trouble.isEmpty() ? group.trouble : ": " + trouble;
         sent.remove(id);
         if (leaders.of(group.shard) != group.target && group.redirects++ < PROMPT_REDIRECTS) {
-          send(group);
+          resend(group);
         } else {
           unsent.add(group);
         }
@@ -208,7 +230,7 @@ public final class Gateway {
         finish(
             group, Response.problem(503, "the shard has no leader that answers" + group.trouble));
       } else {
-        send(group);
+        resend(group);
       }
     }
   }

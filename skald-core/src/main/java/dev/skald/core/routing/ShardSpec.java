@@ -65,6 +65,25 @@ public record ShardSpec(int id, int end, List<Integer> nodes, int slot, int epoc
         id, end, next, slot, epoch + 1, nodes.containsAll(next) ? generation : generation + 1);
   }
 
+  /** Whether {@code hash} is in the range. */
+  public boolean holds(int hash) {
+    return hash >= id && hash < end;
+  }
+
+  /** What is left of it after a split. */
+  public ShardSpec lowerHalf() {
+    return new ShardSpec(id, middle(), nodes, slot, epoch + 1, generation);
+  }
+
+  /** The new shard of a split. It has the same replicas, each on the next loop. */
+  public ShardSpec upperHalf() {
+    return new ShardSpec(middle(), end, nodes, slot + 1, epoch + 1, generation);
+  }
+
+  private int middle() {
+    return id + (end - id) / 2;
+  }
+
   ShardSpec endingAt(int newEnd) {
     return new ShardSpec(id, newEnd, nodes, slot, epoch, generation);
   }

@@ -3,6 +3,8 @@ package dev.skald.core.state;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.wire.Input;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,10 @@ public final class CommittedState {
 
   private final Store store;
   private Generation active = new Generation();
-  private @Nullable Generation checkpointing;
+
+  /** Those being saved, the newest first. Only a split makes it more than one. */
+  private final List<Generation> checkpointing = new ArrayList<>();
+
   private BatchFormat.Header last;
   private Position applied;
   private long checkpointed;
@@ -74,14 +79,19 @@ public final class CommittedState {
 
   /** Starts a checkpoint, and says so, unless one is under way or nothing is new. */
   public boolean checkpoint(LongConsumer done) {
-    if (checkpointing != null || checkpointed == applied.index()) {
+    return checkpointing.isEmpty() && checkpointNow(done);
+  }
+
+  /** As {@link #checkpoint}, but queues behind any that is under way. */
+  public boolean checkpointNow(LongConsumer done) {
+    if (checkpointed == applied.index()) {
       return false;
     }
     Generation saving = active;
     Position position = applied;
     byte[] meta = last.writeTo(Table.META.key()).toBytes();
     Store.Changes rows = saving.changes();
-    checkpointing = saving;
+    checkpointing.addFirst(saving);
     active = saving.next();
     Store.Changes changes =
         visitor -> {
@@ -93,7 +103,7 @@ public final class CommittedState {
         position,
         last.time(),
         () -> {
-          checkpointing = null;
+          checkpointing.remove(saving);
           checkpointed = position.index();
           done.accept(checkpointed);
         });
@@ -125,10 +135,12 @@ public final class CommittedState {
           }
           return !keys.full();
         });
-    if (checkpointing != null) {
-      collect(checkpointing, keys, hidden.or(key -> active.index().find(key) != null));
-    }
     collect(active, keys, hidden);
+    Predicate<Key> superseded = hidden.or(key -> active.index().find(key) != null);
+    for (Generation saving : checkpointing) {
+      collect(saving, keys, superseded);
+      superseded = superseded.or(key -> saving.index().find(key) != null);
+    }
   }
 
   private static void collect(Generation generation, FirstKeys keys, Predicate<Key> hidden) {
@@ -149,6 +161,9 @@ public final class CommittedState {
 
   private ChangeIndex.@Nullable Change recent(Key key) {
     ChangeIndex.Change change = active.index().find(key);
-    return change != null || checkpointing == null ? change : checkpointing.index().find(key);
+    for (int i = 0; change == null && i < checkpointing.size(); i++) {
+      change = checkpointing.get(i).index().find(key);
+    }
+    return change;
   }
 }

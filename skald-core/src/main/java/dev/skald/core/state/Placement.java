@@ -10,7 +10,8 @@ public record Placement(ShardSpec spec) implements Row {
   /** What the shard's log says, or {@code founding} if it has never changed. */
   public static ShardSpec get(Rows rows, ShardSpec founding) {
     Placement row = rows.get(KEY, in -> new Placement(ShardSpec.read(in)));
-    return row == null ? founding : row.spec();
+    // The upper half of a split starts with its parent's row.
+    return row == null || row.spec().id() != founding.id() ? founding : row.spec();
   }
 
   public static void put(Rows rows, ShardSpec spec) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class Rows {
   private List<Slot> open = new ArrayList<>();
   private long batch;
   private long weight;
+  private @Nullable Predicate<Key> foreign;
 
   public Rows(CommittedState committed) {
     this.committed = committed;
@@ -111,8 +113,13 @@ public final class Rows {
    * every change since the last checkpoint, so it is no hot path's tool.
    */
   public List<Key> keys(Key from, Key to, int limit) {
+    Predicate<Key> changed = uncommitted::containsKey;
+    return keys(from, to, limit, foreign == null ? changed : changed.or(foreign));
+  }
+
+  private List<Key> keys(Key from, Key to, int limit, Predicate<Key> hidden) {
     FirstKeys keys = new FirstKeys(from, to, limit);
-    committed.collect(keys, uncommitted::containsKey);
+    committed.collect(keys, hidden);
     for (Slot slot : uncommitted.values()) {
       if (slot.row != null && keys.wants(slot.key.bytes(), 0, slot.key.bytes().length)) {
         keys.offer(slot.key);
@@ -125,6 +132,18 @@ public final class Rows {
   public List<Key> keys(Output prefix, int limit) {
     Key from = Key.of(prefix);
     return keys(from, from.endOfPrefix(), limit);
+  }
+
+  /**
+   * Keeps the rows of a split's other half out of {@link #keys}. Null means that there are none.
+   */
+  void hide(@Nullable Predicate<Key> foreign) {
+    this.foreign = foreign;
+  }
+
+  /** As {@link #keys}, with those that it hides. */
+  List<Key> allKeys(Key from, Key to, int limit) {
+    return keys(from, to, limit, uncommitted::containsKey);
   }
 
   /** Visits every key of a table, in order, a page at a time. */

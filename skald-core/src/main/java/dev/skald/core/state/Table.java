@@ -32,7 +32,7 @@ public enum Table {
   SAGA_TIMER(11),
   /** An outgoing channel's numbers. */
   CHANNEL(12),
-  /** A parcel of messages that its receiver has not confirmed. */
+  /** A parcel of messages that its receiver has not confirmed, by source shard first. */
   OUTBOX(13),
   /** An incoming channel's high-water mark. */
   INBOX_MARK(14),
@@ -55,7 +55,9 @@ public enum Table {
   /** The shard's own range and replicas. */
   PLACEMENT(23),
   /** The cluster's nodes and shards, in the shard that holds the directory. */
-  DIRECTORY(24);
+  DIRECTORY(24),
+  /** How far the removal of the other half's rows has got, after a split. */
+  SWEEP(25);
 
   /** Where the address starts in a key made by {@link #key(Address)}. */
   public static final int OWNER_AT = 5;

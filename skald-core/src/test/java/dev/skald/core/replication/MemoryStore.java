@@ -77,6 +77,11 @@ final class MemoryStore implements Store {
   }
 
   @Override
+  public void adopt(Export copy, Consumer<Boolean> done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void discard(Runnable done) {
     throw new UnsupportedOperationException();
   }

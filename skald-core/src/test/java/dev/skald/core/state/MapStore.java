@@ -76,6 +76,11 @@ final class MapStore implements Store {
   }
 
   @Override
+  public void adopt(Export copy, Consumer<Boolean> done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void discard(Runnable done) {
     throw new UnsupportedOperationException();
   }

@@ -109,6 +109,25 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public void adopt(Export copy, Consumer<Boolean> done) {
+    worker.execute(
+        () -> {
+          try {
+            folder.stage(((SnapshotExport) copy).folder());
+          } catch (IOException e) {
+            LOG.warn("{} could not take its parent's files: {}", folder.path, e.toString());
+          }
+          copy.close();
+          boolean staged = folder.isStaged();
+          if (staged) {
+            persist(this::switchOver);
+            releaseParked();
+          }
+          report(() -> done.accept(staged));
+        });
+  }
+
+  @Override
   public void discard(Runnable done) {
     worker.execute(
         () -> {
@@ -210,6 +229,11 @@ final class RocksStore implements Store {
     }
   }
 
+  private void switchOver() throws IOException, RocksDBException {
+    live.replace();
+    saved = live.position();
+  }
+
   private void releaseParked() {
     parked.forEach(loop::execute);
     parked.clear();
@@ -247,7 +271,7 @@ final class RocksStore implements Store {
             boolean installed = attempt(this::stage) || folder.isStaged();
             if (installed) {
               // There is no way back now. New contents that prove damaged show up as such.
-              persist(this::switchOver);
+              persist(RocksStore.this::switchOver);
               releaseParked();
             }
             files.end();
@@ -263,11 +287,6 @@ final class RocksStore implements Store {
     private void stage() throws IOException, RocksDBException {
       files.verify(settings);
       folder.stage(files.folder);
-    }
-
-    private void switchOver() throws IOException, RocksDBException {
-      live.replace();
-      saved = live.position();
     }
 
     private boolean attempt(Work work) {

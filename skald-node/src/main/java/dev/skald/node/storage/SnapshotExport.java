@@ -48,6 +48,11 @@ final class SnapshotExport implements Store.Export {
     }
   }
 
+  /** A whole database, which RocksDB has synced. */
+  Path folder() {
+    return folder;
+  }
+
   @Override
   public Position position() {
     return position;

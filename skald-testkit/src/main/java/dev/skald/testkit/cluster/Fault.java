@@ -36,6 +36,8 @@ public enum Fault {
   FALSE_ALARM,
   /** Calls to services are lost, come late, or lose their answers. */
   BAD_SERVICES,
+  /** A shard is ordered to split, for no good reason. */
+  SPLIT,
   /** Two of the directory's three nodes are killed. */
   DIRECTORY_DOWN,
   /** A node is away for long enough to have its replicas rebuilt elsewhere. */

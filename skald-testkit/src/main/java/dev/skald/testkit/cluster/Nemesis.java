@@ -22,6 +22,7 @@ import java.util.function.Consumer;
  * a lost, old or damaged disk, and at most one has a wrong clock. All else may overlap freely.
  */
 public final class Nemesis {
+  private static final int MOST_NEW_SHARDS = 8;
   private static final long DAY_MILLIS = 86_400_000;
   private static final int MOST_NEW_NODES = 4;
   private static final long DISK_WATCH_MILLIS = 50;
@@ -160,6 +161,7 @@ public final class Nemesis {
         yield true;
       }
       case MOVE -> move();
+      case SPLIT -> split();
     };
   }
 
@@ -183,6 +185,21 @@ public final class Nemesis {
       reshaper.add();
     }
     return room;
+  }
+
+  /** Often aims the next fault, which may be another split, at the time that this one takes. */
+  private boolean split() {
+    List<ShardSpec> shards = cluster.topology().shards();
+    if (shards.size() >= cluster.layout().shards() + MOST_NEW_SHARDS) {
+      return false;
+    }
+    omen.run();
+    reshaper.split(shards.get(random.nextInt(shards.size())));
+    int ownRound = round;
+    while (random.nextInt(5) < 2) {
+      time.afterMicros(random.nextLong(4000L << random.nextInt(8)), () -> strike(ownRound));
+    }
+    return true;
   }
 
   /** A move is over in some tens of milliseconds, so the next fault is aimed at that time. */

@@ -23,7 +23,13 @@ public final class Pace {
 
   private static final long NEVER = Long.MAX_VALUE;
   private static final List<String> LEVELS =
-      List.of("outboxBytes", "inboxBytes", "queuedRequests", "callsInFlight", "uncommittedBytes");
+      List.of(
+          "outboxBytes",
+          "inboxBytes",
+          "queuedRequests",
+          "callsInFlight",
+          "uncommittedBytes",
+          "sweeping");
 
   /**
    * What the shards' leaders say is left to do.

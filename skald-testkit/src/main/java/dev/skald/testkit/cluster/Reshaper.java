@@ -66,13 +66,21 @@ public final class Reshaper {
     List<Integer> nodes = new ArrayList<>(shard.nodes());
     nodes.set(random.nextInt(nodes.size()), outside.get(random.nextInt(outside.size())).index());
     Collections.shuffle(nodes, random);
-    Order order = new Order(shard.id(), shard.epoch(), nodes);
+    give(shard, new Order(shard.id(), shard.epoch(), nodes));
+    return true;
+  }
+
+  /** Orders a shard to split. Its leader declines if it is not ready. */
+  public void split(ShardSpec shard) {
+    give(shard, new Order(shard.id(), shard.epoch(), List.of()));
+  }
+
+  private void give(ShardSpec shard, Order order) {
     cluster.trace().note(order::toString);
     shard.nodes().stream()
         .map(cluster::node)
         .filter(Node::up)
         .forEach(node -> node.host().carryOut(order));
-    return true;
   }
 
   /** Lets time pass until the directory answers, or gives nothing if it does not. */

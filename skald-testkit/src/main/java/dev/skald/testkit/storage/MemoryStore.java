@@ -122,6 +122,19 @@ final class MemoryStore implements Store {
   }
 
   @Override
+  public void adopt(Export copy, Consumer<Boolean> done) {
+    once(
+        () -> {
+          boolean taken = !home.full();
+          if (taken) {
+            replace(((MemoryExport) copy).contents);
+          }
+          copy.close();
+          report(() -> done.accept(taken));
+        });
+  }
+
+  @Override
   public void discard(Runnable done) {
     submit(
         () -> {
@@ -198,11 +211,13 @@ final class MemoryStore implements Store {
   }
 
   private final class MemoryExport implements Export {
+    private final StoreContents contents;
     private final Position at;
     private final List<byte[]> files;
     private boolean closed;
 
     MemoryExport(StoreContents contents) {
+      this.contents = contents.copy();
       at = contents.position;
       byte[] all = contents.encode();
       int split = 1 + random.nextInt(all.length - 1);

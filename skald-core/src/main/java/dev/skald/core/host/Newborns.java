@@ -1,0 +1,127 @@
+package dev.skald.core.host;
+
+import dev.skald.core.context.Environment;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.Storage;
+import dev.skald.core.port.Store;
+import dev.skald.core.routing.ShardSpec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the upper halves of splits, on one loop, their first contents. */
+final class Newborns {
+  /**
+   * News of a split usually outruns the local replica of the parent. After this long, the child
+   * starts empty and asks its peers, though it still takes the parent's copy if that comes first.
+   */
+  private static final long PATIENCE_MILLIS = 3000;
+
+  private final Environment env;
+  private final Loop loop;
+  private final Storage storage;
+  private final Replicas replicas;
+  private final List<Birth> births = new ArrayList<>();
+  private final Map<Integer, Long> expectedSince = new TreeMap<>();
+  private final Set<Integer> adopting = new HashSet<>();
+
+  /** Stores that are ready to open, and whether their replicas can have made no promise yet. */
+  private final Map<Integer, Boolean> adopted = new HashMap<>();
+
+  Newborns(Environment env, Loop loop, Storage storage, Replicas replicas) {
+    this.env = env;
+    this.loop = loop;
+    this.storage = storage;
+    this.replicas = replicas;
+  }
+
+  /** Makes {@code copy} the child's store, unless that has something already. */
+  void take(Birth birth, Store.@Nullable Export copy) {
+    if (!births.contains(birth)) {
+      births.add(birth);
+    }
+    if (copy == null) {
+      return;
+    }
+    int id = birth.child.id();
+    if (!copy.position().equals(birth.base)
+        || birth.over(env.atlas())
+        || adopting.contains(id)
+        || adopted.containsKey(id)
+        || !replicas.vacate(id)) {
+      copy.close();
+      return;
+    }
+    adopting.add(id);
+    storage
+        .openStore(id, loop)
+        .adopt(
+            copy,
+            taken -> {
+              adopting.remove(id);
+              adopted.put(
+                  id, taken && birth.unprecedented && storage.openLog(id, loop).term() == 0);
+              replicas.follow();
+            });
+  }
+
+  /** Whether the shard's store is being replaced, so that it must not be opened or dropped. */
+  boolean busy(int shard) {
+    return adopting.contains(shard);
+  }
+
+  /** Whether the shard has been given a store, which no replica has opened. */
+  boolean ready(int shard) {
+    return adopted.containsKey(shard);
+  }
+
+  /** Whether a replica that the map puts here should wait for a copy from its parent. */
+  boolean expects(ShardSpec spec) {
+    return spec.epoch() > 0
+        && !adopted.containsKey(spec.id())
+        && !storage.found().contains(spec.id())
+        && loop.millis() - expectedSince.computeIfAbsent(spec.id(), id -> loop.millis())
+            < PATIENCE_MILLIS;
+  }
+
+  /** The replica is being opened. Says whether it is certainly for the first time. */
+  boolean opening(int shard) {
+    expectedSince.remove(shard);
+    return Boolean.TRUE.equals(adopted.remove(shard));
+  }
+
+  /** The shard's data is being deleted. */
+  void forget(int shard) {
+    expectedSince.remove(shard);
+    adopted.remove(shard);
+  }
+
+  void tick() {
+    if (!births.isEmpty()) {
+      births.removeIf(this::isOver);
+    }
+    if (!expectedSince.isEmpty()) {
+      List<Integer> overdue =
+          expectedSince.keySet().stream()
+              .filter(id -> loop.millis() - expectedSince.getOrDefault(id, 0L) >= PATIENCE_MILLIS)
+              .toList();
+      if (!overdue.isEmpty()) {
+        replicas.follow();
+        overdue.forEach(expectedSince::remove);
+      }
+    }
+  }
+
+  private boolean isOver(Birth birth) {
+    ShardSlot slot = replicas.get(birth.child.id());
+    if (slot != null && slot.test(child -> child.applied() > birth.base.index())) {
+      birth.establish();
+    }
+    return birth.over(env.atlas());
+  }
+}

@@ -1,0 +1,31 @@
+package dev.skald.core.host;
+
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/**
+ * The log entry that halves a shard. The upper half starts from the state just before it.
+ *
+ * @param batch what it changes in the lower half
+ */
+record Split(ShardSpec lower, ShardSpec upper, byte[] batch) {
+  /** Starts the entry, where a plain batch has the version of its format. */
+  private static final byte MARK = (byte) 0x81;
+
+  static boolean isIn(byte[] payload) {
+    return payload.length > 0 && payload[0] == MARK;
+  }
+
+  static Split read(byte[] payload) {
+    Input in = new Input(payload, 1, payload.length);
+    return new Split(ShardSpec.read(in), ShardSpec.read(in), in.bytes());
+  }
+
+  byte[] toPayload() {
+    Output out = new Output(256).u8(MARK);
+    lower.writeTo(out);
+    upper.writeTo(out);
+    return out.bytes(batch).toBytes();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.skald.core.state;
+
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.routing.Topology;
+import dev.skald.core.wire.Input;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells which half of a split each row belongs to, since both start with all of them. */
+final class Ownership {
+  /** Keys from {@code from} up to {@code to}, within one table. */
+  record Stretch(Key from, Key to) {}
+
+  /** Where a table's rows keep the hash that decides their shard. */
+  private enum Clue {
+    /** Nowhere: both halves keep the row. */
+    NONE,
+    /** Right after the table's byte. */
+    PREFIX,
+    /** As PREFIX, but the rows expire, so they need no removal. */
+    EXPIRING_PREFIX,
+    /** An address follows a due time. */
+    TIMER,
+    /** The value starts with an address. */
+    VALUE,
+    /** The table stays with the shard that holds hash 0. */
+    FIRST_SHARD
+  }
+
+  private static final Clue[] CLUES = new Clue[256];
+
+  static {
+    for (Table table : Table.values()) {
+      CLUES[table.id()] = clueOf(table);
+    }
+  }
+
+  private final CommittedState committed;
+  private final ShardSpec shard;
+
+  Ownership(CommittedState committed, ShardSpec shard) {
+    this.committed = committed;
+    this.shard = shard;
+  }
+
+  /** It has no default, so that a new table can't be added without an answer. */
+  private static Clue clueOf(Table table) {
+    return switch (table) {
+      case META, JOURNAL, CHANNEL, INBOX_MARK, SERVICE, PLACEMENT, SWEEP -> Clue.NONE;
+      case CLIENT_KEY, SAGA -> Clue.EXPIRING_PREFIX;
+      case OBJECT,
+          COLLECTION,
+          SCHEDULE,
+          STEP_KEY,
+          SAGA_INPUT,
+          SAGA_DETAIL,
+          OUTBOX,
+          PARKED_QUEUE,
+          PARKED_EVENT,
+          TROUBLE,
+          QUARANTINE ->
+          Clue.PREFIX;
+      case SCHEDULE_TIMER, SAGA_TIMER, PARKED_TIMER, PURGE -> Clue.TIMER;
+      case CALL -> Clue.VALUE;
+      case DIRECTORY -> Clue.FIRST_SHARD;
+    };
+  }
+
+  /** Whether the row belongs to another shard. One that is not yet committed never does. */
+  boolean isForeign(Key key) {
+    return switch (CLUES[key.bytes()[0] & 0xFF]) {
+      case NONE -> false;
+      case PREFIX, EXPIRING_PREFIX -> !shard.holds(key.from(1).i32());
+      case TIMER -> !shard.holds(Address.read(key.from(1 + Long.BYTES)).hash());
+      case VALUE -> {
+        Input value = committed.get(key);
+        yield value != null && !shard.holds(Address.read(value).hash());
+      }
+      case FIRST_SHARD -> !shard.holds(0);
+    };
+  }
+
+  /** Where foreign rows that won't expire may be, in key order. */
+  List<Stretch> suspects() {
+    List<Stretch> stretches = new ArrayList<>();
+    for (Table table : Table.values()) {
+      Key start = Key.of(table.key());
+      switch (clueOf(table)) {
+        case NONE, EXPIRING_PREFIX -> {}
+        case PREFIX -> {
+          if (shard.id() > 0) {
+            stretches.add(new Stretch(start, Key.of(table.key().i32(shard.id()))));
+          }
+          if (shard.end() < Topology.HASHES) {
+            stretches.add(new Stretch(Key.of(table.key().i32(shard.end())), start.endOfPrefix()));
+          }
+        }
+        case TIMER, VALUE, FIRST_SHARD -> stretches.add(new Stretch(start, start.endOfPrefix()));
+      }
+    }
+    return stretches;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.skald.core.state;
+
+import dev.skald.core.routing.ShardSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes, a page at a time, the rows that a split has given to the other half. Its own row says
+ * how far it has got. Until that is gone, listings of keys pass over such rows.
+ */
+public final class Sweep {
+  private static final Key KEY = Key.of(Table.SWEEP.key());
+
+  private final Rows rows;
+  private final Ownership ownership;
+  private @Nullable Key cursor;
+
+  /** Make it before anything lists keys. */
+  public Sweep(Rows rows, CommittedState state, ShardSpec shard) {
+    this.rows = rows;
+    ownership = new Ownership(state, shard);
+    Row.Raw row = rows.get(KEY, Row.Raw::read);
+    if (row != null) {
+      cursor = new Key(row.bytes());
+      rows.hide(ownership::isForeign);
+    }
+  }
+
+  /** Has the next leaders, of both halves, start from the top. Don't {@link #advance} after it. */
+  public void prepare() {
+    rows.put(KEY, new Row.Raw(Table.META.key().toBytes()));
+  }
+
+  public boolean underWay() {
+    return cursor != null;
+  }
+
+  /** Looks at up to {@code limit} more rows. */
+  public void advance(int limit) {
+    if (cursor == null) {
+      return;
+    }
+    for (Ownership.Stretch stretch : ownership.suspects()) {
+      if (cursor.compareTo(stretch.to()) < 0) {
+        Key from = cursor.compareTo(stretch.from()) > 0 ? cursor : stretch.from();
+        List<Key> keys = rows.allKeys(from, stretch.to(), limit);
+        keys.stream().filter(ownership::isForeign).forEach(this::remove);
+        cursor = keys.size() < limit ? stretch.to() : keys.getLast().next();
+        rows.put(KEY, new Row.Raw(cursor.bytes()));
+        return;
+      }
+    }
+    cursor = null;
+    rows.delete(KEY);
+    rows.hide(null);
+  }
+
+  private void remove(Key key) {
+    rows.delete(key);
+    if (key.bytes()[0] == Table.SAGA_INPUT.id()) {
+      // A running saga's row never expires. Its key differs from the input's only in the table.
+      byte[] saga = key.bytes().clone();
+      saga[0] = (byte) Table.SAGA.id();
+      rows.delete(new Key(saga));
+    }
+  }
+}
