@@ -61,6 +61,7 @@ final class ConfigReader {
         "handlerTimeout",
         "retainedLog",
         "rebuildAfter",
+        "shardsPerNode",
         "traces",
         "peer",
         "http",
@@ -72,12 +73,14 @@ final class ConfigReader {
       throw root.wrong("node", "must be the name of one of the [[nodes]]");
     }
     Runtime runtime = Runtime.getRuntime();
+    int founders = root.has("founders") ? root.number("founders", 3, nodes.size()) : nodes.size();
+    int shards = root.number("shards", 1, 65_536);
     return new NodeConfig(
         root.parsed("cluster", ConfigReader::name),
         node,
         nodes,
-        root.has("founders") ? root.number("founders", 3, nodes.size()) : nodes.size(),
-        root.number("shards", 1, 65_536),
+        founders,
+        shards,
         path(root, "data", "data"),
         root.has("loops") ? root.number("loops", 1, 256) : runtime.availableProcessors(),
         root.size("memory", Math.min(runtime.maxMemory(), 4L << 30), "128MiB"),
@@ -85,6 +88,7 @@ final class ConfigReader {
         root.duration("handlerTimeout", Duration.ofSeconds(2), "100ms"),
         root.size("retainedLog", 2L << 30, "1MiB"),
         root.duration("rebuildAfter", Growth.DEFAULT_REBUILD_AFTER, "5s"),
+        root.has("shardsPerNode") ? root.number("shardsPerNode", 0, 64) : shards / founders,
         peer(root.table("peer"), nodes.get(node)),
         http(root.table("http"), nodes.get(node)),
         root.has("traces") ? root.parsed("traces", ConfigReader::url) : null,
@@ -101,6 +105,7 @@ final class ConfigReader {
             "handlerTimeout",
             "retainedLog",
             "rebuildAfter",
+            "shardsPerNode",
             "traces")) {
       if (table.has(key)) {
         throw table.wrong(key, "belongs at the top of the file, before the first [table]");

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param founders how many of {@code nodes} the cluster began with, in {@code shards} shards
  * @param memory the bytes that the node's buffers and caches are sized from
  * @param retainedLog the bytes of log kept for replicas that lag
+ * @param shardsPerNode shards split until the cluster has this many for each node
  * @param traces an OTLP/HTTP address for spans
  * @param app the application's own settings
  */
@@ -37,6 +38,7 @@ public record NodeConfig(
     Duration handlerTimeout,
     long retainedLog,
     Duration rebuildAfter,
+    int shardsPerNode,
     Peer peer,
     Http http,
     @Nullable URI traces,
@@ -121,7 +123,7 @@ public record NodeConfig(
   }
 
   public Growth growth() {
-    return new Growth(0, rebuildAfter);
+    return new Growth(shardsPerNode, rebuildAfter);
   }
 
   /** What all nodes and data folders must agree on. The counts decide where each object is. */
@@ -131,7 +133,8 @@ public record NodeConfig(
 
   /** Replicas' logs in memory may take a quarter of {@link #memory}. */
   public Settings settings() {
-    int replicas = Math.max(1, Math.ceilDiv(Math.min(3, founders) * shards, founders));
+    int founded = Math.ceilDiv(Math.min(3, founders) * shards, founders);
+    int replicas = founders == 1 ? founded : Math.max(founded, 3 * shardsPerNode);
     long checkpoint = Math.clamp(memory / 4 / 3 / replicas, 1 << 20, 64 << 20);
     return new Settings(retention, (int) checkpoint, Settings.DEFAULT.queueWindow());
   }
@@ -174,6 +177,7 @@ public record NodeConfig(
         handlerTimeout,
         retainedLog,
         rebuildAfter,
+        shardsPerNode,
         peer,
         new Http(listen, http.tls, http.clientTokens, http.adminTokens, http.maxConnections),
         traces,
