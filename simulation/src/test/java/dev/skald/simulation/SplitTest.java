@@ -1,0 +1,293 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.channel.Lane;
+import dev.skald.core.port.Settings;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Frames;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.routing.Topology;
+import dev.skald.core.wire.Bytes;
+import dev.skald.simulation.check.FinalState;
+import dev.skald.simulation.lab.Alarm;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Lab;
+import dev.skald.simulation.lab.Relay;
+import dev.skald.simulation.lab.Tape;
+import dev.skald.simulation.lab.Trip;
+import dev.skald.simulation.load.Provider;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Network;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.tidewell.Checkout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Work that is under way while shards split, once and twice in a row. Keys are placed by eighths of
+ * all hashes. Of two shards, eighths 3 and 7 go to a new shard at each of the first two splits.
+ */
+class SplitTest {
+  private static final int EIGHTH = Topology.HASHES / 8;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFenceStillStopsItsStep(int splits) {
+    Stage.play(
+        2,
+        stage -> {
+          String id = keyIn(stage, 3, "trip");
+          String account = keyIn(stage, 7, "account");
+          Network.Trap steps = stage.trap(0, 1, Lane.ORDINARY);
+          stage.start(Trip.DIRECT, id, Stage.trip(Trip.Leg.to(account), Trip.Leg.to(account)));
+          assertThat(stage.awaitEnd(Trip.DIRECT, id)).isEqualTo("compensated");
+          split(stage, splits, 3, 7);
+          steps.open();
+          stage.finish();
+          steps.caught().forEach(stage.network::deliver);
+          stage.time.runFor(1000);
+          stage.finish();
+          assertThat(stage.effects(account)).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aNewShardsReleaseDoesNotOvertakeItsParentsStep(int splits) {
+    Stage.play(
+        2,
+        stage -> {
+          String id = keyIn(stage, 3, "trip");
+          String account = keyIn(stage, 7, "account");
+          Network.Trap steps = trapOrdinaryFromFirstShard(stage);
+          stage.start(Trip.DIRECT, id, Stage.trip(Trip.Leg.to(account), Trip.Leg.to(account)));
+          split(stage, splits, 3);
+          assertThat(stage.status(Trip.DIRECT, id)).isEqualTo("running");
+          assertThat(stage.awaitEnd(Trip.DIRECT, id)).isEqualTo("compensated");
+          stage.time.runFor(3000);
+          steps.open();
+          stage.finish();
+          assertThat(stage.effects(account)).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void parkedEventsGoWithTheirObject(int splits) {
+    Stage.play(
+        2,
+        stage -> {
+          String hub = keyIn(stage, 7, "relay");
+          stage.call("relay", "ann", new Relay.Emit(hub, 3, Flaw.throwing("poison", 9999), 0));
+          stage.await(() -> stage.stalled().contains("flaw poison"));
+          split(stage, splits, 7);
+          stage.call("relay", "ann", new Relay.Emit(hub, 2, Flaw.NONE, 0));
+          assertThat(stage.stalled()).containsOnlyOnce("flaw poison");
+          assertThat(stage.client.state("relay", hub, Relay.class).heard()).isEmpty();
+          Lab.mend("poison");
+          stage.finish();
+          assertThat(stage.client.state("relay", hub, Relay.class))
+              .isEqualTo(new Relay(Map.of(), Map.of("ann", 5), List.of()));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void schedulesThatFallDueMeanwhileFireOnceInOneHalf(int splits) {
+    Stage.play(
+        2,
+        stage -> {
+          List<String> alarms = keysIn(stage, 4, 8, "alarm");
+          for (String alarm : alarms) {
+            // The flaw never strikes twice, and counts the handler's runs in all shards.
+            Flaw counter = Flaw.throwing(alarm, 1);
+            long later = stage.time.trueMillis() + 60_000;
+            stage.call("alarm", alarm, new Alarm.Once("later", 1, later, counter));
+            stage.call("alarm", alarm, new Alarm.Repeat("often", 2, 20, 100, Flaw.NONE));
+          }
+          split(stage, splits, 7);
+          stage.finish();
+          for (String alarm : alarms) {
+            assertThat(Lab.runs(alarm)).isEqualTo(2);
+            assertThat(stage.client.state("alarm", alarm, Alarm.class))
+                .isEqualTo(new Alarm(Map.of(), 101, List.of()));
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void anUnknownChargeIsResolvedUnderItsOwnKey(int splits) {
+    Stage.play(
+        2,
+        stage -> {
+          String id = keyIn(stage, 7, "checkout");
+          stage.provider.setMoods(() -> Provider.Mood.DROP_REPLY);
+          stage.start(Checkout.SAGA, id, stage.cart("tea", "ada", 100));
+          stage.await(() -> !stage.provider.charges(id).isEmpty());
+          split(stage, splits, 7);
+          assertThat(stage.status(Checkout.SAGA, id)).isEqualTo("running");
+          stage.provider.setMoods(() -> Provider.Mood.NORMAL);
+          assertThat(stage.awaitEnd(Checkout.SAGA, id)).isEqualTo("completed");
+          stage.finish();
+          assertThat(stage.provider.keys(id)).hasSize(1);
+          assertThat(stage.provider.charges(id)).singleElement().matches(Provider.Charge::stands);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void eventsKeepTheirOrderWhenSenderAndReceiverBothSplit(int splits) {
+    Stage.play(
+        2,
+        stage -> {
+          List<String> senders = keysIn(stage, 0, 4, "relay");
+          List<String> hearers = keysIn(stage, 4, 8, "relay");
+          emit(stage, senders, hearers);
+          stage.finish();
+          Network.Trap held = trapOrdinaryFromFirstShard(stage);
+          emit(stage, senders, hearers);
+          for (int i = 0; i < splits; i++) {
+            split(stage, 1, 3, 7);
+            emit(stage, senders, hearers);
+          }
+          stage.time.runFor(3000);
+          assertHeard(stage, senders, hearers, 1);
+          held.open();
+          emit(stage, senders, hearers);
+          stage.finish();
+          assertHeard(stage, senders, hearers, 3 + splits);
+        });
+  }
+
+  @Test
+  void aBatchThroughAGatewayThatMissedTheSplitRunsOnceAndInOrder() {
+    Stage.play(
+        new Layout(5, 2, 1, new Settings(Stage.RETENTION, 4 << 10, 8)),
+        stage -> {
+          Node stale =
+              stage.cluster.nodes().stream()
+                  .filter(node -> !stage.cluster.topology().shardOf(0).isOn(node.index()))
+                  .findFirst()
+                  .orElseThrow();
+          Runnable heal = stage.network.isolate(List.of(stale.index()));
+          split(stage, 2, 7);
+          List<String> tapes = keysIn(stage, 0, 8, "tape");
+          List<Request> batch = new ArrayList<>();
+          for (int mark : Stage.upTo(3)) {
+            Tape.Append append = new Tape.Append(mark, false, Flaw.NONE, "");
+            tapes.forEach(tape -> batch.add(stage.client.call("tape", tape, append)));
+          }
+          assertThat(stale.host().atlas().topology().shards()).hasSize(1);
+          heal.run();
+          List<Response> answers = new ArrayList<>();
+          stale.submit(batch, answers::addAll);
+          stage.await(() -> !answers.isEmpty());
+          assertThat(answers).extracting(Response::status).containsOnly(200);
+          stage.finish();
+          tapes.forEach(tape -> assertThat(stage.marks(tape)).isEqualTo(Stage.upTo(3)));
+        });
+  }
+
+  @Test
+  void bothHalvesServeThoughANodeDiesAsTheSplitCommits() {
+    Stage.play(
+        1,
+        stage -> {
+          List<String> tapes = List.of(keyIn(stage, 0, "tape"), keyIn(stage, 7, "tape"));
+          tapes.forEach(tape -> stage.append(tape, 1, 3));
+          Node victim = stage.leader(0);
+          new Reshaper(stage.cluster).split(stage.cluster.topology().shardOf(0));
+          assertThat(stage.time.runUntil(() -> stage.cluster.topology().shards().size() == 2, 2000))
+              .isTrue();
+          victim.losePower();
+          victim.disk().wipe();
+          tapes.forEach(tape -> stage.append(tape, 4, 200));
+          FinalState.awaitCheckpoints(stage.cluster);
+          victim.start();
+          stage.finish();
+          tapes.forEach(tape -> assertThat(stage.marks(tape)).isEqualTo(Stage.upTo(200)));
+        });
+  }
+
+  @Test
+  void journalsReadOnAcrossASplit() {
+    Stage.play(
+        1,
+        stage -> {
+          String tape = keyIn(stage, 7, "tape");
+          stage.append(tape, 1, 3);
+          split(stage, 2, 7);
+          stage.append(tape, 4, 6);
+          stage.finish();
+          assertThat(
+                  stage.client.askOk(Request.of(Request.Op.JOURNAL, "tape", tape)).path("entries"))
+              .extracting(entry -> entry.path("body").path("mark").asInt())
+              .containsExactlyElementsOf(Stage.upTo(6).reversed());
+        });
+  }
+
+  /** Splits the shard that holds each of these eighths, so many times. */
+  private static void split(Stage stage, int times, int... eighths) {
+    Reshaper reshaper = new Reshaper(stage.cluster);
+    for (int i = 0; i < times; i++) {
+      for (int eighth : eighths) {
+        int hash = eighth * EIGHTH;
+        double before = stage.cluster.topology().shardOf(hash).share();
+        stage.await(
+            () -> {
+              ShardSpec shard = stage.cluster.topology().shardOf(hash);
+              if (shard.share() == before) {
+                reshaper.split(shard);
+              }
+              return shard.share() < before;
+            });
+      }
+    }
+  }
+
+  private static Network.Trap trapOrdinaryFromFirstShard(Stage stage) {
+    return stage.network.trap(
+        frame ->
+            frame.kind() == Frames.Kind.PARCEL
+                && Bytes.getInt(frame.bytes(), 5) == 0
+                && frame.bytes()[9] == Lane.ORDINARY.ordinal());
+  }
+
+  private static void emit(Stage stage, List<String> senders, List<String> hearers) {
+    for (String sender : senders) {
+      hearers.forEach(to -> stage.call("relay", sender, new Relay.Emit(to, 2, Flaw.NONE, 0)));
+    }
+  }
+
+  private static void assertHeard(
+      Stage stage, List<String> senders, List<String> hearers, int rounds) {
+    for (Relay relay : stage.client.states("relay", hearers, Relay.class)) {
+      assertThat(relay.wrong()).isEmpty();
+      assertThat(relay.heard()).containsOnlyKeys(senders);
+      assertThat(relay.heard().values()).containsOnly(2 * rounds);
+    }
+  }
+
+  private static List<String> keysIn(Stage stage, int from, int to, String type) {
+    return IntStream.range(from, to).mapToObj(eighth -> keyIn(stage, eighth, type)).toList();
+  }
+
+  private static String keyIn(Stage stage, int eighth, String type) {
+    while (true) {
+      String key = stage.client.newName(type);
+      if (new Address(type, key).hash() / EIGHTH == eighth) {
+        return key;
+      }
+    }
+  }
+}
