@@ -236,6 +236,25 @@ class SplitTest {
         });
   }
 
+  @Test
+  void anOperatorsOrderHalvesAShardOnceHoweverOftenItIsRepeated() {
+    Stage.play(
+        1,
+        stage -> {
+          assertThat(new Reshaper(stage.cluster).settle(60_000)).isTrue();
+          for (int i = 0; i < 4; i++) {
+            stage.client.askOk(Request.cluster("split", "0-" + Topology.HASHES, Bytes.EMPTY));
+            stage.time.runFor(1000L * i);
+          }
+          stage.finish();
+          assertThat(stage.cluster.topology().shards()).hasSize(2);
+          assertThat(List.of("0", "-1-5", "1-" + Topology.HASHES, "0-7", "0-9999999999", "0-0"))
+              .extracting(
+                  range -> stage.client.ask(Request.cluster("split", range, Bytes.EMPTY)).status())
+              .containsExactly(400, 400, 404, 404, 404, 404);
+        });
+  }
+
   /** Splits the shard that holds each of these eighths, so many times. */
   private static void split(Stage stage, int times, int... eighths) {
     Reshaper reshaper = new Reshaper(stage.cluster);

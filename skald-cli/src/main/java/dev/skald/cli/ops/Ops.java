@@ -9,6 +9,7 @@ public final class Ops {
           StatusCommand.class,
           NodesCommand.class,
           DrainCommand.class,
+          SplitCommand.class,
           CallCommand.class,
           GetCommand.class,
           JournalCommand.class,

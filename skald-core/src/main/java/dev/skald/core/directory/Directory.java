@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,11 @@ public final class Directory {
 
   /** Longer than a leader acts on an order that is no longer repeated. */
   private static final long LAPSE_MILLIS = 7000;
+
+  private static final Pattern RANGE = Pattern.compile("(\\d{1,10})-(\\d{1,10})");
+
+  /** In hashes. It keeps a cluster to at most 131,072 shards, whatever an operator asks. */
+  private static final int NARROWEST_TO_SPLIT = Topology.HASHES >> 16;
 
   private record Report(int leader, long at) {}
 
@@ -86,10 +93,45 @@ public final class Directory {
 
   /** Answers {@link Request.Op#CLUSTER}. */
   public Response run(Request request) throws Failure {
-    new Roster(register).change(request.name(), request.type(), request.body());
+    if (request.name().equals("split") && !register.nodes().isEmpty()) {
+      split(request.type());
+    } else {
+      new Roster(register).change(request.name(), request.type(), request.body());
+    }
     Survey survey = survey(context.loop.millis());
     plan(survey);
     return Response.ok(Json.write(Overview.of(survey, List.copyOf(orders.values()), ready())));
+  }
+
+  /** Orders the shard with this range to be halved, unless it has been. */
+  private void split(String range) throws Failure {
+    Matcher bounds = RANGE.matcher(range);
+    if (!bounds.matches()) {
+      throw new Failure(400, "name the shard by its range, as START-END");
+    }
+    long start = Long.parseLong(bounds.group(1));
+    long end = Long.parseLong(bounds.group(2));
+    Survey survey = survey(context.loop.millis());
+    ShardSpec shard = survey.topology().shardOf((int) start);
+    if (shard.id() != start
+        || end <= start
+        || survey.topology().shardOf((int) (end - 1)).end() != end) {
+      throw new Failure(404, "no shard has or had that range");
+    }
+    Order order = new Order(shard.id(), shard.epoch(), List.of());
+    if (shard.end() < end || order.equals(orders.get(shard.id()))) {
+      return;
+    }
+    if (end - start < NARROWEST_TO_SPLIT) {
+      throw new Failure(409, "that shard is too narrow to be halved");
+    }
+    if (!survey.allows(order)) {
+      throw new Failure(409, "that shard's leader or one of its nodes has not reported; try again");
+    }
+    // Any other order for the shard is planned afresh for the halves.
+    orders.put(shard.id(), order);
+    int leader = Objects.requireNonNull(reports.get(shard.id())).leader();
+    tell(leader, register.publishedVersion(), List.of(order));
   }
 
   public void tick() {

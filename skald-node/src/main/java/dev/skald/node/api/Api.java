@@ -98,6 +98,7 @@ public final class Api implements Router {
     for (String verb : List.of("drain", "remove", "activate")) {
       add(POST, "v1/admin/nodes/*/" + verb, ADMIN, in -> directory(verb, in.segment(3)));
     }
+    add(POST, "v1/admin/shards/*/split", ADMIN, in -> directory("split", in.segment(3)));
     add(GET, "v1/admin/running", ADMIN, in -> list(in, Op.RUNNING, "sagas"));
     add(GET, "v1/admin/stalled", ADMIN, in -> list(in, Op.STALLED, "stalled"));
     add(GET, "v1/admin/locate/*/*", ADMIN, this::locate);
