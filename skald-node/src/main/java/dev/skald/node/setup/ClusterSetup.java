@@ -70,7 +70,7 @@ public final class ClusterSetup {
     return new ClusterSetup(hosts, basePort);
   }
 
-  /** It can't be changed later. The default is four for each node. */
+  /** How many to begin with. The default is four for each node. */
   public ClusterSetup shards(int shards) {
     this.shards = shards;
     return this;

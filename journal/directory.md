@@ -1,0 +1,48 @@
+# The directory
+
+Something must list the nodes, spread the map of shards, and decide what moves. It must stay off the data path, and its cost
+to an idle node must not grow with the cluster.
+
+## Where it lives
+
+| Option | Verdict |
+|---|---|
+| A Raft group of its own | The first plan. It is a special case in formatting, status, metrics, moving and the simulation, and one more RocksDB and heartbeat in every three-node cluster. |
+| A built-in durable object | Its state, some 200 KB at 1,000 nodes by estimate, would be rewritten by every change, and every report would be a commit. |
+| A table in the first shard, run by that shard's leader | Chosen. Shard 0 always exists, since a lower half keeps its id. Replication, snapshots, moves and rebuilds come free, and operators' requests use the ordinary gateway. |
+
+The price is that the directory shares a loop with that shard's objects, and is down exactly when they are.
+
+## It is a cache, except for nodes
+
+Each shard's own log decides its range and members, and numbers every change with an epoch. So news of a shard merges by
+"the higher epoch wins", whether it comes from the directory, a redirect or the node's own replica, in any order. The
+directory is the authority only for the list of nodes. This is what lets it be down, late or wrong without harm.
+
+Each row carries the version at which it was written. A node reports the version that it has, and gets the rows after it.
+Reports need no commit, so an idle cluster writes nothing.
+
+Who is alive, and which orders are out, is kept in memory only. A new leader waits 3.5 s for reports and plans again, and
+counts silence from its own start. So a failover can only put a rebuild off. An order lapses at the shard after 5 s unless it
+is repeated. The one place where this needs care is removal: a move to the leaving node might have committed unseen. The node
+goes only when every shard has reported, after any such order would have lapsed, that it is elsewhere.
+
+## Planning
+
+The planner is a function from one survey to a few orders: rebuild, drain, part replicas that share a machine or zone, split,
+even out replicas, even out leaders. Load is the width of the hash range, because splits make shards unequal. Measured heat
+is not used. A node has about 12 replicas, so it has at most 24 peers in replication, with no further rule.
+
+The first planner split before it moved, to copy less. Growing from 3 nodes to 300, the three holders spent all their
+allowance on splits, and had not finished after 500 rounds. Holders now split for at most twice their number, and then
+spread out. `PlannerTest` takes that cluster to 1,200 shards, with every node within 15% of an even share.
+
+Looking for a better-separated node cost a pass over all nodes for each replica, in vain wherever there are fewer than three
+zones. It now looks at a few specimens of each zone first.
+
+## Cost against size
+
+The figures are in [the manual](../docs/cluster.md#cost-against-size). Idle cost is flat, except at the directory's leader,
+which gets one report a second from each node. Under load a node's frames stay flat too, but its peers do not: a saga's
+steps go straight to their shards, so every node comes to dial every other. The transport's budget of connections, not
+placement, is what bounds that.
