@@ -131,6 +131,25 @@ abstract class StoreContract {
   }
 
   @Test
+  void anAdoptedCopyGoesItsOwnWayAndOutlivesItsSource() {
+    fill();
+    List<String> then = scan(store, START, END);
+    Store.Export export = loop.await(store::export);
+    save(store, new Rows().put(key(4, 0), null), 0);
+
+    assertThat(loop.<Boolean>await(done -> peer.adopt(export, done))).isTrue();
+    assertThat(peer.position()).isEqualTo(export.position());
+    assertThat(scan(peer, START, END)).isEqualTo(then);
+    save(peer, new Rows().put(key(4, 7), null), 0);
+    assertThat(store.get(key(4, 7))).isEqualTo(value(7, 100));
+
+    loop.finish(store::discard);
+    restart();
+    assertThat(peer.get(key(4, 0))).isEqualTo(value(0, 100));
+    assertThat(scan(peer, START, END)).hasSize(then.size() - 1);
+  }
+
+  @Test
   void aSnapshotDamagedOnTheWayChangesNothing() {
     save(peer, new Rows().put(key(4, -1), value(1, 8)), 0);
     fill();
