@@ -21,7 +21,8 @@ final class JavaCommand {
     List<String> command = java();
     command.add("-Xmx" + (heapBytes >> 20) + "m");
     if (extra.stream().noneMatch(COLLECTOR.asMatchPredicate())) {
-      command.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:MaxTenuringThreshold=1"));
+      command.addAll(
+          List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:MaxTenuringThreshold=1"));
     }
     // The JVM's statistics file is mapped memory, and a write to it can wait for a busy disk.
     command.add("-XX:+PerfDisableSharedMem");
