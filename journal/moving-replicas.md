@@ -63,6 +63,7 @@ Two in five seeds move replicas. A third of the changes are followed within 16 m
 | Waiting for A and B before announcing | By a seed under 3,000, and by `MovingTest.theNextGroupWaitsUntilBothThatStayHoldTheLog` |
 | Reading the saved map at a start | By a seed under 200 |
 | Stopping after the last batch | Not in 4,000 seeds. `MovingTest.theOldGroupAcknowledgesNothingOnceTheNextIsAnnounced` arranges it. |
+| Checking a frame's generation | Not in 4,000 seeds, and no test arranges it. It rests on the argument alone. |
 
 ## The price, and what is left
 

@@ -3,8 +3,8 @@ package dev.skald.core.routing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Atlas {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile Topology topology;
-  private volatile SortedMap<Integer, NodeSpec> nodes = Collections.emptySortedMap();
+  private volatile NavigableMap<Integer, NodeSpec> nodes = Collections.emptyNavigableMap();
 
   /** Starts from the shards that the cluster was founded with, and the nodes known so far. */
   public Atlas(Topology founding, List<NodeSpec> known) {
@@ -68,7 +68,7 @@ public final class Atlas {
       }
     }
     if (!later.isEmpty()) {
-      SortedMap<Integer, NodeSpec> next = new TreeMap<>(nodes);
+      NavigableMap<Integer, NodeSpec> next = new TreeMap<>(nodes);
       later.forEach(node -> next.put(node.id(), node));
       nodes = next;
     }
