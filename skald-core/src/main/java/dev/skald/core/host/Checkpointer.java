@@ -20,6 +20,7 @@ final class Checkpointer {
   private long changedAt;
   private long startedAt;
   private boolean held;
+  private long hurriedTo;
 
   Checkpointer(Loop loop, Log log, CommittedState state, int limit, LongConsumer done) {
     this.loop = loop;
@@ -53,9 +54,19 @@ final class Checkpointer {
     } else if (state.unsavedBytes() >= threshold
         || now - changedAt > IDLE_MILLIS
         || now - startedAt > OLDEST_MILLIS
+        || hurrying()
         || log.wantsCheckpoint()) {
       start();
     }
+  }
+
+  /** Has all that is applied so far saved soon. */
+  void hurry() {
+    hurriedTo = state.applied();
+  }
+
+  boolean hurrying() {
+    return state.checkpointed() < hurriedTo;
   }
 
   /** Saves all that is applied, and then nothing more until {@link #release}. */

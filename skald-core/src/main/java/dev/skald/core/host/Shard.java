@@ -201,6 +201,7 @@ final class Shard implements Replica.Owner {
           loop.send(node, Frames.redirect(frame.i32(), spec.id(), replica.leader()));
         }
       }
+      case SPLIT_NOTICE -> checkpointer.hurry();
       case RECEIPT -> {
         if (leader != null) {
           leader.receiveReceipt(frame);
@@ -335,7 +336,7 @@ final class Shard implements Replica.Owner {
     hung.keySet().forEach(opened::quarantine);
     leader = opened;
     rangeEnd = context.shard.end();
-    splitter = new Splitter(context, replica);
+    splitter = new Splitter(context, replica, checkpointer);
     mover = new Mover(context, replica, spec);
   }
 

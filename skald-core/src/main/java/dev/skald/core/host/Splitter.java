@@ -2,10 +2,12 @@ package dev.skald.core.host;
 
 import dev.skald.core.context.Context;
 import dev.skald.core.replication.Replica;
+import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;
+import java.util.List;
 
 /**
  * A leader's part in halving its shard: it stops running turns, commits a last batch for the whole,
@@ -15,13 +17,20 @@ final class Splitter {
   /** An order lapses unless the directory repeats it within this time. */
   private static final long ORDER_MILLIS = 2000;
 
+  /** The longest wait for a checkpoint beforehand, which leaves little to save during the pause. */
+  private static final long CHECKPOINT_MILLIS = 1000;
+
   private final Context context;
   private final Replica replica;
+  private final Checkpointer checkpointer;
+  private long noticeLapsesAt = Long.MIN_VALUE;
+  private long closesBy;
   private int orderedEpoch;
   private long lapsesAt = Long.MIN_VALUE;
   private boolean closing;
 
-  Splitter(Context context, Replica replica) {
+  Splitter(Context context, Replica replica, Checkpointer checkpointer) {
+    this.checkpointer = checkpointer;
     this.context = context;
     this.replica = replica;
   }
@@ -32,16 +41,26 @@ final class Splitter {
     lapsesAt = context.loop.millis() + ORDER_MILLIS;
   }
 
-  /** Begins once every replica has just answered. Call it only if no other change is under way. */
+  /** Goes on if every replica has just answered. Call it only if no other change is under way. */
   void tick() {
-    if (closing || context.loop.millis() >= lapsesAt) {
+    long now = context.loop.millis();
+    if (closing || now >= lapsesAt) {
       return;
     }
     ShardSpec whole = Placement.get(context.rows, context.shard);
-    if (whole.epoch() == orderedEpoch
-        && whole.end() - whole.id() > 1
-        && whole.nodes().stream()
-            .allMatch(node -> node == context.env.node() || replica.inStep(node))) {
+    List<Integer> peers = whole.nodes().stream().filter(n -> n != context.env.node()).toList();
+    if (whole.epoch() != orderedEpoch
+        || whole.end() - whole.id() < 2
+        || !peers.stream().allMatch(replica::inStep)) {
+      return;
+    }
+    if (now >= noticeLapsesAt) {
+      noticeLapsesAt = now + ORDER_MILLIS;
+      closesBy = now + CHECKPOINT_MILLIS;
+      checkpointer.hurry();
+      byte[] notice = Frames.start(Frames.Kind.SPLIT_NOTICE, whole.id(), 0).toBytes();
+      peers.forEach(peer -> context.loop.send(peer, notice));
+    } else if (!checkpointer.hurrying() || now >= closesBy) {
       closing = true;
       replica.teach(Replica.NOBODY);
       context.sweep.prepare();

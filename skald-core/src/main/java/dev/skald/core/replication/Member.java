@@ -155,6 +155,11 @@ final class Member {
     }
   }
 
+  /** Stands when its turn comes, unless a leader is heard first. */
+  void standSoon() {
+    timer.hurry(0);
+  }
+
   /** Stands soon, unless {@code peer} is not the leader or its next heartbeat arrives. */
   void suspect(int peer) {
     if (peer == leader() && peer != seat.node) {

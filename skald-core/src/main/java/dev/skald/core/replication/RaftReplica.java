@@ -49,6 +49,9 @@ public final class RaftReplica implements Replica {
   private int leadingTerm;
   private boolean telling;
 
+  /** Whether its group has just been made by a split, and has had no leader yet. */
+  private boolean newborn;
+
   public RaftReplica(
       int node, ShardSpec spec, Loop loop, Log log, Store store, Replica.Owner owner) {
     this.seat = new Seat(node, spec, loop, log, store, owner);
@@ -66,6 +69,7 @@ public final class RaftReplica implements Replica {
   @Override
   public void waiveGuard() {
     guard.waive();
+    newborn = true;
   }
 
   @Override
@@ -106,6 +110,9 @@ public final class RaftReplica implements Replica {
         seat.send(node, guard.probe()); // It started later, and missed the first one.
       }
       suspect(node); // A leader that probes has restarted.
+      if (newborn && member != null && member.leader() == NOBODY) {
+        member.standSoon(); // The peer has only now started, and missed any earlier canvass.
+      }
     } else if (message instanceof Report report) {
       guard.take(node, report);
     } else if (member != null) {
@@ -453,6 +460,7 @@ public final class RaftReplica implements Replica {
     if (joined.term() != toldTerm || joined.leader() != toldLeader) {
       toldTerm = joined.term();
       toldLeader = joined.leader();
+      newborn &= toldLeader == NOBODY;
       owner.leaderChanged(toldTerm, toldLeader);
     } else if (applied < joined.committed() && !joined.frozen()) {
       Log.Entry entry = joined.tail().get(++applied);

@@ -35,7 +35,9 @@ public final class Frames {
     /** A node's report to the directory. */
     HELLO,
     /** The directory's answer. */
-    BULLETIN
+    BULLETIN,
+    /** A leader is about to split its shard, which is quicker after a checkpoint. */
+    SPLIT_NOTICE
   }
 
   private static final Kind[] KINDS = Kind.values();
