@@ -22,7 +22,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Node processes that {@code skald up} started, and plain HTTP to them. */
 final class RealCluster implements AutoCloseable {
-  private static final int PORTS = 40;
+  private static final int PORTS = 50;
 
   /** A status, its media type and its JSON. */
   record Answer(int status, String contentType, JsonNode body) {

@@ -104,6 +104,7 @@ public final class RaftReplica implements Replica {
     if (seat.closed() || !(reply || seat.peers.contains(node))) {
       return;
     }
+    guard.heard(node);
     if (message instanceof Probe probe) {
       seat.send(node, report(probe));
       if (guard.unheard().contains(node) && probedBack.add(node)) {

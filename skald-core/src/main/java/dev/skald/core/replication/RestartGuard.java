@@ -63,6 +63,13 @@ final class RestartGuard {
     return heardAll() && lost.isEmpty() && bar().compareTo(position) < 0;
   }
 
+  /** A peer that speaks is not lost after all. */
+  void heard(int peer) {
+    if (!lost.isEmpty()) {
+      lost.remove(peer);
+    }
+  }
+
   boolean assumesLost(int peer) {
     return lost.contains(peer);
   }

@@ -18,6 +18,7 @@ final class KeyFilter {
 
   private final LongBuffer words;
   private final long capacity;
+  private final int bytes;
   private boolean complete;
 
   // These belong to the store's thread.
@@ -26,8 +27,13 @@ final class KeyFilter {
   private int learned;
 
   KeyFilter(int bytes) {
+ this.bytes = bytes;
     words = ByteBuffer.allocateDirect(bytes).order(ByteOrder.nativeOrder()).asLongBuffer();
     capacity = (long) words.capacity() * KEYS_A_WORD;
+  }
+
+  int bytes() {
+    return bytes;
   }
 
   synchronized boolean rulesOut(byte[] key) {

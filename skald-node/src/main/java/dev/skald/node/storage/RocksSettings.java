@@ -94,6 +94,11 @@ final class RocksSettings implements AutoCloseable {
     return new KeyFilter(bytes);
   }
 
+  /** A dropped store's filter makes room for the next. */
+  synchronized void giveBack(KeyFilter filter) {
+    filterMemoryLeft += filter.bytes();
+  }
+
   @Override
   public void close() {
     owned.reversed().forEach(AbstractNativeReference::close);

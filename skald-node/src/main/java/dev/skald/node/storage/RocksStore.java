@@ -30,6 +30,7 @@ final class RocksStore implements Store {
   private final StorageThreads threads;
   private final Executor loop;
   private final Executor worker;
+  private final KeyFilter filter;
   private final LiveDatabase live;
   private final Checkpointer checkpointer;
   private final SnapshotExport.Source exportSource;
@@ -53,7 +54,7 @@ final class RocksStore implements Store {
     this.threads = threads;
     this.loop = loop;
     worker = threads.pool("store", 1);
-    KeyFilter filter = settings.newKeyFilter();
+    filter = settings.newKeyFilter();
     live = new LiveDatabase(folder, settings, filter);
     checkpointer = new Checkpointer(settings, threads.builders, filter);
     exportSource =
@@ -154,6 +155,7 @@ final class RocksStore implements Store {
     worker.execute(
         () -> {
           live.stop();
+ settings.giveBack(filter);
           try {
             folder.delete();
           } catch (IOException e) {

@@ -1,5 +1,8 @@
 package dev.skald.node.peer;
 
+import dev.skald.core.routing.NodeSpec;
+import dev.skald.core.routing.News;
+import dev.skald.core.routing.Atlas;
 import static dev.skald.node.TestLoops.LOOPBACK;
 import static dev.skald.node.TestLoops.eventually;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -179,6 +182,19 @@ class TransportTest {
   }
 
   @Test
+  void aRemovedNodeIsTurnedAway() throws Exception {
+    Peer removed = start(0);
+    Peer b = start(1);
+    NodeSpec gone = b.atlas.nodes().getFirst().in(NodeSpec.State.REMOVED);
+    b.atlas.learn(new News(List.of(gone), List.of()));
+
+    removed.send(0, 1, List.of(frame(1, 4)));
+
+    eventually(() -> assertThat(removed.suspects).contains(1));
+    assertThat(b.received).isEmpty();
+  }
+
+  @Test
   void anAddressThatLeadsToTheWrongNodeIsRefused() throws Exception {
     Peer c = start(2);
     try (Relay relay = new Relay(base + 31)) {
@@ -278,10 +294,12 @@ class TransportTest {
     final TestLoops loops = new TestLoops(2);
     final Queue<Received> received = new ConcurrentLinkedQueue<>();
     final Queue<Integer> suspects = new ConcurrentLinkedQueue<>();
+    final Atlas atlas;
     final Transport transport;
 
     Peer(NodeConfig config, int budget) {
-      transport = new Transport(config, config.atlas(), Tls.peers(config), loops.all, this, budget);
+atlas = config.atlas();
+      transport = new Transport(config, atlas, Tls.peers(config), loops.all, this, budget);
     }
 
     void send(int loop, int node, List<byte[]> frames) {
