@@ -45,11 +45,12 @@ small array, and asks only where the count is not zero.
 ## Surviving a split
 
 A shard's id is the first hash of its range, and the lower half keeps it. No step key, provider key or journal pointer
-holds a shard's id. Both halves start from the same rows.
+holds a shard's id. Both halves start from the same rows. [Splitting](splitting.md) has the options and the argument.
 
 - **The receiver splits.** Both halves inherit the marks, and each passes over the messages outside its range. The
-  sender learns of it from a receipt, clones the channel with its numbering and unconfirmed parcels, and only then
-  takes the confirmation.
-- **The sender splits.** The upper half starts new channels, which wait until all that the parent had numbered is
-  confirmed. That keeps send order, and keeps each release behind its step.
+  sender learns of it from a receipt, divides the channel, and only then takes the confirmation. Both channels go on
+  from the same number, and share the unconfirmed parcels.
+- **The sender splits.** The lower half keeps the channels and delivers what is on them. The upper half starts new ones,
+  whose first parcel names how many of the parent's the receiver must have had. That keeps send order, and keeps each
+  release behind its step.
 - **Fences and step keys** start with the object's hash, and so go with their object.

@@ -23,6 +23,7 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.testkit.storage.SimStorage;
 import dev.skald.tidewell.Checkout;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class SplitTest {
   private static final int EIGHTH = Topology.HASHES / 8;
+  private static final int MIDDLE = Topology.HASHES / 2;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
@@ -220,6 +222,54 @@ class SplitTest {
   }
 
   @Test
+  void noStoreGoesPastASplitUntilTheNewShardHasCommitted() {
+    Stage.play(
+        1,
+        stage -> {
+          String tape = keyIn(stage, 7, "tape");
+          stage.append(tape, 1, 3);
+          Network.Trap child = stage.network.trap(SplitTest::amongUpperHalf);
+          split(stage, 1, 7);
+          stage.time.runFor(20_000);
+          for (Node node : stage.cluster.nodes()) {
+            assertThat(node.disk().position(0)).isEqualTo(node.disk().position(MIDDLE));
+          }
+          child.open();
+          stage.blackout();
+          stage.finish();
+          assertThat(stage.marks(tape)).isEqualTo(Stage.upTo(3));
+        });
+  }
+
+  @Test
+  void aDiskFromBeforeTheSplitDoesNotFoundTheNewShardAgain() {
+    Stage.play(
+        1,
+        stage -> {
+          String tape = keyIn(stage, 7, "tape");
+          Node forgetful = stage.cluster.node(1);
+          stage.finish();
+          SimStorage.Image before = forgetful.disk().copy();
+          split(stage, 1, 7);
+          stage.finish();
+          Network.Trap toLaggard = stage.network.trap(f -> amongUpperHalf(f) && f.to() == 2);
+          stage.append(tape, 1, 1);
+
+          // Only node 0 has the write now, and its replica of the new shard is cut off.
+          Network.Trap witness =
+              stage.network.trap(f -> amongUpperHalf(f) && (f.from() == 0 || f.to() == 0));
+          forgetful.crash();
+          forgetful.disk().restore(before);
+          toLaggard.open();
+          forgetful.start();
+          stage.time.runFor(10_000);
+          witness.open();
+          stage.finish();
+          assertThat(stage.marks(tape)).containsExactly(1);
+        });
+  }
+
+  @Test
   void journalsReadOnAcrossASplit() {
     Stage.play(
         1,
@@ -272,6 +322,10 @@ class SplitTest {
             });
       }
     }
+  }
+
+  private static boolean amongUpperHalf(Network.Frame frame) {
+    return frame.kind() == Frames.Kind.REPLICATION && frame.target() == MIDDLE;
   }
 
   private static Network.Trap trapOrdinaryFromFirstShard(Stage stage) {
