@@ -83,8 +83,9 @@ The first 300 seeds broke no promise, but 19 never settled. An order was tried o
 both followers to have just answered. On an idle shard, the directory's one-second beat kept missing the heartbeats' for up to
 76 s. The leader now keeps the order and tries at each tick.
 
-`simulation/planted/split-*.patch` each remove one of the rules above. With the parent's hold removed, the first failure was
-at seed 2,486, so a few hundred seeds say little about founding.
+`simulation/planted/split-*.patch` each remove one of the rules above. Five were caught by seed 135. The two about founding,
+the parent's hold and the limit on waiving the guard, got through until seeds 2,486 and 2,524. A few hundred seeds would miss
+them, so each now has a scripted test that fails at once.
 
 ## Not done
 
