@@ -53,6 +53,10 @@ that is never used again, so a node can return to a shard that it once left; it 
   lost disk of our own making.
 - A call without an idempotency key got a 503 in a move with no fault. The gateway gave up on it as soon as the map named
   another leader, a few milliseconds before the old one said that it had not taken the call. It now waits up to 500 ms.
+- In a real run of 24 nodes, rebuilding a dead node stalled some shards for 3.8 s. Their new leader was the newcomer, which
+  other nodes' maps did not list, so they ignored redirects to it. They had to wait for the directory, which had moved as
+  well, and recorded nothing in its first 3.5 s. A member that redirects now sends its map too, and a new directory records at
+  once. The seeds could not see this, as they check no times.
 
 ## What each part is worth
 

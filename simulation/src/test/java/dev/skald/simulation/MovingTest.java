@@ -48,6 +48,31 @@ class MovingTest {
   }
 
   @Test
+  void aBystanderFindsANewLeaderWithoutTheDirectory() {
+    play(
+        stage -> {
+          stage.network.trap(frame -> frame.kind() == Frames.Kind.BULLETIN);
+          order(stage, List.of(0, 1, 3));
+          stage.await(() -> shard(stage).generation() == 1);
+          stage.time.runFor(1000);
+          // Node 4 has heard of no move. It asks a member that neither leads nor has left.
+          Network.Trap gossip = stage.network.trap(frame -> frame.to() == 4);
+          order(stage, List.of(3, 0, 1));
+          stage.await(() -> stage.leader(0).index() == 3);
+          stage.cluster.node(2).losePower();
+          stage.network.trap(frame -> frame.from() == 4 && frame.kind() == Frames.Kind.HELLO);
+          gossip.open();
+          assertThat(stage.cluster.node(4).host().atlas().topology().shardOf(0).epoch()).isZero();
+          long start = stage.time.micros();
+
+          Request call = stage.client.call("tape", "t", new Tape.Append(1, false, Flaw.NONE, ""));
+
+          assertThat(stage.cluster.ask(stage.cluster.node(4), call).status()).isEqualTo(200);
+          assertThat(stage.time.micros() - start).isLessThan(250_000);
+        });
+  }
+
+  @Test
   void aNewcomerCatchesUpFromASnapshot() {
     play(
         stage -> {

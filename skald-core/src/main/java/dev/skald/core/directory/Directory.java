@@ -55,6 +55,7 @@ public final class Directory {
   private final Map<Integer, Long> neededAt = new HashMap<>();
   private final Map<Integer, Report> reports = new HashMap<>();
   private final Map<Integer, Order> orders = new TreeMap<>();
+  private @Nullable Topology recorded;
   private @Nullable Survey planned;
   private long plannedAt;
 
@@ -172,11 +173,14 @@ public final class Directory {
   }
 
   private void plan(Survey survey) {
+    if (!survey.topology().equals(recorded)) {
+      recorded = survey.topology();
+      recorded.shards().forEach(register::offer);
+    }
     if (!ready() || survey.equals(planned)) {
       return;
     }
     planned = survey;
-    survey.topology().shards().forEach(register::offer);
     orders.values().removeIf(order -> !survey.allows(order));
     Planner planner = new Planner(survey, orders.values(), context.env.growth().shardsPerNode());
     for (Order order : planner.plan()) {

@@ -84,6 +84,11 @@ public final class Worker {
             turnAway(node, kind, target, in);
           } else {
             slot.heard(node);
+            boolean forLeader = kind == Frames.Kind.REQUEST || kind == Frames.Kind.PARCEL;
+            if (forLeader && slot.spec().generation() > 0 && !slot.test(Shard::leads)) {
+              // The sender may not know that the leader is a member at all.
+              loop.send(node, env.atlas().about(target).toFrame());
+            }
             slot.with(shard -> shard.receive(node, kind, in));
           }
         }

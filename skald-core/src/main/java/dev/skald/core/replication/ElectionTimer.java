@@ -5,6 +5,9 @@ final class ElectionTimer {
   /** Lets the preferred leader win the first election. */
   private static final long HEAD_START = 500;
 
+  /** Clients are waiting, and the preferred leader may be a newcomer that is not yet level. */
+  private static final long HEAD_START_AFTER_MOVE = 50;
+
   private static final long TURN = 50;
   private static final long NOISE = 20;
   private static final long TRIAL = 100;
@@ -22,7 +25,8 @@ final class ElectionTimer {
   ElectionTimer(Seat seat, Runnable due) {
     this.seat = seat;
     this.due = due;
-    deadline = seat.now() + (turn() == 0 ? 0 : HEAD_START + stagger());
+    long headStart = seat.spec.generation() == 0 ? HEAD_START : HEAD_START_AFTER_MOVE;
+    deadline = seat.now() + (turn() == 0 ? 0 : headStart + stagger());
   }
 
   /** If the time has come, says so once, and allows a short while for a pre-vote. */

@@ -27,7 +27,7 @@ final class KeyFilter {
   private int learned;
 
   KeyFilter(int bytes) {
- this.bytes = bytes;
+    this.bytes = bytes;
     words = ByteBuffer.allocateDirect(bytes).order(ByteOrder.nativeOrder()).asLongBuffer();
     capacity = (long) words.capacity() * KEYS_A_WORD;
   }

@@ -155,7 +155,7 @@ final class RocksStore implements Store {
     worker.execute(
         () -> {
           live.stop();
- settings.giveBack(filter);
+          settings.giveBack(filter);
           try {
             folder.delete();
           } catch (IOException e) {

@@ -1,15 +1,15 @@
 package dev.skald.node.peer;
 
-import dev.skald.core.routing.NodeSpec;
-import dev.skald.core.routing.News;
-import dev.skald.core.routing.Atlas;
 import static dev.skald.node.TestLoops.LOOPBACK;
 import static dev.skald.node.TestLoops.eventually;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.Frames;
+import dev.skald.core.routing.News;
+import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.wire.Bytes;
 import dev.skald.node.TestLoops;
 import dev.skald.node.config.NodeConfig;
@@ -298,7 +298,7 @@ class TransportTest {
     final Transport transport;
 
     Peer(NodeConfig config, int budget) {
-atlas = config.atlas();
+      atlas = config.atlas();
       transport = new Transport(config, atlas, Tls.peers(config), loops.all, this, budget);
     }
 
