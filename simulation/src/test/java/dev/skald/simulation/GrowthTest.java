@@ -104,6 +104,9 @@ class GrowthTest {
           dead.losePower();
           stage.await(() -> stage.cluster.topology().shardsOn(0).isEmpty());
 
+          // A death before the last new group has started needs an operator: see MovingTest.
+          stage.await(() -> inNewGroups(stage));
+
           // Every shard has three live copies again, so it outlasts another death.
           Node second = stage.cluster.node(1);
           second.losePower();
@@ -217,6 +220,12 @@ class GrowthTest {
     Stage.play(
         layout.with(new Growth(0, Duration.ofMillis(REBUILD_MILLIS)), zones),
         stage -> script.accept(stage, new Reshaper(stage.cluster)));
+  }
+
+  private static boolean inNewGroups(Stage stage) {
+    return stage.cluster.nodes().stream()
+        .flatMap(node -> stage.cluster.status(node).stream())
+        .allMatch(replica -> replica.caughtUp() && !replica.nodes().contains(0));
   }
 
   private static SpreadLoad drive(Stage stage) {
