@@ -77,6 +77,13 @@ the reads sent every 4 ms to keys of that half. There was one run of each, on a 
 Neither run had a failed request or a broken promise. The two changes were not measured apart. What remains was not
 profiled. The likely parts are the last checkpoint's syncs, and creating the child's empty RocksDB on its loop only to replace it.
 
+## With real faults
+
+`skald verify --rate 300 --set shardsPerNode=16` splits 12 shards towards 48 while nodes are killed, wiped and rolled back. Two
+runs broke no promise. On quiet cores, service returned 8 to 9 s after all nodes were killed. On cores with five times more
+work than they could do, it took 84 s, for all shards alike, and leaders kept timing out. No run without splits was made
+under that load, so their share in it is not known.
+
 ## What went wrong
 
 The first 300 seeds broke no promise, but 19 never settled. An order was tried only at the moment that it arrived, and needed
