@@ -56,7 +56,8 @@ that is never used again, so a node can return to a shard that it once left; it 
 - In a real run of 24 nodes, rebuilding a dead node stalled some shards for 3.8 s. Their new leader was the newcomer, which
   other nodes' maps did not list, so they ignored redirects to it. They had to wait for the directory, which had moved as
   well, and recorded nothing in its first 3.5 s. A member that redirects now sends its map too, and a new directory records at
-  once. The seeds could not see this, as they check no times.
+  once. The seeds could not see this, as they check no times. Afterwards, a run of 6 nodes that killed a founder,
+  rebuilt it and restarted all the others had no gap over 421 ms.
 
 ## What each part is worth
 
@@ -74,7 +75,8 @@ Two in five seeds move replicas. A third of the changes are followed within 16 m
 From the last batch until the new group's reports are in, the shard needs all of A, B and D. That is two commits, a saved map
 and a round of probes: about 15 virtual milliseconds on calm disks. If one of them dies just then, the shard waits for it,
 or for an operator's `assume-lost`, as it does when a replica restarts beside a dead peer. Asking that all three have
-answered in the last 30 ms keeps a node that is already dead out of this window.
+answered in the last 30 ms keeps a node that is already dead out of this window. It is no theory: a test that killed a
+second node within 50 ms of the last rebuild's announcement fell into it on one seed of four.
 
 The window could be closed. The last batch would carry each member's boot nonce, so that one which has not restarted can skip
 the guard, and a first term far above the old group's. That weakens the tombstone argument, and has not been tried.

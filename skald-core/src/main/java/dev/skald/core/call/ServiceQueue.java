@@ -160,7 +160,8 @@ final class ServiceQueue implements Row {
   }
 
   void tick() {
-    if (savedNormal != pacer.normal()) {
+    // Saving every step of its decay would keep an idle shard committing for minutes.
+    if (pacer.normal() > savedNormal || 8L * pacer.normal() < 7L * savedNormal) {
       savedNormal = pacer.normal();
       context.rows.put(key, this);
     }
