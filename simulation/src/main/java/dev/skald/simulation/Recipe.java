@@ -1,5 +1,6 @@
 package dev.skald.simulation;
 
+import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
 import dev.skald.core.wire.Bytes;
 import dev.skald.testkit.cluster.Fault;
@@ -46,12 +47,23 @@ record Recipe(
         faults.add(fault);
       }
     }
+    boolean reshaping = random.nextInt(5) < 2;
+    faults.removeIf(fault -> fault.reshapes() && !reshaping);
+    if (reshaping) {
+      faults.add(Fault.MOVE);
+    }
+    if (random.nextInt(4) == 0) {
+      faults.add(Fault.SPLIT);
+    }
+    Growth growth =
+        new Growth(reshaping ? random.nextInt(3) : 0, Duration.ofSeconds(reshaping ? 4 : 300));
     int scale = random.nextInt(100) == 0 ? 5 : 1;
     return new Recipe(
-        new Layout(nodes, random.nextInt(1, 4), shards, settings, random.nextInt(3) == 0),
+        new Layout(nodes, random.nextInt(1, 4), shards, settings, random.nextInt(3) == 0)
+            .with(growth, reshaping ? random.nextInt(4) : 0),
         faults,
         random.nextLong(300, 3600) / Math.max(3, nodes / 2),
-        random.nextLong(2000, 9000) * scale,
+        random.nextLong(2000, 9000) * scale * (reshaping ? 2 : 1),
         random.nextInt(20, 150) * scale,
         random.nextInt(4) == 0 ? random.nextInt(2, 20) : 0,
         random.nextBoolean() ? 0 : random.nextDouble(0.15),

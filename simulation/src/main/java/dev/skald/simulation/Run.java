@@ -16,9 +16,11 @@ import dev.skald.simulation.load.RelayLoad;
 import dev.skald.simulation.load.ShelfLoad;
 import dev.skald.simulation.load.TapeLoad;
 import dev.skald.simulation.load.TripLoad;
+import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.Nemesis;
 import dev.skald.testkit.cluster.Pace;
+import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.cluster.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,6 +89,7 @@ final class Run {
     drive(loads);
     nemesis.heal();
     world.provider().setMoods(() -> Provider.Mood.NORMAL);
+    settle();
     finishWork(loads);
     if (recipe.hangChance() > 0) {
       releaseQuarantines();
@@ -163,6 +166,17 @@ final class Run {
       world
           .client()
           .later(afterMillis + random.nextInt(4), loads.get(random.nextInt(loads.size()))::act);
+    }
+  }
+
+  /** Waits for the directory to finish moving replicas. */
+  private void settle() {
+    Cluster cluster = world.cluster();
+    if (cluster.nodes().size() > 1 && recipe.faults().contains(Fault.MOVE)) {
+      world.awaitHealth();
+      Invariant.EVERYTHING_ENDS.require(
+          new Reshaper(cluster).settle(CLIENT_PATIENCE_MILLIS),
+          () -> "Replicas never stop moving: " + cluster.describe());
     }
   }
 

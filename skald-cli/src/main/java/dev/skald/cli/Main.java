@@ -1,9 +1,11 @@
 package dev.skald.cli;
 
+import dev.skald.cli.local.AddNodeCommand;
 import dev.skald.cli.local.DownCommand;
 import dev.skald.cli.local.Example;
 import dev.skald.cli.local.InitCommand;
 import dev.skald.cli.local.Release;
+import dev.skald.cli.local.RemoveNodeCommand;
 import dev.skald.cli.local.RenewCommand;
 import dev.skald.cli.local.UpCommand;
 import dev.skald.cli.local.UpgradeCommand;
@@ -36,6 +38,8 @@ public final class Main {
             .addSubcommand(new InitCommand(example))
             .addSubcommand(new UpCommand(example))
             .addSubcommand(new DownCommand())
+            .addSubcommand(new AddNodeCommand())
+            .addSubcommand(new RemoveNodeCommand())
             .addSubcommand(new UpgradeCommand())
             .addSubcommand(new RenewCommand());
     Ops.COMMANDS.forEach(root::addSubcommand);

@@ -4,6 +4,7 @@ import dev.skald.api.App;
 import dev.skald.core.host.Host;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Observer;
+import dev.skald.core.routing.Atlas;
 import dev.skald.node.api.Api;
 import dev.skald.node.api.Core;
 import dev.skald.node.api.Guard;
@@ -79,20 +80,29 @@ final class Node {
         IntStream.range(0, config.loops()).mapToObj(i -> new Reactor(i, Node::halt)).toList();
     cleanUp.push(new Watchdog(reactors, config.handlerTimeout())::close);
     cleanUp.push(this::stopLoops);
-    Transport transport = new Transport(config, peerTls, reactors, new Frames());
+    Atlas atlas = config.atlas();
+    Transport transport = new Transport(config, atlas, peerTls, reactors, new Frames());
     int callsEach = Math.ceilDiv(config.outboundConnections(), reactors.size());
     List<NodeLoop> loops =
         reactors.stream()
             .map(r -> new NodeLoop(r, transport.port(r.index()), new HttpCaller(r, callsEach)))
             .toList();
-    var topology = config.topology();
-    host = new Host(app, topology, config.node(), config.settings(), storage, loops, observer);
+    host =
+        new Host(
+            app,
+            atlas,
+            config.node(),
+            config.settings(),
+            config.growth(),
+            storage,
+            loops,
+            observer);
     NodeViews views = new NodeViews(this);
     questions = new Questions(transport, views::answer);
     server =
         new HttpServer(
             reactors,
-            r -> new Api(r, coreOn(r), views, topology, guard, metrics.requests()),
+            r -> new Api(r, coreOn(r), views, atlas::topology, guard, metrics.requests()),
             clientTls,
             HttpServer.Limits.of(http.maxConnections(), config.httpMemory()));
 

@@ -32,6 +32,8 @@ public final class FinalState {
           Table.COLLECTION,
           Table.CHANNEL,
           Table.INBOX_MARK,
+          Table.PLACEMENT,
+          Table.DIRECTORY,
           Table.SERVICE);
 
   private FinalState() {}
@@ -45,9 +47,11 @@ public final class FinalState {
         requireContained(cluster, shard, first, cluster.node(index));
         requireContained(cluster, shard, cluster.node(index), first);
       }
-      for (byte[] key : first.disk().rows(shard.id()).keySet()) {
+      NavigableMap<byte[], byte[]> rows = first.disk().rows(shard.id());
+      for (Map.Entry<byte[], byte[]> row : rows.entrySet()) {
+        byte[] key = row.getKey();
         Invariant.NOTHING_LEFT_BEHIND.require(
-            LASTING.contains(tableOf(key)),
+            LASTING.contains(tableOf(key)) && !isStray(shard, key, row.getValue()),
             () -> "Shard " + shard.id() + " still has " + describe(key));
       }
     }
@@ -82,6 +86,13 @@ public final class FinalState {
       if (node.up() && replicas.size() < cluster.topology().shardsOn(node.index()).size()) {
         return false;
       }
+      for (ShardSpec shard : cluster.topology().shards()) {
+        if (node.up()
+            && !shard.isOn(node.index())
+            && node.disk().position(shard.id()).index() > 0) {
+          return false; // A replica that has moved must be deleted.
+        }
+      }
       for (ShardStatus replica : replicas) {
         if (replica.checkpointed() < replica.applied()
             || applied.computeIfAbsent(replica.shard(), unused -> replica.applied())
@@ -109,6 +120,17 @@ public final class FinalState {
                   twin == null ? expired : Arrays.equals(value, twin),
                   () -> one + " and " + other + " differ in " + describe(key));
             });
+  }
+
+  /** Whether a split has left it in the wrong half for good. */
+  private static boolean isStray(ShardSpec shard, byte[] key, byte[] value) {
+    return switch (tableOf(key)) {
+      case OBJECT, COLLECTION -> !shard.holds(Bytes.getInt(key, 1));
+      case CLIENT_KEY, SAGA ->
+          !shard.holds(Bytes.getInt(key, 1)) && Bytes.getLong(value, 0) == Long.MAX_VALUE;
+      case DIRECTORY -> shard.id() != 0;
+      default -> false;
+    };
   }
 
   private static Table tableOf(byte[] key) {

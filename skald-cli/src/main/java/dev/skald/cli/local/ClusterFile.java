@@ -110,8 +110,19 @@ record ClusterFile(
   }
 
   ClusterFile withNode(Node changed) {
-    List<Node> all =
-        nodes.stream().map(node -> node.name.equals(changed.name) ? changed : node).toList();
+    return withNodes(
+        nodes.stream().map(node -> node.name.equals(changed.name) ? changed : node).toList());
+  }
+
+  ClusterFile plus(Node added) {
+    return withNodes(Stream.concat(nodes.stream(), Stream.of(added)).toList());
+  }
+
+  ClusterFile without(String name) {
+    return withNodes(nodes.stream().filter(node -> !node.name.equals(name)).toList());
+  }
+
+  private ClusterFile withNodes(List<Node> all) {
     return new ClusterFile(
         version, dir, token, adminToken, authority, separateHosts, all, provider);
   }

@@ -138,8 +138,8 @@ final class ClusterOptions {
   void requireMatch(ClusterFile cluster) {
     ClusterFile.Node first = cluster.nodes().getFirst();
     NodeConfig config = NodeConfig.load(Path.of(first.config()));
-    match("--nodes", nodes, cluster.nodes().size());
-    match("--port", port, first.http().getPort() - 10);
+    match("--nodes", nodes, config.founders());
+    match("--port", port, config.nodes().getFirst().http().getPort() - 10);
     match("--shards", shards, config.shards());
     match("--provider", provider, config.app().get("provider"));
     match("--main", mainClass, JavaCommand.mainClassOf(first.command()));

@@ -19,6 +19,8 @@ final class Checkpointer {
   private long lastApplied;
   private long changedAt;
   private long startedAt;
+  private boolean held;
+  private long hurriedTo;
 
   Checkpointer(Loop loop, Log log, CommittedState state, int limit, LongConsumer done) {
     this.loop = loop;
@@ -52,13 +54,33 @@ final class Checkpointer {
     } else if (state.unsavedBytes() >= threshold
         || now - changedAt > IDLE_MILLIS
         || now - startedAt > OLDEST_MILLIS
+        || hurrying()
         || log.wantsCheckpoint()) {
       start();
     }
   }
 
+  /** Has all that is applied so far saved soon. */
+  void hurry() {
+    hurriedTo = state.applied();
+  }
+
+  boolean hurrying() {
+    return state.checkpointed() < hurriedTo;
+  }
+
+  /** Saves all that is applied, and then nothing more until {@link #release}. */
+  void saveAndHold() {
+    state.checkpointNow(done);
+    held = true;
+  }
+
+  void release() {
+    held = false;
+  }
+
   private void start() {
-    if (state.checkpoint(done)) {
+    if (!held && state.checkpoint(done)) {
       startedAt = loop.millis();
       threshold = nextThreshold();
     }

@@ -2,13 +2,19 @@ package dev.skald.core.host;
 
 import dev.skald.api.App;
 import dev.skald.core.context.Environment;
+import dev.skald.core.directory.Agent;
+import dev.skald.core.directory.Order;
 import dev.skald.core.model.Catalog;
+import dev.skald.core.port.Growth;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Settings;
 import dev.skald.core.port.Storage;
+import dev.skald.core.port.Store;
+import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
+import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.routing.Topology;
 import dev.skald.core.wire.Input;
@@ -18,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One node's core: a {@link Worker} for each loop. Its methods may be called from any thread. */
 public final class Host {
@@ -27,23 +34,40 @@ public final class Host {
   /** Throws IllegalArgumentException if the application is not well formed. */
   public Host(
       App app,
-      Topology topology,
+      Atlas atlas,
       int node,
       Settings settings,
+      Growth growth,
       Storage storage,
       List<? extends Loop> loops,
       Observer observer) {
     env =
         new Environment(
-            node, topology, new Catalog(app), settings, new Leaders(topology), observer);
+            node, atlas, new Catalog(app), settings, growth, new Leaders(atlas), observer);
+    MapKeeper map =
+        new MapKeeper(
+            atlas,
+            storage,
+            loops.getFirst(),
+            () -> onEachLoop(worker -> worker.replicas().follow()));
     for (int i = 0; i < loops.size(); i++) {
       int loop = i;
-      List<ShardSpec> specs =
-          topology.shardsOn(node).stream()
-              .filter(shard -> shard.slot() % loops.size() == loop)
-              .toList();
-      workers.add(new Worker(env, loops.get(i), i, storage, specs));
+      Replicas replicas =
+          new Replicas(
+              env,
+              loops.get(i),
+              storage,
+              slot -> slot % loops.size() == loop,
+              map::saved,
+              this::deliver);
+      Agent agent = i == 0 ? new Agent(env, loops.get(i), new AgentsOwner()) : null;
+      workers.add(new Worker(env, loops.get(i), i, replicas, agent));
     }
+  }
+
+  /** What this node knows of the cluster's nodes and shards. */
+  public Atlas atlas() {
+    return env.atlas();
   }
 
   public Worker worker(int loop) {
@@ -58,9 +82,17 @@ public final class Host {
     return Math.floorMod(forLoop ? target : env.topology().shardOf(target).slot(), workers.size());
   }
 
-  /** Whether every replica has caught up and knows its leader. */
+  /** Whether it has all the replicas that it should, each caught up and knowing its leader. */
   public boolean healthy() {
-    return workers.stream().allMatch(Worker::healthy);
+    Topology topology = env.topology();
+    NodeSpec self = env.atlas().node(env.node());
+    // Until the directory has told a node of itself, an empty disk could be missing anything.
+    boolean informed =
+        topology.shards().getFirst().nodes().size() == 1
+            || (self != null && self.revision() > 0 && self.state() != NodeSpec.State.REMOVED);
+    return informed
+        && workers.stream().allMatch(Worker::healthy)
+        && workers.stream().mapToInt(Worker::members).sum() >= topology.shardsOn(env.node()).size();
   }
 
   /** The node believed to lead a shard. */
@@ -83,6 +115,12 @@ public final class Host {
     onEachLoop(Worker::retire);
   }
 
+  /** Acts on an order, if this node leads its shard. */
+  public void carryOut(Order order) {
+    Worker worker = workers.get(env.topology().shardOf(order.shard()).slot() % workers.size());
+    worker.execute(() -> worker.carryOut(order));
+  }
+
   /** How many shards this node leads. */
   public int leading() {
     return workers.stream().mapToInt(Worker::leading).sum();
@@ -103,7 +141,32 @@ public final class Host {
     return all;
   }
 
+  private void deliver(Birth birth, Store.@Nullable Export copy) {
+    Worker worker = workers.get(birth.child.slot() % workers.size());
+    worker.execute(() -> worker.replicas().newborns().take(birth, copy));
+  }
+
   private void onEachLoop(Consumer<Worker> task) {
     workers.forEach(worker -> worker.execute(() -> task.accept(worker)));
+  }
+
+  private final class AgentsOwner implements Agent.Owner {
+    @Override
+    public List<ShardSpec> led() {
+      return workers.stream()
+          .flatMap(worker -> worker.takingOrders().stream())
+          .map(env.topology()::shardOf)
+          .toList();
+    }
+
+    @Override
+    public void carryOut(Order order) {
+      Host.this.carryOut(order);
+    }
+
+    @Override
+    public void informed() {
+      onEachLoop(worker -> worker.replicas().trustMap());
+    }
   }
 }

@@ -24,6 +24,7 @@ import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -46,19 +47,24 @@ final class Shard implements Replica.Owner {
   private static final long HUNG_MEMORY_MILLIS = 60_000;
 
   private final Environment env;
-  private final ShardSpec spec;
   private final Loop loop;
   private final Log log;
   private final Store store;
   private final Counters counters;
+  private final Birth.Nursery nursery;
   private final Consumer<DamagedException> onDamage;
-  private final ShardClock clock;
-  private final Replica replica;
+  private ShardSpec spec;
+  private ShardClock clock;
+  private Replica replica;
   private CommittedState state;
   private Checkpointer checkpointer;
 
   private int leadingTerm = NO_TERM;
   private @Nullable Leader leader;
+  private @Nullable Mover mover;
+  private @Nullable Splitter splitter;
+  private @Nullable Birth birth;
+  private int rangeEnd;
   private boolean proposing;
   private long proposedAt;
   private int successor = Replica.NOBODY;
@@ -77,6 +83,7 @@ final class Shard implements Replica.Owner {
       Log log,
       Store store,
       Counters counters,
+      Birth.Nursery nursery,
       Consumer<DamagedException> onDamage) {
     this.onDamage = onDamage;
     this.env = env;
@@ -85,6 +92,7 @@ final class Shard implements Replica.Owner {
     this.log = log;
     this.store = store;
     this.counters = counters;
+    this.nursery = nursery;
     clock = new ShardClock(loop, spec, env.node());
     state = new CommittedState(store);
     checkpointer = newCheckpointer(state);
@@ -106,17 +114,83 @@ final class Shard implements Replica.Owner {
     return replica;
   }
 
+  /** Takes on a later epoch. A later generation is a new Raft group, which goes on with the log. */
+  void follow(ShardSpec next) {
+    boolean regroups = next.generation() > spec.generation();
+    spec = next;
+    if (regroups) {
+      LOG.info("Shard {} is now on nodes {}.", spec.id(), spec.nodes());
+      stopLeading(spec.nodes().getFirst());
+      replica.close();
+      env.leaders().observe(spec.id(), spec.nodes().getFirst());
+      env.leaders().observe(spec.id(), Leaders.NOBODY);
+      clock = new ShardClock(loop, spec, env.node());
+      replica = new RaftReplica(env.node(), spec, loop, log, store, this);
+      replica.resume(state.position());
+    }
+  }
+
+  /** Gives the directory a node's report, and returns false if this replica does not run it. */
+  boolean receiveHello(int node, Input frame) {
+    if (leader != null) {
+      leader.receiveHello(node, frame);
+    }
+    return leader != null;
+  }
+
+  /** Whether it leads, and its group is not about to end. */
+  boolean takesOrders() {
+    return mover != null && !mover.closing();
+  }
+
+  /** Asks, if this replica leads, for the shard to go from {@code epoch} to {@code nodes}. */
+  void move(int epoch, List<Integer> nodes) {
+    if (mover != null) {
+      mover.order(epoch, nodes);
+    }
+  }
+
+  /** Asks, if this replica leads, for the shard to be halved, if it is still in {@code epoch}. */
+  void split(int epoch) {
+    if (splitter != null) {
+      splitter.order(epoch);
+    }
+  }
+
+  /** One change at a time: a split is not over until its upper half has committed an entry. */
+  private boolean mayChange() {
+    return successor == Replica.NOBODY && birth == null && !closing();
+  }
+
+  /** Whether the leader has filled its last batch. */
+  private boolean closing() {
+    return (mover != null && mover.closing()) || (splitter != null && splitter.closing());
+  }
+
+  long applied() {
+    return state.applied();
+  }
+
   void receive(int node, Frames.Kind kind, Input frame) {
     switch (kind) {
       case REPLICATION -> {
-        clock.report(node, frame.varlong());
-        replica.receive(node, frame);
+        if (frame.varint() != spec.generation()) {
+          loop.send(node, env.atlas().about(spec.id()).toFrame());
+        } else if (replica.hears(node)) {
+          clock.report(node, frame.varlong());
+          replica.receive(node, frame);
+        }
       }
       case REQUEST -> {
         Exchange.Caller caller = Exchange.Caller.read(node, frame);
-        if (leader != null) {
+        int end = frame.i32();
+        if (leader != null && end <= rangeEnd) {
           leader.receiveRequests(caller, frame);
         } else {
+          if (leader != null) {
+            // The gateway has not heard of a split.
+            loop.send(node, env.atlas().about(spec.id()).toFrame());
+          }
           caller.notLeader(loop, replica.leader(), trouble());
         }
       }
@@ -124,14 +198,10 @@ final class Shard implements Replica.Owner {
         if (leader != null) {
           leader.receiveParcel(node, frame);
         } else {
-          loop.send(
-              node,
-              Frames.start(Frames.Kind.REDIRECT, frame.i32(), 8)
-                  .i32(spec.id())
-                  .varint(replica.leader() + 1L)
-                  .toBytes());
+          loop.send(node, Frames.redirect(frame.i32(), spec.id(), replica.leader()));
         }
       }
+      case SPLIT_NOTICE -> checkpointer.hurry();
       case RECEIPT -> {
         if (leader != null) {
           leader.receiveReceipt(frame);
@@ -144,7 +214,7 @@ final class Shard implements Replica.Owner {
           leader.redirected(shard, node);
         }
       }
-      case RESPONSE -> throw new MalformedException("a response is not for a shard");
+      default -> throw new MalformedException("a frame of kind " + kind + " is not for a shard");
     }
   }
 
@@ -157,7 +227,15 @@ final class Shard implements Replica.Owner {
 
   private boolean lead(Leader current) {
     current.release();
-    boolean more = successor == Replica.NOBODY && !checkpointer.backlogged() && current.runTurns();
+    if (mover != null && mover.ended()) {
+      mover.announce();
+      return false;
+    }
+    boolean more =
+        !closing()
+            && successor == Replica.NOBODY
+            && !checkpointer.backlogged()
+            && current.runTurns();
     // A handler may have caught the exception of a damaged read, so its batch must not go out.
     if (proposing || store.damaged()) {
       return more;
@@ -167,7 +245,12 @@ final class Shard implements Replica.Owner {
       // The new batch has room for whatever the last one had to leave.
       return true;
     }
-    if (successor != Replica.NOBODY) {
+    if (splitter != null && splitter.closing()) {
+      byte[] entry = splitter.entry(state);
+      // The lower half gets a leader of its own when the entry is applied.
+      closeLeader(env.node());
+      propose(entry);
+    } else if (successor != Replica.NOBODY) {
       int node = successor;
       stopLeading(node);
       replica.handOver(node);
@@ -201,7 +284,7 @@ final class Shard implements Replica.Owner {
   }
 
   private void applyEntry(Position position, byte[] payload) {
-    state.apply(position, payload);
+    state.apply(position, Split.isIn(payload) ? divide(position, Split.read(payload)) : payload);
     checkpointer.applied();
     if (!hung.isEmpty()) {
       hung.keySet().removeIf(owner -> state.contains(Key.of(Table.QUARANTINE.key(owner))));
@@ -219,6 +302,26 @@ final class Shard implements Replica.Owner {
     }
   }
 
+  /** Starts the upper half from the state as it is, and gives the lower half's batch. */
+  private byte[] divide(Position position, Split split) {
+    env.atlas().learn(split.lower(), split.upper());
+    // A later split proves that the one before it is over.
+    endBirth();
+    Birth begun = new Birth(split.upper(), state.position(), replica.predates(position));
+    if (split.upper().isOn(env.node()) && !begun.over(env.atlas())) {
+      LOG.info("Shard {} splits, and its upper half is shard {}.", spec.id(), split.upper().id());
+      birth = begun;
+      checkpointer.saveAndHold();
+      begun.offer(store, nursery, loop.millis());
+    }
+    return split.batch();
+  }
+
+  private void endBirth() {
+    birth = null;
+    checkpointer.release();
+  }
+
   @Override
   public void leading(int term) {
     stopLeading(env.node());
@@ -232,6 +335,9 @@ final class Shard implements Replica.Owner {
     Leader opened = new Leader(context);
     hung.keySet().forEach(opened::quarantine);
     leader = opened;
+    rangeEnd = context.shard.end();
+    splitter = new Splitter(context, replica, checkpointer);
+    mover = new Mover(context, replica, spec);
   }
 
   @Override
@@ -254,6 +360,8 @@ final class Shard implements Replica.Owner {
     if (leader != null) {
       leader.close(next);
       leader = null;
+      mover = null;
+      splitter = null;
     }
   }
 
@@ -274,7 +382,9 @@ final class Shard implements Replica.Owner {
 
   @Override
   public Output newFrame(int capacity) {
-    return Frames.start(Frames.Kind.REPLICATION, spec.id(), capacity).varint(loop.wallMillis());
+    return Frames.start(Frames.Kind.REPLICATION, spec.id(), capacity)
+        .varint(spec.generation())
+        .varint(loop.wallMillis());
   }
 
   @Override
@@ -285,6 +395,7 @@ final class Shard implements Replica.Owner {
   @Override
   public void restored() {
     LOG.info("Shard {} was rebuilt from a peer's snapshot.", spec.id());
+    endBirth();
     stopLeading(Replica.NOBODY);
     reportingDamage(
         () -> {
@@ -294,13 +405,24 @@ final class Shard implements Replica.Owner {
   }
 
   void tick(boolean retiring) {
+    if (birth != null && birth.over(env.atlas())) {
+      endBirth();
+    } else if (birth != null) {
+      birth.offer(store, nursery, loop.millis());
+    }
     checkpointer.tick();
     if (!hung.isEmpty()) {
       hung.values().removeIf(since -> loop.millis() - since > HUNG_MEMORY_MILLIS);
     }
     if (leader != null) {
       leader.tick();
-      if (successor == Replica.NOBODY) {
+    }
+    if (splitter != null && mayChange() && !retiring && !checkpointer.backlogged()) {
+      splitter.tick();
+    }
+    if (mover != null) {
+      mover.tick(mayChange() && !retiring);
+      if (successor == Replica.NOBODY && !closing()) {
         successor = chooseSuccessor(retiring);
       }
     }
@@ -321,7 +443,7 @@ final class Shard implements Replica.Owner {
   }
 
   boolean healthy() {
-    return replica.caughtUp() && replica.leader() != Replica.NOBODY;
+    return !spec.isOn(env.node()) || (replica.caughtUp() && replica.leader() != Replica.NOBODY);
   }
 
   boolean leads() {

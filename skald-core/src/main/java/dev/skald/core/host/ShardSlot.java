@@ -26,27 +26,83 @@ import org.slf4j.LoggerFactory;
 final class ShardSlot {
   private static final Logger LOG = LoggerFactory.getLogger(ShardSlot.class);
 
+  /** A learner's copy is kept this long after the leader last asked for it. */
+  private static final long INVITATION_MILLIS = 15_000;
+
   private final Environment env;
-  private final ShardSpec spec;
   private final Loop loop;
   private final Log log;
   private final Store store;
+  private final Birth.Nursery nursery;
   private final Counters counters = new Counters();
   private final Set<Integer> assumedLost = new TreeSet<>();
+  private ShardSpec spec;
   private @Nullable Shard shard;
 
-  ShardSlot(Environment env, ShardSpec spec, Loop loop, Storage storage) {
+  /** A later epoch, which waits while a snapshot is being installed. */
+  private @Nullable ShardSpec pending;
+
+  private long invitedAt;
+  private boolean closed;
+
+  ShardSlot(Environment env, ShardSpec spec, Loop loop, Storage storage, Birth.Nursery nursery) {
+    this.nursery = nursery;
     this.env = env;
     this.spec = spec;
     this.loop = loop;
     log = storage.openLog(spec.id(), loop);
     store = storage.openStore(spec.id(), loop);
+    invitedAt = loop.millis();
   }
 
-  void open() {
+  ShardSpec spec() {
+    return pending != null ? pending : spec;
+  }
+
+  /** Takes on a later epoch from the node's saved map. */
+  void follow(ShardSpec next) {
+    pending = next;
+    if (!test(open -> open.replica().installing())) {
+      pending = null;
+      spec = next;
+      with(open -> open.follow(next));
+      with(open -> assumedLost.forEach(open.replica()::assumeLost));
+    }
+  }
+
+  /** A node that speaks was not lost after all, and a later group must wait for it as usual. */
+  void heard(int node) {
+    if (!assumedLost.isEmpty()) {
+      assumedLost.remove(node);
+    }
+  }
+
+  void invited() {
+    invitedAt = loop.millis();
+  }
+
+  /** Whether it is a learner that no leader wants any more. */
+  boolean uninvited() {
+    return !spec().isOn(env.node()) && loop.millis() - invitedAt > INVITATION_MILLIS;
+  }
+
+  void close() {
+    closed = true;
+    with(Shard::close);
+    shard = null;
+  }
+
+  /** {@code first} is true only if this node has certainly never been in the group. */
+  void open(boolean first) {
+    if (closed) {
+      return;
+    }
     try {
-      Shard opened = new Shard(env, spec, loop, log, store, counters, this::rebuild);
+      Shard opened = new Shard(env, spec, loop, log, store, counters, nursery, this::rebuild);
       shard = opened;
+      if (first) {
+        opened.replica().waiveGuard();
+      }
       opened.replica().start();
       assumedLost.forEach(opened.replica()::assumeLost);
     } catch (DamagedException damage) {
@@ -79,6 +135,9 @@ final class ShardSlot {
     if (shard != null && store.damaged()) {
       rebuild(new DamagedException("its store failed a checksum", null));
     }
+    if (pending != null) {
+      follow(pending);
+    }
     with(open -> open.tick(retiring));
   }
 
@@ -110,7 +169,7 @@ final class ShardSlot {
       shard = null;
     }
     log.clear();
-    store.discard(this::open);
+    store.discard(() -> open(false));
   }
 
   ShardStatus status() {

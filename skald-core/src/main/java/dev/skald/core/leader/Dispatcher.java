@@ -7,6 +7,7 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
+import dev.skald.core.directory.Directory;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Cursors;
@@ -21,6 +22,7 @@ import dev.skald.core.wire.Output;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Takes each request, message and call's outcome to the part of the runtime that handles it. */
 final class Dispatcher implements Calls.Listener {
@@ -33,8 +35,16 @@ final class Dispatcher implements Calls.Listener {
   private final Calls calls;
   private final ObjectEngine objects;
   private final SagaEngine sagas;
+  private final @Nullable Directory directory;
 
-  Dispatcher(Context context, Outbox outbox, Calls calls, ObjectEngine objects, SagaEngine sagas) {
+  Dispatcher(
+      Context context,
+      Outbox outbox,
+      Calls calls,
+      ObjectEngine objects,
+      SagaEngine sagas,
+      @Nullable Directory directory) {
+    this.directory = directory;
     this.context = context;
     this.outbox = outbox;
     this.calls = calls;
@@ -67,6 +77,12 @@ final class Dispatcher implements Calls.Listener {
       case SAGA -> sagas.status(address, request.waitMillis(), answer);
       case SIGNAL -> answer.accept(sagas.signal(address, request.name(), request.body()));
       case CANCEL -> answer.accept(sagas.cancel(address));
+      case CLUSTER -> {
+        if (directory == null) {
+          throw new Failure(400, "the directory is not in this shard");
+        }
+        answer.accept(directory.run(request));
+      }
       case RETRY -> answer.accept(retry(address));
       case RESOLVE -> {
         calls.resolve(address, request.name(), request.body(), this);

@@ -6,6 +6,7 @@ import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.Receipt;
 import dev.skald.core.context.Context;
+import dev.skald.core.directory.Directory;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.routing.Address;
@@ -39,12 +40,16 @@ public final class Leader {
 
   private static final long RECENT_MILLIS = 1000;
 
+  /** The most rows that are looked at in a tick, to remove those that a split has taken away. */
+  private static final int SWEPT_PER_TICK = 512;
+
   private final Context context;
   private final Outbox outbox;
   private final Inbox inbox;
   private final Calls calls;
   private final ObjectEngine objects;
   private final SagaEngine sagas;
+  private final @Nullable Directory directory;
   private final Dispatcher dispatcher;
   private final RequestQueue starts;
   private final RequestQueue others;
@@ -54,6 +59,7 @@ public final class Leader {
   private boolean ticked;
   private int leaderChanges;
   private long leaderChangedAt;
+  private boolean maySweep = true;
 
   public Leader(Context context) {
     this.context = context;
@@ -63,7 +69,8 @@ public final class Leader {
     calls = new Calls(context);
     objects = new ObjectEngine(context, journal, outbox, calls);
     sagas = new SagaEngine(context, journal, outbox, calls);
-    dispatcher = new Dispatcher(context, outbox, calls, objects, sagas);
+    directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
+    dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, directory);
     starts = new RequestQueue(context, STARTS_PER_BATCH, dispatcher::run);
     others = new RequestQueue(context, CALLS_PER_BATCH, dispatcher::run);
     leaderChanges = context.env.leaders().changes();
@@ -83,6 +90,12 @@ public final class Leader {
 
   public void receiveParcel(int node, Input frame) {
     inbox.receive(node, frame);
+  }
+
+  public void receiveHello(int node, Input frame) {
+    if (directory != null) {
+      directory.receive(node, frame);
+    }
   }
 
   public void receiveReceipt(Input frame) {
@@ -121,6 +134,12 @@ public final class Leader {
     starts.drain();
     context.startSlice();
     calls.dispatch(dispatcher);
+    if (maySweep && context.sweep.underWay() && context.hasRoom()) {
+      maySweep = false;
+      context.sweep.advance(Math.min(SWEPT_PER_TICK, 4 * context.env.settings().queueWindow()));
+      // The first such commit also tells the followers that the split has committed.
+      context.hurry();
+    }
     return context.sliceRanOut();
   }
 
@@ -145,10 +164,14 @@ public final class Leader {
 
   public void tick() {
     ticked = !context.batchIsEmpty();
+    maySweep = true;
     outbox.tick();
     inbox.tick();
     calls.tick();
     sagas.tick();
+    if (directory != null) {
+      directory.tick();
+    }
     starts.shed();
     others.shed();
     watchForOutage();
@@ -171,8 +194,10 @@ public final class Leader {
   }
 
   public void quarantine(Address owner) {
-    context.user.quarantine(owner);
-    context.hurry();
+    if (context.shard.holds(owner.hash())) {
+      context.user.quarantine(owner);
+      context.hurry();
+    }
   }
 
   public Map<String, Long> gauges() {
@@ -182,6 +207,7 @@ public final class Leader {
     gauges.put("queuedRequests", (long) starts.size() + others.size());
     gauges.put("callsInFlight", (long) calls.inFlight());
     gauges.put("callsPaced", calls.pacing() ? 1L : 0L);
+    gauges.put("sweeping", context.sweep.underWay() ? 1L : 0L);
     gauges.put("uncommittedBytes", context.rows.weight());
     long nextWorkDue = Math.min(calls.nextDue(), Math.min(objects.nextWorkDue(), sagas.nextDue()));
     if (nextWorkDue != Long.MAX_VALUE) {

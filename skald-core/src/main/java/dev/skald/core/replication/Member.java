@@ -155,6 +155,11 @@ final class Member {
     }
   }
 
+  /** Stands when its turn comes, unless a leader is heard first. */
+  void standSoon() {
+    timer.hurry(0);
+  }
+
   /** Stands soon, unless {@code peer} is not the leader or its next heartbeat arrives. */
   void suspect(int peer) {
     if (peer == leader() && peer != seat.node) {
@@ -263,7 +268,7 @@ final class Member {
   }
 
   private boolean mayLead() {
-    return guard.caughtUp() && !frozen && seat.log.trouble() == null;
+    return !seat.learner && guard.caughtUp() && !frozen && seat.log.trouble() == null;
   }
 
   private boolean electable() {

@@ -55,12 +55,17 @@ public final class Api implements Router {
   private final Executor loop;
   private final Core core;
   private final Views views;
-  private final Topology topology;
+  private final Supplier<Topology> topology;
   private final Guard guard;
   private final RequestMeters meters;
 
   public Api(
-      Executor loop, Core core, Views views, Topology topology, Guard guard, RequestMeters meters) {
+      Executor loop,
+      Core core,
+      Views views,
+      Supplier<Topology> topology,
+      Guard guard,
+      RequestMeters meters) {
     this.loop = loop;
     this.core = core;
     this.views = views;
@@ -88,6 +93,12 @@ public final class Api implements Router {
     add(GET, "metrics", ADMIN, in -> later(views::metrics));
     add(GET, "v1/admin/node", ADMIN, in -> later(views::node));
     add(GET, "v1/admin/cluster", ADMIN, in -> later(views::cluster));
+    add(GET, "v1/admin/nodes", ADMIN, in -> directory("list", ""));
+    add(PUT, "v1/admin/nodes/*", ADMIN, in -> directory("add", in.segment(3)));
+    for (String verb : List.of("drain", "remove", "activate")) {
+      add(POST, "v1/admin/nodes/*/" + verb, ADMIN, in -> directory(verb, in.segment(3)));
+    }
+    add(POST, "v1/admin/shards/*/split", ADMIN, in -> directory("split", in.segment(3)));
     add(GET, "v1/admin/running", ADMIN, in -> list(in, Op.RUNNING, "sagas"));
     add(GET, "v1/admin/stalled", ADMIN, in -> list(in, Op.STALLED, "stalled"));
     add(GET, "v1/admin/locate/*/*", ADMIN, this::locate);
@@ -158,6 +169,13 @@ public final class Api implements Router {
             responses -> done.accept(Answer.of(responses.getFirst())));
   }
 
+  private Action directory(String verb, String node) {
+    return (body, done) ->
+        core.submit(
+            List.of(Request.cluster(verb, node, body)),
+            responses -> done.accept(Answer.of(responses.getFirst())));
+  }
+
   private Action journal(Incoming in) throws Rejection {
     return ask(in, Op.JOURNAL, 2, in.parameter("cursor"), in.pageSize());
   }
@@ -179,7 +197,7 @@ public final class Api implements Router {
   }
 
   private Action list(Incoming in, Op op, String field) throws Rejection {
-    Listing page = new Listing(topology, op, field, in.parameter("cursor"), in.pageSize());
+    Listing page = new Listing(topology.get(), op, field, in.parameter("cursor"), in.pageSize());
     return (body, done) -> core.submit(page.requests, parts -> done.accept(page.answer(parts)));
   }
 

@@ -1,6 +1,7 @@
 package dev.skald.node.config;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
 import dev.skald.node.config.NodeConfig.Identity;
 import dev.skald.node.config.NodeConfig.Member;
@@ -51,6 +52,7 @@ final class ConfigReader {
         "version",
         "cluster",
         "node",
+        "founders",
         "shards",
         "data",
         "loops",
@@ -58,6 +60,8 @@ final class ConfigReader {
         "retention",
         "handlerTimeout",
         "retainedLog",
+        "rebuildAfter",
+        "shardsPerNode",
         "traces",
         "peer",
         "http",
@@ -69,17 +73,22 @@ final class ConfigReader {
       throw root.wrong("node", "must be the name of one of the [[nodes]]");
     }
     Runtime runtime = Runtime.getRuntime();
+    int founders = root.has("founders") ? root.number("founders", 3, nodes.size()) : nodes.size();
+    int shards = root.number("shards", 1, 65_536);
     return new NodeConfig(
         root.parsed("cluster", ConfigReader::name),
         node,
         nodes,
-        root.number("shards", 1, 65_536),
+        founders,
+        shards,
         path(root, "data", "data"),
         root.has("loops") ? root.number("loops", 1, 256) : runtime.availableProcessors(),
         root.size("memory", Math.min(runtime.maxMemory(), 4L << 30), "128MiB"),
         root.duration("retention", Settings.DEFAULT.retention(), "1s"),
         root.duration("handlerTimeout", Duration.ofSeconds(2), "100ms"),
         root.size("retainedLog", 2L << 30, "1MiB"),
+        root.duration("rebuildAfter", Growth.DEFAULT_REBUILD_AFTER, "5s"),
+        root.has("shardsPerNode") ? root.number("shardsPerNode", 0, 64) : shards / founders,
         peer(root.table("peer"), nodes.get(node)),
         http(root.table("http"), nodes.get(node)),
         root.has("traces") ? root.parsed("traces", ConfigReader::url) : null,
@@ -89,7 +98,15 @@ final class ConfigReader {
   /** A line added at the end of the file lands in this table, where it would be ignored. */
   private static Map<String, String> app(Table table) {
     for (String key :
-        List.of("loops", "memory", "retention", "handlerTimeout", "retainedLog", "traces")) {
+        List.of(
+            "loops",
+            "memory",
+            "retention",
+            "handlerTimeout",
+            "retainedLog",
+            "rebuildAfter",
+            "shardsPerNode",
+            "traces")) {
       if (table.has(key)) {
         throw table.wrong(key, "belongs at the top of the file, before the first [table]");
       }
@@ -101,12 +118,15 @@ final class ConfigReader {
     List<Member> members = new ArrayList<>();
     Set<Object> seen = new HashSet<>();
     for (Table table : root.tables("nodes")) {
-      table.allowing("name", "peer", "http");
+      table.allowing("name", "peer", "http", "machine", "zone");
+      Endpoint peer = table.parsed("peer", Endpoint::parse);
       Member member =
           new Member(
               table.parsed("name", ConfigReader::name),
-              table.parsed("peer", Endpoint::parse),
-              table.parsed("http", ConfigReader::url));
+              peer,
+              table.parsed("http", ConfigReader::url),
+              table.has("machine") ? table.parsed("machine", ConfigReader::name) : peer.host(),
+              table.has("zone") ? table.parsed("zone", ConfigReader::name) : "");
       if (!seen.add(member.name())) {
         throw table.wrong("name", "is the same as an earlier node's");
       }

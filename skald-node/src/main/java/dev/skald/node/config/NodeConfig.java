@@ -1,10 +1,14 @@
 package dev.skald.node.config;
 
+import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
+import dev.skald.core.routing.Atlas;
+import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.Topology;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  * docs/configuration.md describes each key.
  *
  * @param node this node's place in {@code nodes}
+ * @param founders how many of {@code nodes} the cluster began with, in {@code shards} shards
  * @param memory the bytes that the node's buffers and caches are sized from
  * @param retainedLog the bytes of log kept for replicas that lag
+ * @param shardsPerNode shards split until the cluster has this many for each node
  * @param traces an OTLP/HTTP address for spans
  * @param app the application's own settings
  */
@@ -23,6 +29,7 @@ public record NodeConfig(
     String cluster,
     int node,
     List<Member> nodes,
+    int founders,
     int shards,
     Path data,
     int loops,
@@ -30,12 +37,14 @@ public record NodeConfig(
     Duration retention,
     Duration handlerTimeout,
     long retainedLog,
+    Duration rebuildAfter,
+    int shardsPerNode,
     Peer peer,
     Http http,
     @Nullable URI traces,
     Map<String, String> app) {
   /** A node of the cluster, as this one reaches it. */
-  public record Member(String name, Endpoint peer, URI http) {}
+  public record Member(String name, Endpoint peer, URI http, String machine, String zone) {}
 
   /** A certificate chain and its private key, in PEM files. */
   public record Identity(Path certificate, Path key) {}
@@ -74,18 +83,58 @@ public record NodeConfig(
     return value;
   }
 
+  /** The shards as the cluster was founded. */
   public Topology topology() {
-    return Topology.even(nodes.size(), shards);
+    return Topology.even(founders, shards);
+  }
+
+  /** What this node knows before it reads its disk or hears from the directory. */
+  public Atlas atlas() {
+    List<NodeSpec> known = new ArrayList<>();
+    for (Member m : nodes) {
+      known.add(
+          new NodeSpec(
+              known.size(),
+              m.name,
+              m.peer.toString(),
+              m.http.toString(),
+              m.machine,
+              m.zone,
+              NodeSpec.State.ACTIVE,
+              0));
+    }
+    return new Atlas(topology(), known);
+  }
+
+  /** How this node reaches another: as this file says, or else as the directory does. */
+  public @Nullable Member member(int number, Atlas atlas) {
+    if (number < nodes.size()) {
+      return nodes.get(number);
+    }
+    NodeSpec spec = atlas.node(number);
+    return spec == null
+        ? null
+        : new Member(
+            spec.name(),
+            Endpoint.parse(spec.peer()),
+            URI.create(spec.http()),
+            spec.machine(),
+            spec.zone());
+  }
+
+  public Growth growth() {
+    return new Growth(shardsPerNode, rebuildAfter);
   }
 
   /** What all nodes and data folders must agree on. The counts decide where each object is. */
   public String clusterIdentity() {
-    return cluster + "-" + nodes.size() + "n-" + shards + "s";
+    return cluster + "-" + founders + "n-" + shards + "s";
   }
 
   /** Replicas' logs in memory may take a quarter of {@link #memory}. */
   public Settings settings() {
-    int replicas = Math.max(1, topology().shardsOn(node).size());
+    int founded = Math.ceilDiv(Math.min(3, founders) * shards, founders);
+    int replicas = founders == 1 ? founded : Math.max(founded, 3 * shardsPerNode);
     long checkpoint = Math.clamp(memory / 4 / 3 / replicas, 1 << 20, 64 << 20);
     return new Settings(retention, (int) checkpoint, Settings.DEFAULT.queueWindow());
   }
@@ -118,7 +167,8 @@ public record NodeConfig(
     return new NodeConfig(
         cluster,
         node,
-        List.of(new Member(self.name(), self.peer(), url)),
+        List.of(new Member(self.name(), self.peer(), url, self.machine(), self.zone())),
+        founders,
         shards,
         data,
         loops,
@@ -126,6 +176,8 @@ public record NodeConfig(
         retention,
         handlerTimeout,
         retainedLog,
+        rebuildAfter,
+        shardsPerNode,
         peer,
         new Http(listen, http.tls, http.clientTokens, http.adminTokens, http.maxConnections),
         traces,

@@ -143,7 +143,7 @@ final class Link {
   }
 
   private void warn(String reason) {
-    var member = port.transport.config.nodes().get(node);
+    var member = port.transport.member(node);
     port.transport.warn(
         node, "Can't reach " + member.name() + " at " + member.peer() + ": " + reason);
   }

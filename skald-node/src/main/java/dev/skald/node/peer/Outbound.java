@@ -38,7 +38,7 @@ final class Outbound extends ChannelInboundHandlerAdapter {
   /** The link hears the outcome later, never inside this call. */
   static Outbound dial(Link link) {
     Outbound outbound = new Outbound(link);
-    Endpoint endpoint = outbound.transport.config.nodes().get(link.node).peer();
+    Endpoint endpoint = outbound.transport.member(link.node).peer();
     Thread.startVirtualThread(
         () -> {
           try {

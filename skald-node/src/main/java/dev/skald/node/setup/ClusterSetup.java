@@ -33,8 +33,14 @@ public final class ClusterSetup {
   /** One node's folder. The paths are absolute. */
   public record Node(String name, URI http, Path config, Path dataDir) {}
 
-  private static final String CONFIG = "node.toml";
-  private static final String AUTHORITY = "authority";
+  static final String CONFIG = "node.toml";
+  static final String AUTHORITY = "authority";
+  static final String HEADING =
+      """
+      # A Skald node. Paths are relative to this file.
+      # Never change cluster, founders, shards, or the names, order and number of [[nodes]].
+      """;
+
   private static final int SHARDS_A_NODE = 4;
 
   private final List<Endpoint> http = new ArrayList<>();
@@ -64,7 +70,7 @@ public final class ClusterSetup {
     return new ClusterSetup(hosts, basePort);
   }
 
-  /** It can't be changed later. The default is four for each node. */
+  /** How many to begin with. The default is four for each node. */
   public ClusterSetup shards(int shards) {
     this.shards = shards;
     return this;
@@ -153,18 +159,16 @@ public final class ClusterSetup {
     }
   }
 
-  private static void issue(Authority authority, NodeConfig config)
+  static void issue(Authority authority, NodeConfig config)
       throws IOException, GeneralSecurityException {
     String host = config.nodes().get(config.node()).http().getHost();
     authority.issue(NodeName.of(config), host, config.peer().identity());
   }
 
   private String configText(String id, int node) {
-    StringBuilder text = new StringBuilder();
+    StringBuilder text = new StringBuilder(HEADING);
     text.append(
         """
-        # A Skald node. Paths are relative to this file.
-        # cluster, shards and the names and order of [[nodes]] are fixed for the cluster's life.
         version = 1
         cluster = "%s"
         node = "%s"
@@ -188,7 +192,7 @@ public final class ClusterSetup {
     return text.append("\n[app]\n").append(toml(app)).toString();
   }
 
-  private static String toml(Map<String, ?> values) {
+  static String toml(Map<String, ?> values) {
     return values.isEmpty() ? "" : TomlMapper.shared().writeValueAsString(values);
   }
 

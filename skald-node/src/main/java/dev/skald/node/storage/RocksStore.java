@@ -30,6 +30,7 @@ final class RocksStore implements Store {
   private final StorageThreads threads;
   private final Executor loop;
   private final Executor worker;
+  private final KeyFilter filter;
   private final LiveDatabase live;
   private final Checkpointer checkpointer;
   private final SnapshotExport.Source exportSource;
@@ -53,7 +54,7 @@ final class RocksStore implements Store {
     this.threads = threads;
     this.loop = loop;
     worker = threads.pool("store", 1);
-    KeyFilter filter = settings.newKeyFilter();
+    filter = settings.newKeyFilter();
     live = new LiveDatabase(folder, settings, filter);
     checkpointer = new Checkpointer(settings, threads.builders, filter);
     exportSource =
@@ -109,6 +110,25 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public void adopt(Export copy, Consumer<Boolean> done) {
+    worker.execute(
+        () -> {
+          try {
+            folder.stage(((SnapshotExport) copy).folder());
+          } catch (IOException e) {
+            LOG.warn("{} could not take its parent's files: {}", folder.path, e.toString());
+          }
+          copy.close();
+          boolean staged = folder.isStaged();
+          if (staged) {
+            persist(this::switchOver);
+            releaseParked();
+          }
+          report(() -> done.accept(staged));
+        });
+  }
+
+  @Override
   public void discard(Runnable done) {
     worker.execute(
         () -> {
@@ -128,6 +148,21 @@ final class RocksStore implements Store {
   @Override
   public @Nullable String trouble() {
     return trouble;
+  }
+
+  /** Closes the store and deletes its files. {@code done} runs on the store's own thread. */
+  void drop(Runnable done) {
+    worker.execute(
+        () -> {
+          live.stop();
+          settings.giveBack(filter);
+          try {
+            folder.delete();
+          } catch (IOException e) {
+            LOG.warn("{} could not be deleted: {}", folder.path, e.toString());
+          }
+          done.run();
+        });
   }
 
   void close() {
@@ -196,6 +231,11 @@ final class RocksStore implements Store {
     }
   }
 
+  private void switchOver() throws IOException, RocksDBException {
+    live.replace();
+    saved = live.position();
+  }
+
   private void releaseParked() {
     parked.forEach(loop::execute);
     parked.clear();
@@ -233,7 +273,7 @@ final class RocksStore implements Store {
             boolean installed = attempt(this::stage) || folder.isStaged();
             if (installed) {
               // There is no way back now. New contents that prove damaged show up as such.
-              persist(this::switchOver);
+              persist(RocksStore.this::switchOver);
               releaseParked();
             }
             files.end();
@@ -249,11 +289,6 @@ final class RocksStore implements Store {
     private void stage() throws IOException, RocksDBException {
       files.verify(settings);
       folder.stage(files.folder);
-    }
-
-    private void switchOver() throws IOException, RocksDBException {
-      live.replace();
-      saved = live.position();
     }
 
     private boolean attempt(Work work) {

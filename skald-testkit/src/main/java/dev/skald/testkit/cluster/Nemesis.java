@@ -2,6 +2,7 @@ package dev.skald.testkit.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.directory.Directory;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.testkit.storage.SimStorage;
 import java.util.ArrayList;
@@ -21,7 +22,9 @@ import java.util.function.Consumer;
  * a lost, old or damaged disk, and at most one has a wrong clock. All else may overlap freely.
  */
 public final class Nemesis {
+  private static final int MOST_NEW_SHARDS = 8;
   private static final long DAY_MILLIS = 86_400_000;
+  private static final int MOST_NEW_NODES = 4;
   private static final long DISK_WATCH_MILLIS = 50;
 
   private final Cluster cluster;
@@ -36,7 +39,10 @@ public final class Nemesis {
   private final Map<Node, SimStorage.Image> copies = new HashMap<>();
 
   /** Until when each node's wrong time may still be on its way to a peer. */
-  private final long[] clockWrongUntilMicros;
+  private final Map<Node, Long> clockWrongUntilMicros = new HashMap<>();
+
+  private final Reshaper reshaper;
+  private final boolean reshaping;
 
   private Runnable omen = () -> {};
   private boolean started;
@@ -54,7 +60,8 @@ public final class Nemesis {
     boolean alone = cluster.nodes().size() == 1;
     this.faults =
         faults.stream().filter(fault -> !alone || fault.survivableAlone()).sorted().toList();
-    clockWrongUntilMicros = new long[cluster.nodes().size()];
+    reshaper = new Reshaper(cluster);
+    reshaping = this.faults.stream().anyMatch(Fault::reshapes);
   }
 
   /** How often each fault has struck. */
@@ -73,6 +80,7 @@ public final class Nemesis {
     if (!faults.isEmpty()) {
       started = true;
       strikeLater(++round);
+      cluster.onChange(this::ambush);
       List.copyOf(badDisks).forEach(node -> watchDisk(node, round, true));
     }
   }
@@ -89,6 +97,7 @@ public final class Nemesis {
   public void heal() {
     started = false;
     round++;
+    cluster.onChange(shard -> {});
     cluster.trace().note(() -> "healing");
     List.copyOf(repairs).forEach(this::repair);
   }
@@ -105,9 +114,22 @@ public final class Nemesis {
         });
   }
 
+  /** A shard is most exposed in the milliseconds after it changes. */
+  private void ambush(ShardSpec shard) {
+    int ownRound = round;
+    if (random.nextInt(3) == 0) {
+      Node member = cluster.node(shard.nodes().get(random.nextInt(shard.nodes().size())));
+      time.afterMicros(random.nextLong(250L << random.nextInt(7)), () -> strike(ownRound, member));
+    }
+  }
+
   private void strike(int ownRound) {
+    strike(ownRound, anyNode());
+  }
+
+  private void strike(int ownRound, Node node) {
     Fault fault = faults.get(random.nextInt(faults.size()));
-    if (round == ownRound && inject(fault, anyNode())) {
+    if (round == ownRound && inject(fault, node)) {
       injected.merge(fault, 1, Integer::sum);
     }
   }
@@ -131,7 +153,66 @@ public final class Nemesis {
       case CLOCK_STEP -> stepClock(node);
       case FALSE_ALARM -> raiseAlarm(node);
       case BAD_SERVICES -> spoilServices();
+      case DIRECTORY_DOWN -> killDirectory();
+      case LONG_OUTAGE -> stayAway(node);
+      case NEW_NODE -> grow();
+      case DRAIN -> {
+        reshaper.tell(List.of("drain", "remove", "activate").get(random.nextInt(3)), node);
+        yield true;
+      }
+      case MOVE -> move();
+      case SPLIT -> split();
     };
+  }
+
+  private boolean killDirectory() {
+    List<Integer> holders = cluster.topology().shardOf(Directory.SHARD).nodes();
+    int spared = holders.get(random.nextInt(holders.size()));
+    return holders.stream()
+        .filter(index -> index != spared)
+        .allMatch(index -> stop(cluster.node(index), Node::crash));
+  }
+
+  private boolean stayAway(Node node) {
+    node.crash();
+    later(cluster.layout().growth().rebuildAfter().toMillis() + 2 * duration(), node::start);
+    return true;
+  }
+
+  private boolean grow() {
+    boolean room = cluster.nodes().size() < cluster.layout().nodes() + MOST_NEW_NODES;
+    if (room) {
+      reshaper.add();
+    }
+    return room;
+  }
+
+  /** Often aims the next fault, which may be another split, at the time that this one takes. */
+  private boolean split() {
+    List<ShardSpec> shards = cluster.topology().shards();
+    if (shards.size() >= cluster.layout().shards() + MOST_NEW_SHARDS) {
+      return false;
+    }
+    omen.run();
+    reshaper.split(shards.get(random.nextInt(shards.size())));
+    int ownRound = round;
+    while (random.nextInt(5) < 2) {
+      time.afterMicros(random.nextLong(4000L << random.nextInt(8)), () -> strike(ownRound));
+    }
+    return true;
+  }
+
+  /** A move is over in some tens of milliseconds, so the next fault is aimed at that time. */
+  private boolean move() {
+    if (!reshaper.misdirect()) {
+      grow();
+      return false;
+    }
+    int ownRound = round;
+    if (random.nextBoolean()) {
+      time.afterMicros(random.nextLong(250_000), () -> strike(ownRound));
+    }
+    return true;
   }
 
   private boolean spoilNetwork() {
@@ -301,7 +382,7 @@ public final class Nemesis {
 
   private boolean stepClock(Node node) {
     for (Node other : cluster.nodes()) {
-      if (arePeers(node, other) && clockWrongUntilMicros[other.index()] > time.micros()) {
+      if (arePeers(node, other) && clockWrongUntilMicros.getOrDefault(other, 0L) > time.micros()) {
         return false;
       }
     }
@@ -309,23 +390,24 @@ public final class Nemesis {
     long size = sizes[random.nextInt(sizes.length)];
     boolean alreadyWrong = node.clockError() != 0;
     node.setClockError(random.nextBoolean() ? size : -size);
-    clockWrongUntilMicros[node.index()] = Long.MAX_VALUE;
+    clockWrongUntilMicros.put(node, Long.MAX_VALUE);
     if (!alreadyWrong) {
       later(
           4 * duration(),
           () -> {
             node.setClockError(0);
-            clockWrongUntilMicros[node.index()] =
-                time.micros() + Network.LONGEST_DELAY_MILLIS * 1000;
+            clockWrongUntilMicros.put(node, time.micros() + Network.LONGEST_DELAY_MILLIS * 1000);
           });
     }
     return true;
   }
 
+  /** Where replicas move, any two nodes may come to share a shard. */
   private boolean arePeers(Node one, Node other) {
     return one.index() != other.index()
-        && cluster.topology().shardsOn(one.index()).stream()
-            .anyMatch(shard -> shard.nodes().contains(other.index()));
+        && (reshaping
+            || cluster.topology().shardsOn(one.index()).stream()
+                .anyMatch(shard -> shard.nodes().contains(other.index())));
   }
 
   /** Mostly one node, and in a large cluster sometimes up to half of them. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.core.host.Host;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Storage;
+import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ShardSpec;
@@ -41,7 +42,9 @@ public final class Node {
     this.index = index;
     this.random = random;
     disk = new SimStorage(cluster.time()::afterMicros, random.split());
-    disk.format(cluster.topology().shardsOn(index).stream().map(ShardSpec::id).toList());
+    if (index < cluster.layout().nodes()) {
+      disk.format(cluster.topology().shardsOn(index).stream().map(ShardSpec::id).toList());
+    }
   }
 
   public int index() {
@@ -66,8 +69,18 @@ public final class Node {
     return paused;
   }
 
+  /** Whether it says that it is healthy, and knows of all its replicas. */
   public boolean healthy() {
-    return host != null && !paused && host.healthy();
+    return host != null
+        && !paused
+        && host.healthy()
+        && host.atlas().topology().shardsOn(index).equals(cluster.topology().shardsOn(index));
+  }
+
+  /** Whether it knows that it has been removed from the cluster. */
+  public boolean removed() {
+    NodeSpec self = host == null ? null : host.atlas().node(index);
+    return self != null && self.state() == NodeSpec.State.REMOVED;
   }
 
   /** How many times the process has started. */
@@ -91,9 +104,10 @@ public final class Node {
     host =
         new Host(
             cluster.app(),
-            cluster.topology(),
+            cluster.newAtlas(),
             index,
             layout.settings(),
+            layout.growth(),
             storage,
             loops,
             Observer.NONE);

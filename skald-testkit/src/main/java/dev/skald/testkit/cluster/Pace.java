@@ -23,7 +23,13 @@ public final class Pace {
 
   private static final long NEVER = Long.MAX_VALUE;
   private static final List<String> LEVELS =
-      List.of("outboxBytes", "inboxBytes", "queuedRequests", "callsInFlight", "uncommittedBytes");
+      List.of(
+          "outboxBytes",
+          "inboxBytes",
+          "queuedRequests",
+          "callsInFlight",
+          "uncommittedBytes",
+          "sweeping");
 
   /**
    * What the shards' leaders say is left to do.
@@ -102,7 +108,7 @@ public final class Pace {
 
   private Outlook look() {
     Collection<ShardStatus> leaders = cluster.leaders().values();
-    boolean busy = leaders.size() < cluster.layout().shards();
+    boolean busy = leaders.size() < cluster.topology().shards().size();
     long entries = 0;
     long nextDue = NEVER;
     long nextWorkDue = NEVER;

@@ -1,0 +1,107 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.context.Environment;
+import dev.skald.core.port.Loop;
+import dev.skald.core.routing.Leaders;
+import dev.skald.core.routing.NodeSpec;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.wire.Input;
+import java.util.List;
+
+/** A node's line to the directory. It runs on the loop that the directory's shard would. */
+public final class Agent {
+  static final long HELLO_MILLIS = 1000;
+
+  /** Until the first answer, since a node with an empty disk is waiting for its map. */
+  private static final long FIRST_HELLO_MILLIS = 100;
+
+  /** What an agent needs from its node. */
+  public interface Owner {
+    /** The shards that the node leads, and that are not about to regroup. */
+    List<ShardSpec> led();
+
+    void carryOut(Order order);
+
+    /** The map has had its first answer from the directory, and a while to be saved. */
+    void informed();
+  }
+
+  private static final long INFORMED_MILLIS = 10_000;
+
+  private final Environment env;
+  private final Loop loop;
+  private final Owner owner;
+  private long version;
+  private int target;
+  private int unanswered;
+  private boolean everAnswered;
+  private boolean redirected;
+
+  public Agent(Environment env, Loop loop, Owner owner) {
+    this.env = env;
+    this.loop = loop;
+    this.owner = owner;
+    target = env.leaders().of(Directory.SHARD);
+  }
+
+  /** A cluster of one node has no use for a directory. */
+  public void start() {
+    if (holders().size() > 1) {
+      tick();
+    }
+  }
+
+  private void tick() {
+    loop.schedule(everAnswered || unanswered > 50 ? HELLO_MILLIS : FIRST_HELLO_MILLIS, this::tick);
+    if (unanswered++ > 0) {
+      List<Integer> holders = holders();
+      target = holders.get((holders.indexOf(target) + 1) % holders.size());
+    }
+    redirected = false;
+    hello(target);
+    if (unanswered > 3) {
+      // The directory may have left all the nodes that this one knew it on. Anyone can say where.
+      List<NodeSpec> all =
+          env.atlas().nodes().stream().filter(n -> n.state() != NodeSpec.State.REMOVED).toList();
+      if (!all.isEmpty()) {
+        hello(all.get(loop.random().nextInt(all.size())).id());
+      }
+    }
+  }
+
+  private void hello(int node) {
+    loop.send(node, new Hello(version, owner.led()).toFrame());
+  }
+
+  /** Answers a {@link Hello} that came to this node though it does not lead the directory. */
+  public void redirect(int node) {
+    int leader = env.leaders().of(Directory.SHARD);
+    int other = leader == env.node() ? Leaders.NOBODY : leader;
+    loop.send(
+        node, new Bulletin(other, 0, 0, env.atlas().about(Directory.SHARD), List.of()).toFrame());
+  }
+
+  public void receive(int node, Input frame) {
+    Bulletin bulletin = Bulletin.read(frame);
+    env.atlas().learn(bulletin.news());
+    if (bulletin.leader() == node) {
+      target = node;
+      unanswered = 0;
+      if (bulletin.after() <= version) {
+        version = Math.max(version, bulletin.upTo());
+      }
+      if (!everAnswered) {
+        everAnswered = true;
+        loop.schedule(INFORMED_MILLIS, owner::informed);
+      }
+      bulletin.orders().forEach(owner::carryOut);
+    } else if (bulletin.leader() != Leaders.NOBODY && !redirected) {
+      redirected = true;
+      hello(bulletin.leader());
+    }
+  }
+
+  private List<Integer> holders() {
+    return env.topology().shardOf(Directory.SHARD).nodes();
+  }
+}

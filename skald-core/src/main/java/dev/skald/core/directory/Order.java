@@ -1,0 +1,27 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.routing.Exchange;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.List;
+
+/**
+ * What the directory wants of a shard that is in {@code epoch}. It is only advice: the shard's own
+ * log decides, so a late or mistaken order can cost time but not data.
+ *
+ * @param nodes where the shard should be, the preferred leader first, or none if it should split
+ */
+public record Order(int shard, int epoch, List<Integer> nodes) {
+  static Order read(Input in) {
+    return new Order(in.i32(), in.varint(), Exchange.readList(in, Input::varint));
+  }
+
+  void writeTo(Output out) {
+    out.i32(shard).varint(epoch).varint(nodes.size());
+    nodes.forEach(out::varint);
+  }
+
+  public boolean splits() {
+    return nodes.isEmpty();
+  }
+}

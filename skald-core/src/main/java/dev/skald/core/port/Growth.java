@@ -1,0 +1,13 @@
+package dev.skald.core.port;
+
+import java.time.Duration;
+
+/**
+ * How a cluster follows its nodes.
+ *
+ * @param shardsPerNode shards are split while there are fewer than this for each node
+ * @param rebuildAfter how long a node must be silent before its replicas are rebuilt elsewhere
+ */
+public record Growth(int shardsPerNode, Duration rebuildAfter) {
+  public static final Duration DEFAULT_REBUILD_AFTER = Duration.ofMinutes(5);
+}

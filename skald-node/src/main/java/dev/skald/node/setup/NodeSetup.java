@@ -1,0 +1,89 @@
+package dev.skald.node.setup;
+
+import dev.skald.core.directory.Overview;
+import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.Endpoint;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.config.TextFiles;
+import dev.skald.node.security.Secrets;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Set;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/**
+ * Makes the folder of a node that joins a running cluster, with the settings and tokens of a node
+ * that is in it. Its disk starts empty. Mistakes throw {@link ConfigException}.
+ */
+public final class NodeSetup {
+  /** What belongs to one node alone. */
+  private static final Set<String> OWN = Set.of("data", "peer", "http", "nodes", "app");
+
+  private final Path root;
+  private final Authority authority;
+  private final NodeConfig model;
+  private final ObjectNode settings;
+
+  /** {@code root} is the cluster's folder, and {@code modelFile} a node's configuration. */
+  public NodeSetup(Path root, Path modelFile) throws IOException {
+    this.root = root;
+    authority = Authority.load(root.resolve(ClusterSetup.AUTHORITY));
+    model = NodeConfig.load(modelFile);
+    settings = (ObjectNode) TomlMapper.shared().readTree(TextFiles.read(modelFile));
+  }
+
+  /** The URL of a node that listens for clients at {@code endpoint}. */
+  public URI url(Endpoint endpoint) {
+    boolean plain = byProxy() || endpoint.loopback();
+    return URI.create((plain ? "http://" : "https://") + endpoint);
+  }
+
+  /** Writes the folder of the last of {@code nodes}, which are the directory's up to that one. */
+  public ClusterSetup.Node write(List<Overview.Node> nodes) throws IOException {
+    Overview.Node added = nodes.getLast();
+    Path file = root.resolve(added.name()).resolve(ClusterSetup.CONFIG);
+    String text = text(nodes);
+    NodeConfig config = NodeConfig.parse(text, file);
+    if (!Files.exists(file)) {
+      Files.createDirectories(root.resolve(added.name()));
+      Files.writeString(config.peer().authority(), TextFiles.read(model.peer().authority()));
+      try {
+        ClusterSetup.issue(authority, config);
+      } catch (GeneralSecurityException e) {
+        throw new ConfigException("Can't make a certificate for " + added.name() + ": " + e, e);
+      }
+      Secrets.write(config.http().clientTokens(), TextFiles.read(model.http().clientTokens()));
+      Secrets.write(config.http().adminTokens(), TextFiles.read(model.http().adminTokens()));
+      Secrets.write(file, text); // Last, so that a folder with this file is whole.
+    }
+    return new ClusterSetup.Node(added.name(), URI.create(added.http()), file, config.data());
+  }
+
+  private boolean byProxy() {
+    return settings.path("http").path("tlsByProxy").asBoolean(false);
+  }
+
+  private String text(List<Overview.Node> nodes) {
+    Overview.Node added = nodes.getLast();
+    ObjectNode top = settings.deepCopy().remove(OWN);
+    top.put("node", added.name()).put("founders", model.founders());
+    StringBuilder text = new StringBuilder(ClusterSetup.HEADING);
+    text.append(TomlMapper.shared().writeValueAsString(top));
+    if (added.http().startsWith("https:")) {
+      text.append("\n[http]\ntls = true\n");
+    } else if (byProxy()) {
+      text.append("\n[http]\ntlsByProxy = true\n");
+    }
+    for (Overview.Node node : nodes) {
+      text.append(
+          "\n[[nodes]]\nname = \"%s\"\npeer = \"%s\"\nhttp = \"%s\"\n"
+              .formatted(node.name(), node.peer(), node.http()));
+    }
+    return text.append("\n[app]\n").append(ClusterSetup.toml(model.app())).toString();
+  }
+}
