@@ -68,7 +68,10 @@ final class ClusterOptions {
       description = "With --hosts: serve plain HTTP, because a proxy in front provides TLS.")
   private boolean tlsByProxy;
 
-  @Option(names = "--shards", paramLabel = "N", description = "In all. Default: 4 for each node.")
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "In all. Default: 3 for each node. A loop should lead one.")
   private @Nullable Integer shards;
 
   @Option(
@@ -87,7 +90,7 @@ final class ClusterOptions {
   @Option(
       names = "--loops",
       paramLabel = "N",
-      description = "Each node's event loops. Default: one a core.")
+      description = "Each node's event loops. Default: three for every four cores.")
   private @Nullable String loops;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A top-level key of node.toml.")

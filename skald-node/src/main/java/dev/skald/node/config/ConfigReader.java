@@ -82,7 +82,9 @@ final class ConfigReader {
         founders,
         shards,
         path(root, "data", "data"),
-        root.has("loops") ? root.number("loops", 1, 256) : runtime.availableProcessors(),
+        root.has("loops")
+            ? root.number("loops", 1, 256)
+            : defaultLoops(runtime.availableProcessors()),
         root.size("memory", Math.min(runtime.maxMemory(), 4L << 30), "128MiB"),
         root.duration("retention", Settings.DEFAULT.retention(), "1s"),
         root.duration("handlerTimeout", Duration.ofSeconds(2), "100ms"),
@@ -220,5 +222,12 @@ final class ConfigReader {
       throw new ConfigException("\"" + text + "\" is not http://HOST:PORT or https://HOST:PORT");
     }
     return uri;
+  }
+
+  /**
+   * The log, checkpoints and the compiler need cores too, and a loop that waits for one delays all.
+   */
+  private static int defaultLoops(int cores) {
+    return cores - cores / 4;
   }
 }

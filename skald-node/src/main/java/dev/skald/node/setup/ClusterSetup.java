@@ -41,7 +41,7 @@ public final class ClusterSetup {
       # Never change cluster, founders, shards, or the names, order and number of [[nodes]].
       """;
 
-  private static final int SHARDS_A_NODE = 4;
+  private static final int SHARDS_A_NODE = 3;
 
   private final List<Endpoint> http = new ArrayList<>();
   private final Map<String, Object> settings = new TreeMap<>();
@@ -70,7 +70,7 @@ public final class ClusterSetup {
     return new ClusterSetup(hosts, basePort);
   }
 
-  /** How many to begin with. The default is four for each node. */
+  /** How many to begin with. The default is three for each node. */
   public ClusterSetup shards(int shards) {
     this.shards = shards;
     return this;
