@@ -19,6 +19,7 @@ import dev.skald.core.routing.JsonObject;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.MalformedException;
 import java.util.function.Consumer;
 
 /** The way in to a shard's sagas, for clients, objects' replies, calls' outcomes and timers. */
@@ -205,6 +206,9 @@ public final class SagaEngine {
       return;
     }
     int index = reply.key().branch();
+    if (index >= saga.branches.size()) {
+      throw new MalformedException("a reply names a step that " + reply.saga() + " never sent");
+    }
     switch (reply.kind()) {
       case APPLIED ->
           machine.applied(

@@ -25,6 +25,9 @@ final class BatchFormat {
 
   static final int DELETE = 2;
 
+  /** LZ4 needs at least a byte for this many. */
+  private static final int MOST_EXPANSION = 255;
+
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
@@ -60,7 +63,7 @@ final class BatchFormat {
   /** The length of a batch's changes. {@code in} is after its header. */
   static int changesLength(Input in) {
     int length = in.varint();
-    if (length >= Log.MAX_PAYLOAD) {
+    if (length >= Log.MAX_PAYLOAD || length > (long) MOST_EXPANSION * in.remaining()) {
       throw new MalformedException("a batch is too long");
     }
     return length;

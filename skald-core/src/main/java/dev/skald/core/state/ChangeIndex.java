@@ -145,7 +145,7 @@ final class ChangeIndex {
     for (long slot : slots) {
       if (slot != 0) {
         changes[count] = change(slot);
-        order[count] = prefix(changes[count]) << 24 | count;
+        order[count] = (prefix(changes[count]) << 24 | count) ^ Long.MIN_VALUE; // Unsigned.
         count++;
       }
     }

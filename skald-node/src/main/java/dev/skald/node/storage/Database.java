@@ -45,6 +45,7 @@ final class Database implements AutoCloseable {
   final ColumnFamilyHandle journal;
 
   Database(Path folder, RocksSettings settings, Mode mode) throws RocksDBException {
+    Manifest.requireReadable(folder);
     List<ColumnFamilyDescriptor> families =
         List.of(
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, settings.rows),

@@ -64,6 +64,21 @@ class RocksStoreTest extends StoreContract {
   }
 
   @Test
+  void aManifestThatWouldHangRocksDbIsDamage() throws IOException {
+    fill();
+    stop();
+    Path folder = data.resolve("stores/0");
+    Path manifest = folder.resolve(Files.readString(folder.resolve("CURRENT")).strip());
+    byte[] bytes = Files.readAllBytes(manifest);
+    int secondRecord = 7 + (bytes[4] & 0xFF);
+    bytes[secondRecord + 6] ^= 4;
+    Files.write(manifest, bytes);
+    restart();
+    assertThat(store.position()).isEqualTo(Position.NONE);
+    assertThat(data.resolve("stores/0.damaged")).isNotEmptyDirectory();
+  }
+
+  @Test
   void anInstallCutShortByACrashIsFinishedAtTheNextStart() throws IOException {
     fill();
     stop();

@@ -1,0 +1,39 @@
+package dev.skald.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** For {@code bin/fuzz}: bytes are malformed, or give a message that survives being sent on. */
+public final class MessageFuzz {
+  private MessageFuzz() {}
+
+  public static void fuzzerTestOneInput(byte[] bytes) {
+    check(bytes, Envelope::read, Envelope::writeTo);
+    check(bytes, Request::read, Request::writeTo);
+    check(bytes, Response::read, Response::writeTo);
+  }
+
+  private static <T> void check(
+      byte[] bytes, Function<Input, T> reader, BiConsumer<T, Output> writer) {
+    T message;
+    try {
+      message = reader.apply(new Input(bytes));
+    } catch (MalformedException expected) {
+      return;
+    }
+    Output first = new Output(64);
+    writer.accept(message, first);
+    Input again = new Input(first.toBytes());
+    Output second = new Output(64);
+    writer.accept(reader.apply(again), second);
+    assertThat(again.remaining()).isZero();
+    assertThat(second.toBytes()).isEqualTo(first.toBytes());
+  }
+}

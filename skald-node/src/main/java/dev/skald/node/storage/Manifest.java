@@ -1,0 +1,77 @@
+package dev.skald.node.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/**
+ * Checks the framing of RocksDB's list of files before RocksDB reads it. Its own reader loops for
+ * ever on some damaged record types, and takes a damaged length for the end of the list.
+ */
+final class Manifest {
+  private static final int BLOCK = 32 << 10;
+
+  /** Four bytes of checksum, which RocksDB checks, two of length, low first, and one of type. */
+  private static final int HEADER = 7;
+
+  private static final int UNWRITTEN = 0;
+  private static final int WHOLE = 1;
+  private static final int LAST_FRAGMENT = 4;
+
+  private Manifest() {}
+
+  /** Allows the unfinished end that a crash can leave. */
+  static void requireReadable(Path folder) throws RocksDBException {
+    endsCleanly(folder);
+  }
+
+  static void requireComplete(Path folder) throws RocksDBException {
+    if (!endsCleanly(folder)) {
+      throw failure(Status.Code.Corruption, "the manifest is missing or cut short");
+    }
+  }
+
+  private static boolean endsCleanly(Path folder) throws RocksDBException {
+    byte[] bytes = read(folder);
+    boolean clean = true;
+    int type = UNWRITTEN;
+    for (int block = 0; block < bytes.length; block += BLOCK) {
+      int end = Math.min(bytes.length, block + BLOCK);
+      int at = block;
+      while (end - at >= HEADER) {
+        type = bytes[at + 6] & 0xFF;
+        if (type > LAST_FRAGMENT) {
+          throw failure(Status.Code.Corruption, "the manifest has a bad record at byte " + at);
+        }
+        clean &= type != UNWRITTEN;
+        at += HEADER + (bytes[at + 4] & 0xFF) + ((bytes[at + 5] & 0xFF) << 8);
+      }
+      // Only a block that others follow ends in padding.
+      clean &= at == end || (at < end && end < bytes.length);
+    }
+    return clean && (type == WHOLE || type == LAST_FRAGMENT);
+  }
+
+  /** Gives nothing if there is no manifest, which RocksDB reports in its own words. */
+  private static byte[] read(Path folder) throws RocksDBException {
+    try {
+      String name = Files.readString(folder.resolve("CURRENT"), ISO_8859_1).strip();
+      return name.matches("MANIFEST-[0-9]{1,20}")
+          ? Files.readAllBytes(folder.resolve(name))
+          : new byte[0];
+    } catch (NoSuchFileException e) {
+      return new byte[0];
+    } catch (IOException e) {
+      throw failure(Status.Code.IOError, e.toString());
+    }
+  }
+
+  private static RocksDBException failure(Status.Code code, String message) {
+    return new RocksDBException(message, new Status(code, Status.SubCode.None, message));
+  }
+}
