@@ -56,11 +56,12 @@ final class ScheduleBook {
 
   /** Removes the schedule whose row has this key. */
   void remove(Key row) {
-    Timer timer = readTimer(row.from(Table.OWNER_AT));
+    Timer timer = readTimer(row.from(1));
     replace(timer, get(timer), null);
   }
 
   private static Timer readTimer(Input in) {
+    in.skip(Integer.BYTES);
     return new Timer(Address.read(in), in.i64(), in.string());
   }
 
@@ -68,8 +69,15 @@ final class ScheduleBook {
     return Key.of(Table.SCHEDULE.key(timer.object()).i64(timer.life()).string(timer.name()));
   }
 
+  /**
+   * Those due together sort by hash, as their rows do, so that a burst reads the store in order.
+   */
   private Key timerKey(Timer timer, Schedule schedule) {
     return Key.of(
-        timer.object().writeTo(timers.key(schedule.due())).i64(timer.life()).string(timer.name()));
+        timer
+            .object()
+            .writeTo(timers.key(schedule.due()).i32(timer.object().hash()))
+            .i64(timer.life())
+            .string(timer.name()));
   }
 }

@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
  * batches, so a row costs the garbage collector nothing.
  */
 final class ChangeIndex {
-  // A slot holds, from the top: in use, inserted here, the table, the slab and the change's
+  // A slot holds, from the top: in use, inserted here, deleted, the table, the slab and the
+  // change's
   // offset.
   private static final long USED = 1L << 63;
   private static final long INSERTED = 1L << 62;
+  private static final long DELETED = 1L << 61;
   private static final int TABLE_SHIFT = 48;
   private static final int SLAB_SHIFT = 24;
   private static final int GROUP = 64;
@@ -76,6 +78,7 @@ final class ChangeIndex {
         int keyAt = group[i * 4 + 1];
         int hash = group[i * 4 + 3];
         long slot = slabBits | (slab[keyAt] & 0xFFL) << TABLE_SHIFT | offset;
+        slot |= slab[offset] == BatchFormat.DELETE ? DELETED : 0;
         index(probe(hash, slab, keyAt, group[i * 4 + 2]), hash, slot, slab[offset]);
       }
     }
@@ -127,10 +130,10 @@ final class ChangeIndex {
     return slot == 0 ? null : change(slot);
   }
 
-  /** Visits the latest change of every key of a table, in no order. */
-  void forEach(int table, Consumer<Change> visitor) {
+  /** Visits the latest change of every key of a table that is not deleted, in no order. */
+  void forEachLive(int table, Consumer<Change> visitor) {
     for (long slot : slots) {
-      if (slot != 0 && (slot >>> TABLE_SHIFT & 0xFF) == table) {
+      if ((slot >>> TABLE_SHIFT & 0xFF) == table && (slot & (USED | DELETED)) == USED) {
         visitor.accept(change(slot));
       }
     }

@@ -146,11 +146,10 @@ public final class CommittedState {
   private static void collect(Generation generation, FirstKeys keys, Predicate<Key> hidden) {
     generation
         .index()
-        .forEach(
+        .forEachLive(
             keys.from().bytes()[0],
             change -> {
-              if (change.valueLength() >= 0
-                  && keys.wants(change.slab(), change.keyAt(), change.keyLength())) {
+              if (keys.wants(change.slab(), change.keyAt(), change.keyLength())) {
                 Key key = change.key();
                 if (!hidden.test(key)) {
                   keys.offer(key);

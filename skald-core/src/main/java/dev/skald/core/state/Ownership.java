@@ -22,6 +22,8 @@ final class Ownership {
     EXPIRING_PREFIX,
     /** An address follows a due time. */
     TIMER,
+    /** It follows a due time. */
+    HASHED_TIMER,
     /** The value starts with an address. */
     VALUE,
     /** The table stays with the shard that holds hash 0. */
@@ -61,7 +63,8 @@ final class Ownership {
           TROUBLE,
           QUARANTINE ->
           Clue.PREFIX;
-      case SCHEDULE_TIMER, SAGA_TIMER, PARKED_TIMER, PURGE -> Clue.TIMER;
+      case SCHEDULE_TIMER -> Clue.HASHED_TIMER;
+      case SAGA_TIMER, PARKED_TIMER, PURGE -> Clue.TIMER;
       case CALL -> Clue.VALUE;
       case DIRECTORY -> Clue.FIRST_SHARD;
     };
@@ -73,6 +76,7 @@ final class Ownership {
       case NONE -> false;
       case PREFIX, EXPIRING_PREFIX -> !shard.holds(key.from(1).i32());
       case TIMER -> !shard.holds(Address.read(key.from(1 + Long.BYTES)).hash());
+      case HASHED_TIMER -> !shard.holds(key.from(1 + Long.BYTES).i32());
       case VALUE -> {
         Input value = committed.get(key);
         yield value != null && !shard.holds(Address.read(value).hash());
@@ -96,7 +100,8 @@ final class Ownership {
             stretches.add(new Stretch(Key.of(table.key().i32(shard.end())), start.endOfPrefix()));
           }
         }
-        case TIMER, VALUE, FIRST_SHARD -> stretches.add(new Stretch(start, start.endOfPrefix()));
+        case TIMER, HASHED_TIMER, VALUE, FIRST_SHARD ->
+            stretches.add(new Stretch(start, start.endOfPrefix()));
       }
     }
     return stretches;
