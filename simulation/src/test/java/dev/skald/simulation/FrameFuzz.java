@@ -1,5 +1,6 @@
 package dev.skald.simulation;
 
+import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.routing.Frames;
@@ -52,7 +53,7 @@ public final class FrameFuzz {
         });
     try {
       shop(world);
-    } catch (MalformedException | IllegalStateException | Violation halted) {
+    } catch (MalformedException | BadJsonException | IllegalStateException | Violation halted) {
       // A check has caught the lie: the node's own, Raft's or the simulated provider's.
     }
   }

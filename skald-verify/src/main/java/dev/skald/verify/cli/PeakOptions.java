@@ -22,6 +22,15 @@ final class PeakOptions {
   @Option(names = "--even-items", description = "No item is more popular than another.")
   private boolean evenItems;
 
+  @Option(names = "--wallet-only", description = "The share that needs no card (default: 0).")
+  private double walletOnly;
+
+  @Option(
+      names = "--flat-out",
+      paramLabel = "N",
+      description = "Keeps N checkouts under way, in place of --rate.")
+  private int width;
+
   @Option(names = "--supplied", description = "An earlier client of the run has stocked the shop.")
   private boolean supplied;
 
@@ -42,11 +51,15 @@ final class PeakOptions {
       throw new IllegalArgumentException(
           "--customers and --items must be above 0, and --events and --reminders not below");
     }
+    if (!(walletOnly >= 0 && walletOnly <= 1) || width < 0) {
+      throw new IllegalArgumentException("--wallet-only is from 0 to 1, and --flat-out from 1");
+    }
     if ((reminders > 0) != (due > 0)) {
       throw new IllegalArgumentException("--reminders and --due go together");
     }
     boolean resized = customers != Checkouts.CUSTOMERS || items != Checkouts.ITEMS;
-    if (!checkoutsOnly && (resized || evenItems || supplied || events > 0 || reminders > 0)) {
+    boolean reshaped = evenItems || walletOnly > 0 || width > 0;
+    if (!checkoutsOnly && (resized || reshaped || supplied || events > 0 || reminders > 0)) {
       throw new IllegalArgumentException("The mixed load's shape is fixed: add --checkouts-only");
     }
   }
@@ -57,11 +70,16 @@ final class PeakOptions {
       Jobs.supply(engine, customers, items);
     }
     Jobs.callEach(engine, Calls.Kind.REMIND, 0, reminders, due * 1000);
-    engine.atRate(
-        rate,
+    Checkouts mix =
         evenItems
             ? new Checkouts(Keys.skewed(customers, 0.5), Keys.even(0, items))
-            : Checkouts.standard(customers, items));
+            : Checkouts.standard(customers, items);
+    mix.walletOnly(walletOnly);
+    if (width > 0) {
+      engine.flatOut(width, mix.alwaysAwaited());
+    } else {
+      engine.atRate(rate, mix);
+    }
     if (events > 0) {
       Keys viewers = Keys.skewed(Checkouts.CUSTOMERS, 0.8);
       engine.atRate(events / EVENT_BATCH, Jobs.events("events", viewers, EVENT_BATCH, 0.1));
