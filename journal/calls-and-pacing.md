@@ -17,15 +17,18 @@ cost a charge and a refund.
 
 The median alone failed the first long outage. After 13 s with no quorum it was zero, so recovery began at the floor
 of 10 calls a second for each shard, sagas waited up to 27 s, and 447 missed their deadline at only 500 checkouts a
-second. The estimate now falls by at most 2% a second. It is stored with the shard, so a new leader has it.
+second. We first let the estimate fall by at most 2% a second. It is stored with the shard, so a new leader has it.
 
-It then failed twice more:
+It then failed three more times:
 
 - 300,000 sagas started against a slow provider counted as normal demand, so after the kill the provider saw 9.1 times
   its real rate. A second now counts for the lesser of the calls added and the calls settled.
 - That made the estimate feed on its own throttle. With a fault 4 s into the load, and more every 12 s, it could rise
   only by 1.35 times in 5 s, and 40% of checkouts were refused. So there are now two rules. In calm, normal is the median
   of three seconds. In recovery, it rises only to demand that has lasted five seconds on end.
+- The slow fall remembered an honest fourfold burst 50 s later, and clients' retries passed for lasting demand: the
+  provider saw 3.3 times normal. It also kept idle shards writing, which failed 28 seeds in 100,000. The estimate now
+  holds during a recovery and otherwise follows demand down at once, and demand behind an old backlog does not count.
 
 Pacing first started on any change of leader. A restarted node taking its shards back is one, and a fourfold burst just
 after that waited 7 s. It now needs a wait of 200 ms as well, on a channel or before the takeover, which also confines it

@@ -93,7 +93,7 @@ public final class Calls {
 
     for (ServiceQueue queue : queues.values()) {
 
-      queue.pacer.refill(context.loop.millis());
+      queue.pacer.refill(context.loop.millis(), queue.waitMillis());
       for (DueQueue from; context.hasRoom() && (from = queue.next()) != null; ) {
         mark(queue, from, listener);
       }

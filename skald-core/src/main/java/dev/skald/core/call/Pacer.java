@@ -1,5 +1,6 @@
 package dev.skald.core.call;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -11,13 +12,18 @@ final class Pacer {
   private static final double RECOVERY_FACTOR = 1.35;
 
   private static final double LOWEST_RECOVERY_RATE = 10;
-  private static final long RECOVERY_MILLIS = 5000;
+  private static final long RECOVERY_MILLIS = 3000;
   private static final double BURST_SECONDS = 0.05;
 
+  /** A recovery goes on while the oldest new call has waited this long. */
+  private static final long BACKLOG_MILLIS = 250;
+
   /**
-   * The most that the normal rate falls in a second, so that an outage does not pass for normal.
+   * Behind an older backlog, demand is swollen by clients' retries, until the recovery is old too.
    */
-  private static final double DECAY = 0.98;
+  private static final long YOUNG_BACKLOG_MILLIS = 7000;
+
+  private static final int OLD_RECOVERY_SECONDS = 45;
 
   /** Retries that fail may use this share of the normal rate, plus a trickle. */
   private static final double RETRY_SHARE = 0.2;
@@ -26,7 +32,12 @@ final class Pacer {
 
   private final double limit;
 
-  /** For each of the last three seconds, the lesser of the calls added and the calls settled. */
+  /**
+   * For each of the last three seconds: the calls added, and the lesser of those and the calls
+   * settled.
+   */
+  private final int[] added = new int[3];
+
   private final int[] served = new int[3];
 
   /** The calls added in each of the last seconds of this recovery. */
@@ -37,7 +48,8 @@ final class Pacer {
   private int asked;
   private int succeeded;
   private int failed;
-  private double normal;
+  private int normal;
+  private int recoverySeconds;
 
   private double recoveryRate;
   private long recoveryEnd;
@@ -49,13 +61,14 @@ final class Pacer {
   Pacer(double limit, int normal, long now) {
     this.limit = limit;
     this.normal = normal;
+    Arrays.fill(added, normal);
 
     refilledAt = now;
     secondEnd = now + 1000;
   }
 
   int normal() {
-    return (int) normal;
+    return normal;
   }
 
   boolean recovering() {
@@ -71,33 +84,42 @@ final class Pacer {
     recoveryEnd = now + RECOVERY_MILLIS;
   }
 
-  void refill(long now) {
+  /** {@code backlogMillis} is how long the oldest new call has waited. */
+  void refill(long now, long backlogMillis) {
     double seconds = (now - refilledAt) / 1000.0;
     refilledAt = now;
     if (now >= secondEnd) {
-      endSecond(now);
+      endSecond(now, backlogMillis);
     }
     double rate = rate();
     tokens = Math.min(tokens + seconds * rate, 1 + BURST_SECONDS * rate);
     retryTokens = Math.min(retryTokens + seconds * retryRate(), retryRate());
   }
 
-  private void endSecond(long now) {
+  private void endSecond(long now, long backlogMillis) {
     secondEnd = now + 1000;
     second++;
-    served[second % served.length] = recovering() ? 0 : Math.min(asked, succeeded);
+    served[second % served.length] = recovering() ? normal : Math.min(asked, succeeded);
+    added[second % added.length] = recovering() ? normal : asked;
     wanted[second % wanted.length] = recovering() ? asked : 0;
-    // In calm, a backlog that builds is not normal, and nor is one odd second. In recovery, what is
-    // served is our own doing, and only demand that outlasts the burst after a stall is real.
-    int usual = IntStream.of(served).sorted().toArray()[1];
-    int lasting = IntStream.of(wanted).min().orElseThrow();
-    normal = Math.max(Math.max(usual, lasting), DECAY * normal);
+    recoverySeconds = recovering() ? recoverySeconds + 1 : 0;
+    if (!recovering()) {
+      // It rises with what is served and falls with demand, so a slow service changes nothing.
+      normal = Math.max(median(served), Math.min(normal, median(added)));
+    } else if (backlogMillis < YOUNG_BACKLOG_MILLIS || recoverySeconds > OLD_RECOVERY_SECONDS) {
+      // What is served is our own doing. Only demand that outlasts the burst after a stall is real.
+      normal = Math.max(normal, IntStream.of(wanted).min().orElseThrow());
+    }
     if (failed >= 5 && failed > succeeded / 3) {
       trouble(now);
     }
-    recoveryRate =
-        recovering() && now < recoveryEnd ? Math.max(recoveryRate, RECOVERY_FACTOR * normal) : 0;
+    boolean goesOn = recovering() && (now < recoveryEnd || backlogMillis > BACKLOG_MILLIS);
+    recoveryRate = goesOn ? Math.max(recoveryRate, RECOVERY_FACTOR * normal) : 0;
     asked = succeeded = failed = 0;
+  }
+
+  private static int median(int[] three) {
+    return IntStream.of(three).sorted().toArray()[1];
   }
 
   /** Calls a second, or 0 for no limit. */
@@ -110,13 +132,13 @@ final class Pacer {
   }
 
   /** Whether a call that is due may go now. If so, it is counted. */
-  boolean take(boolean retry, long now) {
+  boolean take(boolean retry) {
     if (retry && retryTokens < 1) {
       return false;
     }
     if (rate() > 0) {
       if (tokens < 1) {
-        recoveryEnd = Math.max(recoveryEnd, now + 500);
+
         return false;
       }
       tokens--;

@@ -134,7 +134,7 @@ final class ServiceQueue implements Row {
       DueQueue queue = queues[turn];
       if ((queue != fresh || unsettled < maxInFlight + maxInFlight / 4 + 8)
           && queue.firstDue(context.passed()) != null
-          && pacer.take(queue == marked, context.loop.millis())) {
+          && pacer.take(queue == marked)) {
         return queue;
       }
     }

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class PacerTest {
   private long now;
+  private long backlogMillis = 1000;
 
   /** Runs one second in which {@code demand} new calls come and up to {@code wanted} try to go. */
   private int second(Pacer pacer, int demand, int wanted, boolean retries) {
@@ -16,8 +17,8 @@ class PacerTest {
       for (int i = 0; i < demand / 100; i++) {
         pacer.asked();
       }
-      pacer.refill(now);
-      while (made < wanted * (step + 1) / 100 && pacer.take(retries, now)) {
+      pacer.refill(now, backlogMillis);
+      while (made < wanted * (step + 1) / 100 && pacer.take(retries)) {
         made++;
         if (!retries) {
           pacer.ended(false, true);
@@ -39,7 +40,7 @@ class PacerTest {
     for (int i = 0; i < 20; i++) {
       assertThat(second(pacer, i == 1 ? 3000 : 1000, 100_000, false)).isBetween(1300, 1450);
     }
-    second(pacer, 1000, 1000, false);
+    backlogMillis = 0;
     second(pacer, 1000, 1000, false);
     assertThat(pacer.recovering()).isFalse();
   }
@@ -60,6 +61,7 @@ class PacerTest {
   @Test
   void anOutageDoesNotPassForTheNormalRate() {
     Pacer pacer = new Pacer(0, 1000, now);
+    pacer.trouble(now);
     for (int i = 0; i < 12; i++) {
       second(pacer, 0, 0, false);
     }
@@ -85,5 +87,18 @@ class PacerTest {
       second(pacer, 1000, 100_000, false);
     }
     assertThat(second(pacer, 1000, 100_000, false)).isBetween(1300, 1450);
+  }
+
+  @Test
+  void neitherAnEarlierBurstNorRetriesBehindAnOldBacklogRaiseIt() {
+    Pacer pacer = new Pacer(0, 1000, now);
+    for (int i = 0; i < 8; i++) {
+      second(pacer, i < 4 ? 4000 : 1000, 4000, false);
+    }
+    pacer.trouble(now);
+    backlogMillis = 10_000;
+    for (int i = 0; i < 30; i++) {
+      assertThat(second(pacer, 5000, 100_000, false)).isBetween(1300, 1450);
+    }
   }
 }
