@@ -26,5 +26,14 @@ public sealed interface Recurrence {
   }
 
   /** See {@link #cron}. */
-  record Cron(String expression, ZoneId zone) implements Recurrence {}
+  record Cron(String expression, ZoneId zone) implements Recurrence {
+    private static final int MAX_LENGTH = 256;
+
+    public Cron {
+      if (expression.length() > MAX_LENGTH) {
+        throw new IllegalArgumentException(
+            "A cron expression may have up to " + MAX_LENGTH + " characters");
+      }
+    }
+  }
 }

@@ -1,6 +1,7 @@
 package dev.skald.api;
 
 import java.time.Duration;
+import java.util.Objects;
 
 /** Fails an attempt at an {@link Action} without settling it, and says how long to wait. */
 public final class RetryLater extends RuntimeException {
@@ -10,7 +11,7 @@ public final class RetryLater extends RuntimeException {
   /** The next attempt comes after {@code delay}, or after the usual back-off if that is longer. */
   public RetryLater(String reason, Duration delay) {
     super(reason, null, false, false);
-    this.delay = delay;
+    this.delay = Objects.requireNonNull(delay, "delay");
   }
 
   public Duration delay() {

@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
+import dev.skald.api.Keyed;
 import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
@@ -29,7 +30,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +53,24 @@ public class SkaldTest {
           LockSupport.park();
         }
         return new Counter(counter.count + amount);
+      }
+    }
+
+    /** Reads for ever, unless the runtime stops it. */
+    @Exposed
+    public record Pry() implements Event<Counter> {
+      static final CompletableFuture<RuntimeException> STOPPED = new CompletableFuture<>();
+
+      @Override
+      public Counter apply(Counter counter, Turn<Counter> turn) {
+        try {
+          while (!STOPPED.isDone()) {
+            turn.page(new Keyed<>("notes", String.class), "", 1);
+          }
+        } catch (RuntimeException e) {
+          STOPPED.complete(e);
+        }
+        return counter;
       }
     }
 
@@ -145,6 +166,18 @@ public class SkaldTest {
     assertThat(add(node, "other", 1)).isEqualTo(200);
     assertThat(get(node, "/v1/admin/node").at("/stats/abandonedThreads").intValue()).isEqualTo(1);
     assertThat(get(node, "/v1/admin/stalled").at("/stalled/0/key").asString()).isEqualTo("stuck");
+  }
+
+  @Test
+  void anAbandonedHandlerCanNoLongerTouchItsShard() throws Exception {
+    Skald node = start(ClusterSetup.onLoopback(1, TestLoops.freePorts())).getFirst();
+    try {
+      assertThat(send(node, "POST", "/v1/objects/counter/spy/pry", "").statusCode()).isEqualTo(503);
+      assertThat(Counter.Pry.STOPPED.get(2, TimeUnit.MINUTES)).hasMessageContaining("given up");
+    } finally {
+      Counter.Pry.STOPPED.cancel(false);
+    }
+    assertThat(add(node, "other", 1)).isEqualTo(200);
   }
 
   @Test

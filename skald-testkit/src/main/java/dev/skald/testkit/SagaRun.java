@@ -60,14 +60,20 @@ public final class SagaRun<O> {
         .map(why -> why.isString() ? why.asString() : why.toString());
   }
 
-  /** Sends the signal that a step of that name waits for. */
-  public void signal(String name, Object value) {
-    caller.expectSuccess(Request.of(Request.Op.SIGNAL, type, id).with(name, Json.write(value), 0));
+  /**
+   * Sends the signal that a step of that name waits for. Returns false if it is too late, because
+   * the saga is being undone or has had another value.
+   */
+  public boolean signal(String name, Object value) {
+    return wasInTime(Request.of(Request.Op.SIGNAL, type, id).with(name, Json.write(value), 0));
   }
 
   /** Undoes the saga. Returns false if it is too late, because it will complete. */
   public boolean cancel() {
-    Request request = Request.of(Request.Op.CANCEL, type, id);
+    return wasInTime(Request.of(Request.Op.CANCEL, type, id));
+  }
+
+  private boolean wasInTime(Request request) {
     Response response = caller.ask(request);
     if (response.status() >= 300 && response.status() != 409) {
       throw Caller.failure(request, response);

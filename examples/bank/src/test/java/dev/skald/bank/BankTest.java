@@ -69,6 +69,9 @@ class BankTest {
 
     assertThat(wire.await()).isEqualTo(COMPENSATED);
     assertThat(wire.reason()).isEqualTo("not approved");
+    sim.restart();
+    assertThat(wire.signal("approval", new Wire.Approval(false))).as("a repeat").isTrue();
+    assertThat(wire.signal("approval", new Wire.Approval(true))).as("another value").isFalse();
     assertThat(clearing.paid).isZero();
     assertAtRest("ann", 1000);
   }
@@ -150,8 +153,11 @@ class BankTest {
             faulty.start(Transfer.SAGA, "out" + i, new Transfer("ann", "bob", 200));
             faulty.start(Transfer.SAGA, "back" + i, new Transfer("bob", "ann", 150));
             SagaRun<String> wire = faulty.start(Wire.SAGA, "w" + i, new Wire("cy", "SE1", 50));
-            wire.signal("approval", new Wire.Approval(true));
-            if (faulty.random().nextBoolean()) {
+            boolean granted = faulty.random().nextInt(3) > 0;
+            assertThat(wire.signal("approval", new Wire.Approval(granted))).isTrue();
+            if (!granted) {
+              assertThat(wire.await()).isEqualTo(COMPENSATED);
+            } else if (faulty.random().nextBoolean()) {
               wire.cancel(); // It may or may not come before the point of no return.
             }
           }

@@ -76,7 +76,8 @@ public record Call(
 
   @Override
   public int weight() {
-    return body.length + result.length + (replyTo == null ? 0 : replyTo.body().length);
+    int callback = replyTo == null ? 0 : replyTo.object().size() + replyTo.body().length;
+    return owner.size() + body.length + result.length + callback;
   }
 
   /** What the service sees, on every attempt and from any node. */

@@ -16,6 +16,7 @@ import dev.skald.core.model.ServiceModel;
 import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
@@ -84,11 +85,15 @@ final class Flight implements Attempt {
     if (context.loop.millis() - markedAt > Retry.DEFAULT.timeout().toMillis()) {
       throw new Failure(503, "the node was held up before it could make the call");
     }
-    return requireNonNull(
-        call.purpose() == Call.Purpose.UNDO
-            ? ((ExternalStep<Object, Object>) action)
-                .undo(service, model.resultCodec().fromStore(call.result()), this)
-            : action.run(service, this));
+    try {
+      return requireNonNull(
+          call.purpose() == Call.Purpose.UNDO
+              ? ((ExternalStep<Object, Object>) action)
+                  .undo(service, model.resultCodec().fromStore(call.result()), this)
+              : action.run(service, this));
+    } catch (RetryLater later) {
+      return CompletableFuture.failedFuture(later);
+    }
   }
 
   static ActionModel actionOf(Context context, String service, Call call) throws Failure {
@@ -136,7 +141,7 @@ final class Flight implements Attempt {
     return new Ending(
         null,
         cause instanceof Refusal && call.mayBeRefused(),
-        Failure.shorten(ours ? cause.getMessage() : cause.toString()),
+        ours ? Failure.shorten(cause.getMessage()) : Failure.describe(cause),
         Math.min(waitMillis, Integer.MAX_VALUE));
   }
 

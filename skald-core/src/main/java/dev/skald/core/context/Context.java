@@ -139,7 +139,11 @@ public final class Context {
 
   /** Whether the open batch should be sealed as soon as it can be. */
   public boolean pressing() {
-    return awaited || rows.weight() >= BATCH_BYTES;
+    return awaited || batchIsFull();
+  }
+
+  public boolean batchIsFull() {
+    return rows.weight() >= BATCH_BYTES;
   }
 
   public boolean batchIsEmpty() {
@@ -165,7 +169,7 @@ public final class Context {
       sliceRanOut = true;
       return false;
     }
-    return rows.weight() < BATCH_BYTES;
+    return !batchIsFull();
   }
 
   /** Whether any work in this round stopped for want of time. */

@@ -26,6 +26,15 @@ public final class Failure extends Exception {
         : reason.length() <= MAX_REASON ? reason : reason.substring(0, MAX_REASON) + "...";
   }
 
+  /** Describes the application's exception, whose own methods may throw too. */
+  public static String describe(Throwable thrown) {
+    try {
+      return shorten(thrown.toString());
+    } catch (RuntimeException | StackOverflowError another) {
+      return thrown.getClass().getName();
+    }
+  }
+
   /** A refusal's or a failure's reason, as it is stored. */
   public static byte[] reasonOf(Exception no) {
     return shorten(no.getMessage()).getBytes(UTF_8);

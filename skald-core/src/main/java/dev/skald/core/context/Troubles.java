@@ -58,6 +58,11 @@ public final class Troubles {
           .bytes(work);
     }
 
+    @Override
+    public int weight() {
+      return owner.size() + name.length() + reason.length() + work.length;
+    }
+
     public JsonObject describe() {
       return new JsonObject()
           .text("type", owner.type())

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,8 @@ public final class UserCode {
   private final Counters counters;
   private final Set<Address> quarantined = new HashSet<>();
   private final Map<Address, Long> restsUntil = new HashMap<>();
+  private final Object shardInUse = new Object();
+  private volatile boolean closed;
   private @Nullable Address running;
   private long lastReturn;
   private long quietUntil;
@@ -71,12 +74,9 @@ public final class UserCode {
       counters.add(Counters.Count.HANDLER_FAILURES, 1);
       if (began - quietUntil >= 0) {
         quietUntil = began + SECOND_NANOS;
-        LOG.warn(
-            "The application's code failed for an instance of {}. Nothing was changed.",
-            owner.type(),
-            thrown);
+        warn(owner, thrown);
       }
-      throw new Failure(500, thrown.toString());
+      throw new Failure(500, Failure.describe(thrown));
     } finally {
       loop.exitUserCode();
       running = null;
@@ -84,6 +84,27 @@ public final class UserCode {
       if (lastReturn - began > SLOW_NANOS) {
         noteSlow(owner, lastReturn - began);
       }
+    }
+  }
+
+  /**
+   * Touches the shard from inside {@link #run}. The watchdog may abandon the thread at any moment
+   * there, and it must not then go on reading beside its successor.
+   */
+  public <T extends @Nullable Object> T useShard(Supplier<T> use) {
+    synchronized (shardInUse) {
+      if (closed) {
+        throw new IllegalStateException("The turn is over: it took too long, and was given up");
+      }
+      return use.get();
+    }
+  }
+
+  /** Waits for any {@link #useShard} on an abandoned thread to end, and fails all later ones. */
+  public void close() {
+    closed = true;
+    synchronized (shardInUse) {
+      running = null;
     }
   }
 
@@ -106,7 +127,7 @@ public final class UserCode {
         () -> {
           try {
             T value = codec.fromClient(body);
-            byte[] json = codec.write(value);
+            byte[] json = codec.toStore(value);
             if (json.length > limit) {
               throw new Failure(413, "the body may have up to " + limit + " bytes");
             }
@@ -115,6 +136,15 @@ public final class UserCode {
             throw new Failure(400, String.valueOf(bad.getMessage()));
           }
         });
+  }
+
+  private static void warn(Address owner, Throwable thrown) {
+    String text = "The application's code failed for an instance of {}. Nothing was changed.";
+    try {
+      LOG.warn(text, owner.type(), thrown);
+    } catch (RuntimeException | StackOverflowError unprintable) {
+      LOG.warn(text, owner.type());
+    }
   }
 
   /** One slow turn may be a pause of the whole process, so only a second one earns a rest. */

@@ -11,12 +11,14 @@ import tools.jackson.databind.ObjectWriter;
  */
 public final class Codec<T> {
   private final boolean isVoid;
+  private final boolean plain;
   private final ObjectReader client;
   private final ObjectReader store;
   private final ObjectWriter writer;
 
   private Codec(JavaType type, @Nullable Object initial) {
     isVoid = type.hasRawClass(Void.class);
+    plain = PlainTypes.isPlain(type);
     client = Mappers.CLIENT.readerFor(type);
     ObjectReader stored = Mappers.STORE.readerFor(type);
     store = initial == null ? stored : stored.withAttribute(RecordReader.INITIAL, initial);
@@ -54,6 +56,23 @@ public final class Codec<T> {
    */
   public T fromStore(byte[] json) {
     return Json.read(store, json);
+  }
+
+  /**
+   * Writes a value that {@link #fromStore} will be asked for. One that it could not read, such as a
+   * map with a huge key, fails now, while nothing depends on it.
+   */
+  public byte[] toStore(@Nullable T value) {
+    byte[] json = write(value);
+    if (!plain) {
+      try {
+        fromStore(json);
+      } catch (BadJsonException unreadable) {
+        throw new BadJsonException(
+            "The value could not be read back once stored. " + unreadable.getMessage());
+      }
+    }
+    return json;
   }
 
   public byte[] write(@Nullable T value) {

@@ -14,6 +14,12 @@ import tools.jackson.databind.type.TypeFactory;
  * {@code {}}, and every failure is a {@link BadJsonException}.
  */
 public final class Json {
+  /**
+   * The most bytes in a field's name or a map's key. Jackson remembers thousands of the names that
+   * it has parsed, so longer ones would let clients fill the heap.
+   */
+  public static final int MAX_NAME = 1024;
+
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
   private static final ObjectWriter WRITER = Mappers.STORE.writer();
   private static final ObjectReader TREES = Mappers.TREE.readerFor(JsonNode.class);

@@ -35,7 +35,7 @@ final class Mappers {
 
   /** For clients' bodies: nothing is guessed. */
   static final JsonMapper CLIENT =
-      builder(MAX_CLIENT_DEPTH)
+      builder(MAX_CLIENT_DEPTH, Json.MAX_NAME)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
@@ -52,14 +52,14 @@ final class Mappers {
 
   /** For what Skald writes and reads back. */
   static final JsonMapper STORE =
-      builder(MAX_DEPTH)
+      builder(MAX_DEPTH, Json.MAX_NAME)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .addModule(records(false))
           .build();
 
   /** For JSON that is passed on: a fraction keeps its digits. */
   static final JsonMapper TREE =
-      builder(MAX_DEPTH)
+      builder(MAX_DEPTH, StreamReadConstraints.DEFAULT_MAX_NAME_LEN)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
@@ -67,16 +67,21 @@ final class Mappers {
 
   /** For other systems' answers. */
   static final JsonMapper LENIENT =
-      builder(MAX_DEPTH).disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+      builder(MAX_DEPTH, StreamReadConstraints.DEFAULT_MAX_NAME_LEN)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .build();
 
   private Mappers() {}
 
-  private static JsonMapper.Builder builder(int maxDepth) {
+  private static JsonMapper.Builder builder(int maxDepth, int maxName) {
     JsonFactory factory =
         JsonFactory.builder()
             .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .streamReadConstraints(
-                StreamReadConstraints.builder().maxNestingDepth(maxDepth).build())
+                StreamReadConstraints.builder()
+                    .maxNestingDepth(maxDepth)
+                    .maxNameLength(maxName)
+                    .build())
             .build();
     return JsonMapper.builder(factory)
         .accessorNaming(new ComponentsOnly())

@@ -106,8 +106,13 @@ final class Dispatcher implements Calls.Listener {
   }
 
   private Response retry(Address address) {
-    List<Troubles.Trouble> troubles = context.troubles.of(address, MAX_PAGE);
-    for (Troubles.Trouble trouble : troubles) {
+    int retried = 0;
+    for (Troubles.Trouble trouble : context.troubles.of(address, MAX_PAGE)) {
+      if (context.batchIsFull()) {
+        // Each retry rewrites its work's row. The rest come round again by themselves.
+        break;
+      }
+      retried++;
       switch (trouble.kind()) {
         case HANDLER -> context.user.lift(address);
         case SCHEDULE -> objects.retrySchedule(trouble);
@@ -116,7 +121,7 @@ final class Dispatcher implements Calls.Listener {
         case SAGA -> sagas.retry(address);
       }
     }
-    return Response.ok(new JsonObject().number("retried", troubles.size()).toBytes());
+    return Response.ok(new JsonObject().number("retried", retried).toBytes());
   }
 
   private Response list(

@@ -224,6 +224,7 @@ public final class Leader {
    * Ends the leadership. Callers whose requests may have run are told that the outcome is unknown.
    */
   public void close(int nextLeader) {
+    context.user.close();
     starts.close(nextLeader);
     others.close(nextLeader);
   }

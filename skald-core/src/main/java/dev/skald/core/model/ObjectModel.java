@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Message;
 import dev.skald.api.ObjectType;
+import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import java.time.Duration;
@@ -29,7 +30,12 @@ public final class ObjectModel {
       throw new IllegalArgumentException("The state of " + type.name() + " must be a record");
     }
     codec = Codec.<Object>withDefaults(type.initial());
-    initial = codec.write(type.initial());
+    try {
+      initial = codec.toStore(type.initial());
+    } catch (BadJsonException bad) {
+      throw new IllegalArgumentException(
+          "The initial state of " + type.name() + ": " + bad.getMessage(), bad);
+    }
     for (Class<?> message : Declarations.nested(stateType(), Message.class)) {
       Handler handler = Handler.of(type.name(), stateType(), message);
       Declarations.putOnce(handlers, handler.name(), handler, type.name() + " handler");
@@ -85,6 +91,6 @@ public final class ObjectModel {
   }
 
   public byte[] write(Object state) {
-    return codec.write(requireNonNull(state, "the handler returned no state"));
+    return codec.toStore(requireNonNull(state, "the handler returned no state"));
   }
 }

@@ -43,6 +43,7 @@ final class BufferedTurn implements Turn<Object> {
   private static final int MAX_EFFECT_BYTES = 4 << 20;
   private static final int MAX_EFFECTS = 10_000;
   private static final int MAX_PAGE = 1000;
+  private static final int MAX_PAGE_BYTES = 16 << 20;
 
   private final Context context;
   private final Catalog catalog;
@@ -142,7 +143,7 @@ final class BufferedTurn implements Turn<Object> {
 
   private void invoke(Action<?, ?> action, @Nullable ReplyTo replyTo) {
     ActionModel model = catalog.actionOf(action);
-    StepKey key = new StepKey(context.loop.random().nextLong(), 0);
+    StepKey key = new StepKey(context.user.useShard(() -> context.loop.random().nextLong()), 0);
     add(
         new Effect.Invoke(
             model.service(),
@@ -208,18 +209,23 @@ final class BufferedTurn implements Turn<Object> {
   @Override
   public <V> Optional<V> get(Keyed<V> collection, String key) {
     checkOpen();
+    return decode(collection, find(collection, key));
+  }
+
+  private byte @Nullable [] find(Keyed<?> collection, String key) {
     for (Effect effect : effects.reversed()) {
       if (effect instanceof Effect.SetEntry entry
           && entry.key().equals(key)
           && entry.collection().equals(collection.name())) {
-        return decode(collection, entry.value());
+        return entry.value();
       }
     }
     Row.Raw stored =
         object.life == 0
             ? null
-            : context.rows.get(entryKey(object, collection.name(), key), Row.Raw::read);
-    return decode(collection, stored == null ? null : stored.bytes());
+            : context.user.<Row.@Nullable Raw>useShard(
+                () -> context.rows.get(entryKey(object, collection.name(), key), Row.Raw::read));
+    return stored == null ? null : stored.bytes();
   }
 
   @Override
@@ -231,19 +237,32 @@ final class BufferedTurn implements Turn<Object> {
     Key prefix = entryKey(object, collection.name(), "");
     Key from = entryKey(object, collection.name(), after).next();
     // This turn's own changes may add keys, and may hide as many stored ones.
+    int wanted = limit + effects.size();
     TreeSet<Key> keys =
-        new TreeSet<>(context.rows.keys(from, prefix.endOfPrefix(), limit + effects.size()));
+        new TreeSet<>(
+            context.user.useShard(() -> context.rows.keys(from, prefix.endOfPrefix(), wanted)));
     for (Effect effect : effects) {
       if (effect instanceof Effect.SetEntry entry && entry.collection().equals(collection.name())) {
         keys.add(entryKey(object, entry.collection(), entry.key()));
       }
     }
     int skip = prefix.bytes().length;
-    return keys.tailSet(from).stream()
-        .map(key -> new String(key.bytes(), skip, key.bytes().length - skip, UTF_8))
-        .flatMap(key -> get(collection, key).map(value -> Map.entry(key, value)).stream())
-        .limit(limit)
-        .toList();
+    List<Map.Entry<String, V>> page = new ArrayList<>();
+    long bytes = 0;
+    for (Key row : keys.tailSet(from)) {
+      String key = new String(row.bytes(), skip, row.bytes().length - skip, UTF_8);
+      byte[] json = find(collection, key);
+      bytes += json == null ? 0 : json.length;
+      if (bytes > MAX_PAGE_BYTES) {
+        throw new IllegalStateException(
+            "A page may have up to " + MAX_PAGE_BYTES + " bytes; ask for fewer entries");
+      }
+      decode(collection, json).ifPresent(value -> page.add(Map.entry(key, value)));
+      if (page.size() == limit) {
+        break;
+      }
+    }
+    return List.copyOf(page);
   }
 
   static Key entryKey(ObjectRow object, String collection, String key) {
@@ -275,7 +294,7 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   private byte[] encode(Codec<Object> codec, Object value) {
-    byte[] json = codec.write(value);
+    byte[] json = codec.toStore(value);
     if (json.length > Request.MAX_BODY) {
       throw new IllegalArgumentException(
           "A message or a value may have up to " + Request.MAX_BODY + " bytes");
@@ -287,7 +306,7 @@ final class BufferedTurn implements Turn<Object> {
   private void add(Effect effect, String key) {
     checkOpen();
     // A schedule's two rows each repeat both names, and replacing one deletes two more.
-    effectBytes += 4L * (key.length() + key().length() + 16);
+    effectBytes += 4L * (key.getBytes(UTF_8).length + object.address.size() + 8);
     if (effectBytes > MAX_EFFECT_BYTES || effects.size() >= MAX_EFFECTS) {
       throw new IllegalStateException(
           "One turn may have up to "

@@ -50,7 +50,9 @@ record Schedule(
 
   @Override
   public int weight() {
-    return body.length;
+    return body.length
+        + handler.length()
+        + (recurrence instanceof Recurrence.Cron cron ? cron.expression().length() : 0);
   }
 
   Schedule at(long occurrence, long due, int failures) {

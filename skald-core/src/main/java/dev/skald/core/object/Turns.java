@@ -87,8 +87,7 @@ final class Turns {
             byte[] result = Bytes.EMPTY;
             if (returned instanceof Reply<?, ?> reply) {
               result =
-                  Failure.checkSize(
-                      "the result", handler.resultCodec().write(reply.result()), Request.MAX_BODY);
+                  Failure.checkSize("the result", encodeResult(handler, reply), Request.MAX_BODY);
               returned = reply.state();
             }
             return new Done(
@@ -99,6 +98,13 @@ final class Turns {
     } finally {
       turn.close();
     }
+  }
+
+  /** A step's undo reads its result back. Any other result only goes to a client. */
+  private static byte[] encodeResult(Handler handler, Reply<?, ?> reply) {
+    return handler.kind() == Handler.Kind.STEP_WITH_RESULT
+        ? handler.resultCodec().toStore(reply.result())
+        : handler.resultCodec().write(reply.result());
   }
 
   /** Whether the turn sends to an object or a shard that is too far behind. */

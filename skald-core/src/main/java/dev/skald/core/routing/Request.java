@@ -126,9 +126,10 @@ public record Request(
     return op == Op.RUNNING || op == Op.STALLED || op == Op.CLUSTER;
   }
 
-  /** Whether sending it twice does no more than sending it once. */
+  /** Whether sending it twice does no more than sending it once, and gets as good an answer. */
   public boolean repeatable() {
-    return op != Op.CALL || !idempotencyKey.isEmpty();
+    // A second RESOLVE gets 404, which would deny what the first one did.
+    return op == Op.CALL ? !idempotencyKey.isEmpty() : op != Op.RESOLVE;
   }
 
   /** How long it may wait for a saga to end. */

@@ -103,7 +103,11 @@ final class Planner {
         saga.address,
         () -> {
           Object input =
-              parsed != null ? parsed : model.input().fromStore(store.origin(saga).input());
+              parsed != null
+                  ? parsed
+                  : model
+                      .input()
+                      .fromStore(context.user.useShard(() -> store.origin(saga)).input());
           List<Piece> pieces = new ArrayList<>();
           for (int step = 0; step < model.saga().steps().size(); step++) {
             Plan.Entry<Object> entry = model.step(step);
@@ -153,7 +157,7 @@ final class Planner {
   }
 
   private static byte[] encode(Codec<Object> codec, Object message) throws Failure {
-    return Failure.checkSize("a step's message", codec.write(message), Request.MAX_BODY);
+    return Failure.checkSize("a step's message", codec.toStore(message), Request.MAX_BODY);
   }
 
   /** Keeps all that one turn of a saga can write well inside one log entry. */
@@ -252,9 +256,12 @@ final class Planner {
     private @Nullable Object branchValue(int index) {
       Branch branch = saga.branches.get(index);
       if (branch.kind == Branch.Kind.SIGNAL) {
-        return model.signalCodec(branch.step).fromStore(store.signal(saga, branch.step));
+        return model
+            .signalCodec(branch.step)
+            .fromStore(context.user.useShard(() -> store.signal(saga, branch.step)));
       }
-      SagaStore.Detail detail = branch.hasDetail ? store.detail(saga, index) : null;
+      SagaStore.Detail detail =
+          branch.hasDetail ? context.user.useShard(() -> store.detail(saga, index)) : null;
       if (detail == null || detail.result().length == 0) {
         return null;
       }

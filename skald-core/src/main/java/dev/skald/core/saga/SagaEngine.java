@@ -163,29 +163,35 @@ public final class SagaEngine {
     return journal.page(address, existing(address).journal, cursor, limit);
   }
 
+  /** Takes each signal once. A repeat succeeds whatever has become of the saga since. */
   public Response signal(Address address, String name, byte[] body) throws Failure {
     SagaRow saga = existing(address);
+    long fingerprint = Failure.fingerprint(body);
+    SagaRow.Signal earlier = saga.signal(name);
+    if (earlier == null) {
+      takeSignal(saga, name, body, fingerprint);
+    } else if (earlier.fingerprint() != fingerprint) {
+      throw new Failure(409, "that signal has come already, with another body");
+    }
+    return describe(saga, 200);
+  }
+
+  private void takeSignal(SagaRow saga, String name, byte[] body, long fingerprint) throws Failure {
     if (saga.status == SagaRow.Status.COMPENSATING || saga.status == SagaRow.Status.COMPENSATED) {
       throw new Failure(409, "the saga is " + saga.status.label + ": " + saga.reason);
     }
-    if (!saga.ended()) {
-      SagaModel model = planner.planOf(saga);
-      if (model == null) {
-        throw new Failure(503, Planner.lacking(saga));
-      }
-      int step = model.signalStep(name);
-      if (step < 0) {
-        throw new Failure(404, address.type() + " waits for no signal \"" + name + "\"");
-      }
-      byte[] value =
-          context.user.parse(address, model.signalCodec(step), body, Request.MAX_BODY).json();
-      if (!saga.signals.contains(step)) {
-        machine.signal(saga, step, value);
-      } else if (Json.fingerprint(value) != Json.fingerprint(store.signal(saga, step))) {
-        throw new Failure(409, "that signal has come already, with another body");
-      }
+    SagaModel model = planner.planOf(saga);
+    if (model == null && !saga.ended()) {
+      throw new Failure(503, Planner.lacking(saga));
     }
-    return describe(saga, 200);
+    // A completed saga has had all its signals.
+    int step = model == null || saga.ended() ? -1 : model.signalStep(name);
+    if (model == null || step < 0) {
+      throw new Failure(404, saga.address.type() + " waits for no signal \"" + name + "\"");
+    }
+    byte[] value =
+        context.user.parse(saga.address, model.signalCodec(step), body, Request.MAX_BODY).json();
+    machine.signal(saga, new SagaRow.Signal(step, name, fingerprint), value);
   }
 
   public Response cancel(Address address) throws Failure {

@@ -134,13 +134,11 @@ final class SagaMachine {
         what + planner.stepName(saga, branch.step) + " on " + branch.target + ": " + reason;
   }
 
-  void signal(SagaRow saga, int step, byte[] value) {
-    store.putSignal(saga, step, value);
-    store.record(
-        saga,
-        new Entry("", planner.stepName(saga, step), "", value, Entry.Verdict.APPLIED, Bytes.EMPTY));
+  void signal(SagaRow saga, SagaRow.Signal signal, byte[] value) {
+    store.putSignal(saga, signal, value);
+    store.record(saga, new Entry("", signal.name(), "", value, Entry.Verdict.APPLIED, Bytes.EMPTY));
     for (Branch branch : saga.branches) {
-      if (branch.step == step) {
+      if (branch.step == signal.step()) {
         branch.settle(Branch.State.APPLIED);
       }
     }
@@ -290,7 +288,7 @@ final class SagaMachine {
         }
         case SIGNAL -> {
           branch.time = context.now() + model.step(branch.step).timeout().toMillis();
-          if (saga.signals.contains(branch.step)) {
+          if (saga.signal(model.step(branch.step).name()) != null) {
             branch.settle(Branch.State.APPLIED);
           }
         }

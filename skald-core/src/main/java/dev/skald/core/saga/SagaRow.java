@@ -11,6 +11,7 @@ import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A saga's progress. Once it has ended, only its outcome is stored, until that expires. */
 final class SagaRow implements Row {
@@ -29,6 +30,8 @@ final class SagaRow implements Row {
       this.label = label;
     }
   }
+
+  record Signal(int step, String name, long fingerprint) {}
 
   private static final Status[] STATUSES = Status.values();
 
@@ -63,8 +66,8 @@ final class SagaRow implements Row {
   int messageBytes;
   final List<Branch> branches = new ArrayList<>();
 
-  /** The steps whose signal has come. */
-  final List<Integer> signals = new ArrayList<>(0);
+  /** The signals that have come. They outlast its end, so that a repeat is known as one. */
+  final List<Signal> signals = new ArrayList<>(0);
 
   /** Why its plan can't be run, how often that has been tried, and when to try again. */
   String stall = "";
@@ -89,6 +92,10 @@ final class SagaRow implements Row {
 
   long deadline() {
     return startedAt + terms.deadlineMillis();
+  }
+
+  @Nullable Signal signal(String name) {
+    return signals.stream().filter(signal -> signal.name().equals(name)).findAny().orElse(null);
   }
 
   StepKey keyOf(int branch) {
@@ -123,6 +130,9 @@ final class SagaRow implements Row {
     failedStep = in.string();
     reason = in.string();
     result = in.bytes();
+    for (int left = in.count(); left > 0; left--) {
+      signals.add(new Signal(in.varint(), in.string(), in.i64()));
+    }
     if (ended()) {
       return this;
     }
@@ -136,9 +146,7 @@ final class SagaRow implements Row {
     for (int left = in.count(); left > 0; left--) {
       branches.add(Branch.read(in));
     }
-    for (int left = in.count(); left > 0; left--) {
-      signals.add(in.varint());
-    }
+
     stall = in.string();
     failures = in.varint();
     retryAt = in.varlong();
@@ -151,7 +159,10 @@ final class SagaRow implements Row {
   @Override
   public void writeTo(Output out) {
     journal.writeTo(out.i64(expiresAt).u8(status.ordinal()).i64(fingerprint));
-    out.string(failedStep).string(reason).bytes(result);
+    out.string(failedStep).string(reason).bytes(result).varint(signals.size());
+    for (Signal signal : signals) {
+      out.varint(signal.step()).string(signal.name()).i64(signal.fingerprint());
+    }
     if (ended()) {
       return;
     }
@@ -159,8 +170,6 @@ final class SagaRow implements Row {
     out.varint(startedAt).varint(phaseAt).varint(wakeAt).varint(stages).varint(messageBytes);
     out.varint(branches.size());
     branches.forEach(branch -> branch.writeTo(out));
-    out.varint(signals.size());
-    signals.forEach(out::varint);
     out.string(stall).varint(failures).varint(retryAt).bool(listed).bool(hasCallback).string(trace);
   }
 

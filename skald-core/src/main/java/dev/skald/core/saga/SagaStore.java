@@ -127,7 +127,7 @@ final class SagaStore {
         rows.delete(detailKey(saga, false, i));
       }
     }
-    saga.signals.forEach(step -> rows.delete(detailKey(saga, true, step)));
+    saga.signals.forEach(signal -> rows.delete(detailKey(saga, true, signal.step())));
     saga.expiresAt = context.expiry();
   }
 
@@ -145,9 +145,9 @@ final class SagaStore {
     return rows.require(detailKey(saga, false, branch), Detail::read);
   }
 
-  void putSignal(SagaRow saga, int step, byte[] value) {
-    saga.signals.add(step);
-    rows.insert(detailKey(saga, true, step), new Row.Raw(value));
+  void putSignal(SagaRow saga, SagaRow.Signal signal, byte[] value) {
+    saga.signals.add(signal);
+    rows.insert(detailKey(saga, true, signal.step()), new Row.Raw(value));
   }
 
   byte[] signal(SagaRow saga, int step) {

@@ -2,6 +2,7 @@ package dev.skald.node.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.skald.core.json.Json;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.wire.Bytes;
@@ -16,6 +17,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 
@@ -34,7 +36,11 @@ final class Batch {
   private static final int REQUIRED_FIELDS = 3;
   private static final int BODY_FIELD = 5;
   private static final JsonFactory JSON =
-      JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNameLength(Json.MAX_NAME).build())
+          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+          .build();
 
   private final byte[] json;
   private final JsonParser parser;

@@ -1,0 +1,126 @@
+package dev.skald.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.port.Settings;
+import dev.skald.core.routing.Frames;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.testkit.Clumsy.Mistake;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Network;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+
+/** No mistake of an application or a client stops a node, or leaves an object unusable. */
+class MistakesTest {
+  private final Clumsy.Flaky flaky = new Clumsy.Flaky();
+  private final Cluster cluster =
+      new Cluster(Clumsy.app(flaky), new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
+
+  @BeforeEach
+  void start() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+  }
+
+  @AfterEach
+  void theObjectStillWorks() {
+    cluster.time().runFor(1000);
+    assertThat(make(Mistake.NONE, 0).status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HUGE_KEY_IN_STATE, could not be read back",
+    "HUGE_KEY_IN_SAGA_INPUT, could not be read back",
+    "HUGE_CRON, 256 characters",
+    "WIDE_NAMES, bytes in all",
+    "UNPRINTABLE_EXCEPTION, Unprintable"
+  })
+  void theTurnFailsAndSaysWhy(Mistake mistake, String reason) {
+    Response answer = make(mistake, 0);
+    assertThat(answer.status()).isEqualTo(500);
+    assertThat(Caller.detail(answer)).contains(reason);
+  }
+
+  @Test
+  void aHugeFieldNameIsRefusedBeforeTheParserRemembersIt() {
+    byte[] body = Json.write(new Clumsy(Map.of("k".repeat(2 * Json.MAX_NAME), 1)));
+    Response answer = ask(Request.start("wait", "w", body, 0));
+    assertThat(answer.status()).isEqualTo(400);
+    assertThat(Caller.detail(answer)).contains("too long");
+  }
+
+  @Test
+  void aPageOfLargeEntriesCannotFillTheHeap() {
+    for (int i = 0; i < 17; i++) {
+      assertThat(make(Mistake.LARGE_ENTRY, i).status()).isEqualTo(200);
+    }
+    assertThat(make(Mistake.LARGE_PAGE, 16).status()).isEqualTo(200);
+    assertThat(Caller.detail(make(Mistake.LARGE_PAGE, 17))).contains("ask for fewer");
+  }
+
+  @Test
+  void retryingMoreStalledWorkThanALogEntryHoldsTakesWhatFits() {
+    for (int i = 0; i < 18; i++) {
+      assertThat(make(Mistake.LARGE_FAILING_SCHEDULE, i).status()).isEqualTo(200);
+    }
+    cluster.time().runUntil(() -> stalled().size() == 18, 10_000);
+    Response answer = ask(Request.of(Request.Op.RETRY, "clumsy", "c"));
+    assertThat(Json.tree(answer.body()).path("retried").asInt()).isBetween(1, 17);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CALL_FAILS_UNPRINTABLY", "CALL_FAILS_WITH_NO_DELAY"})
+  void aCallThatFailsOddlyStalls(Mistake mistake) {
+    make(mistake, 0);
+    cluster.time().runFor(5000);
+    assertThat(stalled()).hasSize(1);
+  }
+
+  @Test
+  void anActionMayThrowItsDelayRatherThanReturnIt() {
+    make(Mistake.CALL_THROWS_ITS_DELAY, 0);
+    cluster.time().runFor(59_000);
+    assertThat(flaky.attempts).isEqualTo(1);
+    cluster.time().runFor(2000);
+    assertThat(flaky.attempts).isEqualTo(2);
+  }
+
+  @Test
+  void aResolutionWhoseAnswerIsLostIsNotReportedAsRefused() {
+    make(Mistake.CALL_FAILS_WITH_NO_DELAY, 0);
+    cluster.time().runFor(5000);
+    String call = stalled().path(0).path("call").asString();
+
+    Network.Trap answers = cluster.network().trap(frame -> frame.kind() == Frames.Kind.RESPONSE);
+    cluster.time().afterMillis(500, answers::open);
+    byte[] word = "{\"applied\": false}".getBytes(UTF_8);
+    Response answer = ask(Request.of(Request.Op.RESOLVE, "clumsy", "c").with(call, word, 0));
+
+    assertThat(stalled()).isEmpty();
+    assertThat(answer.status()).isEqualTo(503);
+  }
+
+  private Response make(Mistake mistake, int number) {
+    return ask(
+        Request.call("clumsy", "c", "make", Json.write(new Clumsy.Make(mistake, number)), ""));
+  }
+
+  private JsonNode stalled() {
+    return Json.tree(ask(Request.of(Request.Op.STALLED, "", "0")).body()).path("stalled");
+  }
+
+  private Response ask(Request request) {
+    return cluster.ask(cluster.node(0), request);
+  }
+}
