@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.skald.api.Action;
 import dev.skald.api.App;
+import dev.skald.api.Attempt;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Keyed;
 import dev.skald.api.Saga;
+import dev.skald.api.Service;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
@@ -31,6 +34,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -74,6 +78,15 @@ public class SkaldTest {
       }
     }
 
+    @Exposed
+    public record Order() implements Event<Counter> {
+      @Override
+      public Counter apply(Counter counter, Turn<Counter> turn) {
+        turn.call(new Supplier.Ask());
+        return counter;
+      }
+    }
+
     public record Bump() implements Step<Counter> {
       @Override
       public Counter apply(Counter counter, Turn<Counter> turn) {
@@ -87,9 +100,28 @@ public class SkaldTest {
     }
   }
 
+  public record Supplier() {
+    /** Never returns from its continuation. */
+    public record Ask() implements Action<Supplier, Counter> {
+      @Override
+      public CompletionStage<Counter> run(Supplier supplier, Attempt attempt) {
+        return attempt.blocking(() -> -1).thenApply(Ask::hang);
+      }
+
+      private static Counter hang(int amount) {
+        while (amount < 0) {
+          Thread.interrupted();
+          LockSupport.park();
+        }
+        return new Counter(amount);
+      }
+    }
+  }
+
   private static final App APP =
       App.named("counting")
           .object("counter", new Counter(0))
+          .service(Service.of("supplier", Supplier.class, new Supplier()))
           .saga(
               Saga.of(
                   "bump",
@@ -166,6 +198,19 @@ public class SkaldTest {
     assertThat(add(node, "other", 1)).isEqualTo(200);
     assertThat(get(node, "/v1/admin/node").at("/stats/abandonedThreads").intValue()).isEqualTo(1);
     assertThat(get(node, "/v1/admin/stalled").at("/stalled/0/key").asString()).isEqualTo("stuck");
+  }
+
+  @Test
+  void aContinuationThatNeverReturnsStallsOnlyItsObject() throws Exception {
+    Skald node = start(ClusterSetup.onLoopback(1, TestLoops.freePorts())).getFirst();
+    send(node, "POST", "/v1/objects/counter/stuck/order", "");
+
+    eventually(
+        () ->
+            assertThat(get(node, "/v1/admin/stalled").toString())
+                .contains("stuck", "did not return"));
+    assertThat(add(node, "other", 1)).isEqualTo(200);
+    assertThat(get(node, "/v1/admin/node").at("/stats/abandonedThreads").intValue()).isEqualTo(1);
   }
 
   @Test

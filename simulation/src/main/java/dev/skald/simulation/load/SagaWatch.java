@@ -42,6 +42,7 @@ final class SagaWatch {
   private Status status = Status.ABSENT;
   private boolean mayExist;
   private boolean mustComplete;
+  private boolean signalled;
   private long endSeenMicros = Long.MAX_VALUE;
   private @Nullable JsonNode result;
 
@@ -139,7 +140,16 @@ final class SagaWatch {
   /** Sends a request whose answer reports on the saga. */
   void send(Request request) {
     Status before = status;
-    client.once(request, response -> observe(request, before, response));
+    boolean repeat = request.op() == Request.Op.SIGNAL && signalled;
+    client.once(
+        request,
+        response -> {
+          Invariant.REPEATS_ARE_HARMLESS.require(
+              !repeat || response.status() != 409,
+              () -> this + " refused a signal that it had taken");
+          signalled |= request.op() == Request.Op.SIGNAL && response.status() == 200;
+          observe(request, before, response);
+        });
   }
 
   /** Asks after each saga that has not been seen to end. */

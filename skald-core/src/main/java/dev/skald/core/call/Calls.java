@@ -20,7 +20,9 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -48,6 +50,9 @@ public final class Calls {
   private final Map<String, ServiceQueue> queues = new LinkedHashMap<>();
   private final Set<Flight> flights = new LinkedHashSet<>();
   private final ArrayDeque<Flight> ended = new ArrayDeque<>();
+
+  /** Answers for actions' continuations. An action may ask for one from any thread. */
+  private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
 
   private long nextDeadlineCheck;
 
@@ -129,7 +134,8 @@ public final class Calls {
     queue.marked.addTaken(row, call);
     queue.changed(before, call);
     queue.began();
-    Flight flight = new Flight(context, queue, row, call, from == queue.marked, ended::add);
+    Flight flight =
+        new Flight(context, queue, row, call, from == queue.marked, ended::add, answers::add);
     flights.add(flight);
     context.counters.add(Counters.Count.ATTEMPTS, 1);
     context.afterCommit(flight::launch);
@@ -142,9 +148,13 @@ public final class Calls {
         && context.now() - call.firstAt() >= model.service().keyLifetime().toMillis() / 10 * 9;
   }
 
-  /** Records how attempts have ended, while the batch has room. */
+  /** Gives attempts their answers and records how they have ended, while the batch has room. */
   public void settle(Listener listener) {
-    while (!ended.isEmpty() && context.hasRoom()) {
+    while ((!ended.isEmpty() || !answers.isEmpty()) && context.hasRoom()) {
+      if (ended.isEmpty()) {
+        answers.remove().run();
+        continue;
+      }
       Flight flight = ended.remove();
       ServiceQueue queue = flight.queue;
       Call call = flight.call;

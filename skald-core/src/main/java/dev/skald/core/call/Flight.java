@@ -11,6 +11,7 @@ import dev.skald.api.Retry;
 import dev.skald.api.RetryLater;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.UserCode;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.ServiceModel;
 import dev.skald.core.state.Key;
@@ -32,12 +33,16 @@ final class Flight implements Attempt {
   final boolean retry;
   private final Context context;
   private final Consumer<Flight> onEnd;
+  private final Consumer<Runnable> inNextTurn;
   private final long markedAt;
   private Retry policy;
   private long deadline = Long.MAX_VALUE;
   private boolean ended;
   private @Nullable Object value;
   private @Nullable Throwable error;
+
+  /** The loop's thread, while it runs the action's continuations. */
+  private @Nullable Thread resuming;
 
   /** How an attempt ended: with a result, or a refusal, or else with neither and a reason. */
   record Ending(byte @Nullable [] result, boolean refused, String reason, long waitMillis) {}
@@ -48,7 +53,9 @@ final class Flight implements Attempt {
       Key row,
       Call call,
       boolean retry,
-      Consumer<Flight> onEnd) {
+      Consumer<Flight> onEnd,
+      Consumer<Runnable> inNextTurn) {
+    this.inNextTurn = inNextTurn;
     this.context = context;
     this.queue = queue;
     this.row = row;
@@ -68,7 +75,7 @@ final class Flight implements Attempt {
   void launch() {
     try {
       CompletionStage<?> stage = context.user.run(call.owner(), this::begin);
-      stage.whenComplete((result, thrown) -> context.loop.execute(() -> end(result, thrown)));
+      stage.whenComplete(this::endFromAnyThread);
     } catch (Refusal | Failure failure) {
       end(null, failure);
     }
@@ -109,6 +116,14 @@ final class Flight implements Attempt {
   void checkDeadline(long now) {
     if (now > deadline) {
       end(null, new Failure(503, "no answer within " + timeout() + " ms"));
+    }
+  }
+
+  private void endFromAnyThread(@Nullable Object result, @Nullable Throwable thrown) {
+    if (Thread.currentThread().equals(resuming)) {
+      end(result, thrown);
+    } else {
+      context.loop.execute(() -> end(result, thrown));
     }
   }
 
@@ -164,11 +179,36 @@ final class Flight implements Attempt {
 
   @Override
   public CompletionStage<Http.Response> http(Http.Request request) {
-    return context.loop.http(request, timeout());
+    return watched(context.loop.http(request, timeout()));
   }
 
   @Override
   public <T> CompletionStage<T> blocking(Callable<T> work) {
-    return context.loop.blocking(work, timeout());
+    return watched(context.loop.blocking(work, timeout()));
+  }
+
+  /** What the action chains to a stage is the application's code too, and may hang as well. */
+  private <T> CompletionStage<T> watched(CompletionStage<T> stage) {
+    CompletableFuture<T> watched = new CompletableFuture<>();
+    stage.whenComplete(
+        (result, thrown) ->
+            inNextTurn.accept(
+                () ->
+                    resume(
+                        () ->
+                            thrown == null
+                                ? watched.complete(result)
+                                : watched.completeExceptionally(thrown))));
+    return watched;
+  }
+
+  private void resume(UserCode.Code<Boolean> continuations) {
+    resuming = Thread.currentThread();
+    try {
+      context.user.runFirmly(call.owner(), continuations);
+    } catch (Failure failure) {
+      end(null, failure);
+    }
+    resuming = null;
   }
 }

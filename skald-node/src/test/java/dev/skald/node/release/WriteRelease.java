@@ -85,7 +85,10 @@ class WriteRelease {
         ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(archive, CREATE_NEW))) {
       for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
         // RocksDB's own logs are no data, and describe the machine that wrote them.
- if (!file.getFileName().toString().startsWith("LOG")) { zip.putNextEntry(new ZipEntry(data.relativize(file).toString())); Files.copy(file, zip); }
+        if (!file.getFileName().toString().startsWith("LOG")) {
+          zip.putNextEntry(new ZipEntry(data.relativize(file).toString()));
+          Files.copy(file, zip);
+        }
       }
     }
   }
