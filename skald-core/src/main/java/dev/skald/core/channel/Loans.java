@@ -16,11 +16,7 @@ record Loans(List<Loan> loans) {
   record Loan(int owner, long until) {}
 
   static Loans read(Input in) {
-    Loans all = NONE;
-    for (int left = in.count(); left > 0; left--) {
-      all = all.and(in.i32(), in.varlong());
-    }
-    return all;
+    return new Loans(in.list(loan -> new Loan(loan.i32(), loan.varlong())));
   }
 
   /** Leaves out the loans that end by {@code confirmed}. */

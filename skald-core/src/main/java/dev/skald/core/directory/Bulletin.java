@@ -1,6 +1,5 @@
 package dev.skald.core.directory;
 
-import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.News;
 import dev.skald.core.wire.Input;
@@ -16,11 +15,7 @@ import java.util.List;
 record Bulletin(int leader, long after, long upTo, News news, List<Order> orders) {
   static Bulletin read(Input in) {
     return new Bulletin(
-        in.varint() - 1,
-        in.varlong(),
-        in.varlong(),
-        News.read(in),
-        Exchange.readList(in, Order::read));
+        in.varint() - 1, in.varlong(), in.varlong(), News.read(in), in.list(Order::read));
   }
 
   byte[] toFrame() {

@@ -1,6 +1,5 @@
 package dev.skald.core.directory;
 
-import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Input;
@@ -15,7 +14,7 @@ import java.util.List;
  */
 record Hello(long version, List<ShardSpec> led) {
   static Hello read(Input in) {
-    return new Hello(in.varlong(), Exchange.readList(in, ShardSpec::read));
+    return new Hello(in.varlong(), in.list(ShardSpec::read));
   }
 
   byte[] toFrame() {

@@ -1,6 +1,5 @@
 package dev.skald.core.directory;
 
-import dev.skald.core.routing.Exchange;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;
@@ -13,7 +12,7 @@ import java.util.List;
  */
 public record Order(int shard, int epoch, List<Integer> nodes) {
   static Order read(Input in) {
-    return new Order(in.i32(), in.varint(), Exchange.readList(in, Input::varint));
+    return new Order(in.i32(), in.varint(), in.list(Input::varint));
   }
 
   void writeTo(Output out) {

@@ -3,9 +3,7 @@ package dev.skald.core.routing;
 import dev.skald.core.port.Loop;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 
 /** The frames between a gateway and a leader: a group of requests, and what comes back. */
 public final class Exchange {
@@ -64,7 +62,7 @@ public final class Exchange {
   }
 
   public static List<Request> readRequests(Input frame) {
-    return readList(frame, Request::read);
+    return frame.list(Request::read);
   }
 
   static Fate readFate(Input frame) {
@@ -72,14 +70,6 @@ public final class Exchange {
   }
 
   static List<Response> readResponses(Input frame) {
-    return readList(frame, Response::read);
-  }
-
-  public static <T> List<T> readList(Input frame, Function<Input, T> reader) {
-    List<T> items = new ArrayList<>();
-    for (int left = frame.count(); left > 0; left--) {
-      items.add(reader.apply(frame));
-    }
-    return items;
+    return frame.list(Response::read);
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 /** Some part of a cluster's map. It may be old, since {@link Atlas#learn} keeps only the later. */
 public record News(List<NodeSpec> nodes, List<ShardSpec> shards) {
   public static News read(Input in) {
-    return new News(Exchange.readList(in, NodeSpec::read), Exchange.readList(in, ShardSpec::read));
+    return new News(in.list(NodeSpec::read), in.list(ShardSpec::read));
   }
 
   public Output writeTo(Output out) {

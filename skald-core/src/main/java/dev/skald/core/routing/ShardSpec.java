@@ -3,7 +3,6 @@ package dev.skald.core.routing;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -33,10 +32,7 @@ public record ShardSpec(int id, int end, List<Integer> nodes, int slot, int epoc
   public static ShardSpec read(Input in) {
     int id = in.i32();
     int end = in.i32();
-    List<Integer> nodes = new ArrayList<>();
-    for (int left = in.count(); left > 0; left--) {
-      nodes.add(in.varint());
-    }
+    List<Integer> nodes = in.list(Input::varint);
     if (id < 0 || id >= end || end > Topology.HASHES || nodes.isEmpty()) {
       throw new MalformedException("a shard has no range or no replica");
     }

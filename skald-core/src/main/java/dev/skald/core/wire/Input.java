@@ -2,7 +2,10 @@ package dev.skald.core.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 
 /** Reads what {@link Output} wrote. Anything else throws {@link MalformedException}. */
 public final class Input {
@@ -70,6 +73,15 @@ public final class Input {
     int count = varint();
     require(count);
     return count;
+  }
+
+  /** A count, and then that many items. */
+  public <T> List<T> list(Function<Input, T> reader) {
+    List<T> items = new ArrayList<>();
+    for (int left = count(); left > 0; left--) {
+      items.add(reader.apply(this));
+    }
+    return items;
   }
 
   /** One of {@code values}, written as its position in one byte. */
