@@ -80,7 +80,7 @@ class ClusterSetupTest {
     String text = Files.readString(file);
     for (String edited :
         List.of(
-            text.replace("shards = 12", "shards = 24"),
+            text.replaceFirst("shards = \\d+", "shards = 24"),
             text.replace("node = \"n1\"", "node = \"n2\""))) {
       assertThatThrownBy(() -> Tls.peers(NodeConfig.parse(edited, file)))
           .hasMessageContaining("but the configuration describes");
