@@ -40,6 +40,8 @@ final class Run {
   /** Less than any recipe's retention, so that no saga is forgotten before it is seen to end. */
   private static final Duration SLICE = Duration.ofMinutes(30);
 
+  private static final int SHARDS_FOR_A_SLICE = 20;
+
   /** What a seed came to. The hash is of its whole trace. */
   record Verdict(long seed, @Nullable Violation violation, long hash, Map<Fault, Integer> faults) {}
 
@@ -188,6 +190,10 @@ final class Run {
     time.awaitArrivals();
     // With one node down and a clock a day fast, a delay rightly starts a day late.
     int slices = nemesis.injected().containsKey(Fault.CLOCK_STEP) ? 50 : 1;
+    if (recipe.callLimit() > 0) {
+      // A shard gets only its share of a service's limit, so with many its backlog drains slowly.
+      slices += world.cluster().topology().shards().size() / SHARDS_FOR_A_SLICE;
+    }
     Pace pace = new Pace(world.cluster());
     boolean drained = false;
     for (int i = 0; i < slices && !drained; i++) {

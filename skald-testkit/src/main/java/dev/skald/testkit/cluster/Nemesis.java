@@ -42,7 +42,6 @@ public final class Nemesis {
   private final Map<Node, Long> clockWrongUntilMicros = new HashMap<>();
 
   private final Reshaper reshaper;
-  private final boolean reshaping;
 
   private Runnable omen = () -> {};
   private boolean started;
@@ -61,7 +60,6 @@ public final class Nemesis {
     this.faults =
         faults.stream().filter(fault -> !alone || fault.survivableAlone()).sorted().toList();
     reshaper = new Reshaper(cluster);
-    reshaping = this.faults.stream().anyMatch(Fault::reshapes);
   }
 
   /** How often each fault has struck. */
@@ -402,12 +400,9 @@ public final class Nemesis {
     return true;
   }
 
-  /** Where replicas move, any two nodes may come to share a shard. */
-  private boolean arePeers(Node one, Node other) {
-    return one.index() != other.index()
-        && (reshaping
-            || cluster.topology().shardsOn(one.index()).stream()
-                .anyMatch(shard -> shard.nodes().contains(other.index())));
+  /** The directory moves replicas unasked, so any two nodes may come to share a shard. */
+  private static boolean arePeers(Node one, Node other) {
+    return one.index() != other.index();
   }
 
   /** Mostly one node, and in a large cluster sometimes up to half of them. */
