@@ -1,5 +1,7 @@
 package dev.skald.testkit;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
@@ -17,6 +19,7 @@ import java.time.ZoneOffset;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.IntStream;
 
 /** An object that makes whichever mistake it is asked to. */
 record Clumsy(Map<String, Integer> tags) {
@@ -39,6 +42,7 @@ record Clumsy(Map<String, Integer> tags) {
     HUGE_CRON,
     WIDE_NAMES,
     UNPRINTABLE_EXCEPTION,
+    LARGE_STATE,
     LARGE_ENTRY,
     LARGE_PAGE,
     LARGE_FAILING_SCHEDULE,
@@ -54,7 +58,14 @@ record Clumsy(Map<String, Integer> tags) {
       Clumsy unreadable = new Clumsy(Map.of("k".repeat(60_000), 1));
       String large = "x".repeat(1_000_000);
       switch (mistake) {
-        case NONE, HUGE_KEY_IN_STATE -> {}
+        case NONE -> {}
+        case HUGE_KEY_IN_STATE -> {
+          return unreadable;
+        }
+        case LARGE_STATE -> {
+          return new Clumsy(
+              IntStream.range(0, 900).boxed().collect(toMap(i -> i + "k".repeat(1000), i -> i)));
+        }
         case HUGE_KEY_IN_SAGA_INPUT -> turn.start(WAIT, "w", unreadable);
         case HUGE_CRON ->
             turn.schedule(
@@ -73,7 +84,7 @@ record Clumsy(Map<String, Integer> tags) {
         case CALL_FAILS_UNPRINTABLY, CALL_FAILS_WITH_NO_DELAY, CALL_THROWS_ITS_DELAY ->
             turn.call(new Flaky.Try(mistake));
       }
-      return mistake == Mistake.HUGE_KEY_IN_STATE ? unreadable : state;
+      return state;
     }
   }
 

@@ -12,6 +12,8 @@ import dev.skald.testkit.Clumsy.Mistake;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,6 +111,42 @@ class MistakesTest {
 
     assertThat(stalled()).isEmpty();
     assertThat(answer.status()).isEqualTo(503);
+  }
+
+  @Test
+  void clientsThatOnlyWaitDoNotUseUpAnIdleShardsQuota() {
+    byte[] input = Json.write(new Clumsy(Map.of()));
+    assertThat(ask(Request.start("wait", "first", input, 0)).status()).isEqualTo(202);
+    for (int i = 0; i < 200; i++) {
+      cluster.node(0).submit(List.of(Request.start("wait", "first", input, 60_000)), answers -> {});
+    }
+    cluster.time().runFor(1000);
+
+    assertThat(ask(Request.start("wait", "second", input, 0)).status()).isEqualTo(202);
+  }
+
+  @Test
+  void largeAnswersDoNotAllWaitInMemoryForOneCommit() {
+    assertThat(make(Mistake.LARGE_STATE, 0).status()).isEqualTo(200);
+    long before = commits();
+    List<Integer> statuses = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      cluster
+          .node(0)
+          .submit(
+              List.of(Request.of(Request.Op.READ, "clumsy", "c")),
+              answers -> statuses.add(answers.getFirst().status()));
+    }
+    cluster.time().runFor(1000);
+
+    assertThat(statuses).hasSize(100).containsOnly(200);
+    assertThat(commits() - before)
+        .as("commits for 90 MB, at 16 MiB each")
+        .isGreaterThanOrEqualTo(6);
+  }
+
+  private long commits() {
+    return cluster.status(cluster.node(0)).getFirst().applied();
   }
 
   private Response make(Mistake mistake, int number) {

@@ -20,10 +20,20 @@ public final class BatchQuota {
       batch = context.rows.batch();
       used = 0;
     }
-    if (used >= limit || !context.hasRoom()) {
+    if (used >= limit) {
+      // The work so far may have changed nothing, and then nothing else would bring a new batch.
+      context.hurry();
+      return false;
+    }
+    if (!context.hasRoom()) {
       return false;
     }
     used += cost;
     return true;
+  }
+
+  /** Adds a cost that is known only once the work is done. */
+  public void charge(int cost) {
+    used += cost;
   }
 }

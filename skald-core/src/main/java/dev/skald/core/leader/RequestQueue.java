@@ -86,6 +86,10 @@ final class RequestQueue {
 
   private final Context context;
   private final BatchQuota quota;
+
+  /** Bounds the bytes of answers that wait for one commit. */
+  private final BatchQuota answers;
+
   private final Runner runner;
   private final ArrayDeque<Group> waiting = new ArrayDeque<>();
   private final Set<Group> begun = new LinkedHashSet<>();
@@ -97,6 +101,7 @@ final class RequestQueue {
     this.context = context;
     this.runner = runner;
     quota = new BatchQuota(context, perBatch);
+    answers = new BatchQuota(context, MAX_ANSWER_BYTES);
   }
 
   void add(Exchange.Caller caller, List<Request> requests, int bytes) {
@@ -138,13 +143,16 @@ final class RequestQueue {
   void drain() {
     while (!waiting.isEmpty()) {
       Group group = waiting.element();
-      if (!quota.take(cost(group.requests.get(group.next)) * (overloaded ? OVERLOAD_COST : 1))) {
+      if (!answers.take(0)
+          || !quota.take(cost(group.requests.get(group.next)) * (overloaded ? OVERLOAD_COST : 1))) {
         return;
       }
       if (group.next == 0) {
         begun.add(group);
       }
+      long answered = group.answerBytes;
       run(group, group.next++);
+      answers.charge((int) (group.answerBytes - answered));
       if (group.next == group.requests.size()) {
         waiting.remove();
         waitingBytes -= group.bytes;

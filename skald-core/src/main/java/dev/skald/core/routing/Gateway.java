@@ -214,7 +214,8 @@ public final class Gateway {
       finish(
           group,
           Response.problem(
-              503, "the shard's leader changed; use an Idempotency-Key to repeat calls safely"));
+              503,
+              "the shard's leader changed or is silent; a call is safe to repeat only with an Idempotency-Key"));
     }
   }
 

@@ -1,0 +1,45 @@
+# Mistakes that stopped a node
+
+## The problem
+
+Whatever escapes a loop halts its node. If a stored message caused it, the next leader meets the same message, so one
+mistake stops the whole cluster until new code is deployed. The simulation had found none of these: its application throws
+and hangs, but its values are small and well formed, and its shards are seldom idle. They came from reading the core for what
+happens to an application's values outside `UserCode`, and for what a row's weight leaves out.
+
+| Mistake | What happened | Now |
+| --- | --- | --- |
+| A value that Jackson writes but can't read: a map's key of 60 KB or with half a surrogate pair, a number of 1,200 digits | As state, the object failed for good. As the input of a saga that a handler starts, it stopped the leader. | The turn fails. |
+| A cron expression of any length | It was not in its row's weight, so a batch of firings could pass a log entry's size. | 256 characters. |
+| An operator retries 18 failing schedules of 1 MB | One batch rewrote them all, and no replica could apply it. | It retries what fits. |
+| Names in three-byte characters | A turn's effects were counted in characters. | They are counted in bytes. |
+| An exception whose `getMessage` throws, or a `RetryLater` with no delay | The node halted. | An ordinary failure. |
+| A handler that the watchdog has abandoned goes on reading | A read builds indexes, so two threads changed one shard. | Its reads throw. |
+| A continuation of `attempt.http` never returns | It ran in the socket's callback, unseen by the watchdog, and held its loop for good. | It runs in a turn. |
+| 96 clients wait for running sagas on an idle shard | They used up the batch's quota and changed nothing, so no new batch came, and starts got 429. | A spent quota forces a commit. |
+| 1,500 requests, each with a new field name of 49 KB | Jackson's table of names kept them: 165 MB, and 12 ms a request. | Names have 1,024 bytes. |
+
+`MistakesTest` and `SkaldTest` have a test for each.
+
+## Choices
+
+**Reading back.** Lifting Jackson's limits would have mended three cases, but not a map whose keys are records, or a field
+whose type is an interface. Reading every value back mends all, at a parse for each write. So only the types that could fail
+are read back: a record of numbers, strings, times and lists is not. The cost for the others was not measured.
+
+**Abandoned threads.** Leaving the watchdog's sight for each read would have hidden a handler that loops on reads. A lock
+around each read costs little while nobody contends, and the new thread takes it once, to wait for a read under way.
+
+**A repeated signal.** It used to get 409 if it had made its saga undo. But a gateway repeats a signal whose answer is lost, so
+one attempt could undo a saga and be told 409, against promise 7. A saga now keeps each signal's fingerprint until it expires.
+
+## Wrong guesses
+
+Durations can't overflow: the API caps them at 100 years. Half a surrogate pair in a value, as opposed to a name, survives
+being stored. None of 576 odd cron expressions that was accepted threw at any of its next eleven occurrences.
+
+## Still open
+
+- A handler that exhausts the heap stops each node that runs it.
+- When a saga ends, each waiting client gets its own copy of the result at once.
+- A schedule whose time zone a node's JDK lacks stops that node when it reads the row.
