@@ -3,6 +3,7 @@ package dev.skald.node;
 import dev.skald.api.App;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
+import dev.skald.node.loop.FileTable;
 import dev.skald.node.setup.ClusterSetup;
 import dev.skald.node.storage.StorageException;
 import java.net.URI;
@@ -51,6 +52,7 @@ public final class Skald implements AutoCloseable {
         throw new ConfigException("Give one argument: the path of this node's node.toml");
       }
       NodeConfig config = NodeConfig.load(Path.of(args[0]));
+      FileTable.growSoon();
       Skald skald = start(config, app.apply(config));
       Runtime.getRuntime().addShutdownHook(new Thread(skald::close, "skald-stop"));
       skald.awaitClose();

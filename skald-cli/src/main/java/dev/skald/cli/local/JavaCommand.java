@@ -25,8 +25,8 @@ final class JavaCommand {
       // A pause costs about the same whatever the young generation's size, so have few of them.
       command.add("-Xms" + (heapBytes >> 21) + "m");
       command.add("-Xmn" + (heapBytes >> 22) + "m");
-// The first pauses otherwise take 100 ms, faulting in the pages that they copy to.
-command.add("-XX:+AlwaysPreTouch");
+      // The first pauses otherwise take 100 ms, faulting in the pages that they copy to.
+      command.add("-XX:+AlwaysPreTouch");
     }
     // The JVM's statistics file is mapped memory, and a write to it can wait for a busy disk.
     command.add("-XX:+PerfDisableSharedMem");

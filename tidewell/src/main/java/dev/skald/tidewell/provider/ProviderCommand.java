@@ -1,5 +1,6 @@
 package dev.skald.tidewell.provider;
 
+import dev.skald.node.loop.FileTable;
 import java.net.InetAddress;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -24,6 +25,7 @@ public final class ProviderCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    FileTable.growSoon();
     try (Provider provider = Provider.start(host, port)) {
       System.out.println("The simulated payment provider is at " + provider.uri());
       provider.awaitClose();
