@@ -41,8 +41,8 @@ final class Flight implements Attempt {
   private @Nullable Object value;
   private @Nullable Throwable error;
 
-  /** The loop's thread, while it runs the action's continuations. */
-  private @Nullable Thread resuming;
+  /** Ends the attempt on the loop. Any thread may set it, by completing the action's stage. */
+  private volatile @Nullable Runnable completion;
 
   /** How an attempt ended: with a result, or a refusal, or else with neither and a reason. */
   record Ending(byte @Nullable [] result, boolean refused, String reason, long waitMillis) {}
@@ -120,11 +120,9 @@ final class Flight implements Attempt {
   }
 
   private void endFromAnyThread(@Nullable Object result, @Nullable Throwable thrown) {
-    if (Thread.currentThread().equals(resuming)) {
-      end(result, thrown);
-    } else {
-      context.loop.execute(() -> end(result, thrown));
-    }
+    Runnable task = () -> end(result, thrown);
+    completion = task;
+    context.loop.execute(task);
   }
 
   private void end(@Nullable Object result, @Nullable Throwable thrown) {
@@ -203,12 +201,16 @@ final class Flight implements Attempt {
   }
 
   private void resume(UserCode.Code<Boolean> continuations) {
-    resuming = Thread.currentThread();
     try {
       context.user.runFirmly(call.owner(), continuations);
     } catch (Failure failure) {
       end(null, failure);
     }
-    resuming = null;
+    // The continuations have usually completed the stage, and that need not wait for the next
+    // round.
+    Runnable task = completion;
+    if (task != null) {
+      task.run();
+    }
   }
 }
