@@ -13,6 +13,7 @@ import dev.skald.core.context.Troubles;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.routing.Address;
 import dev.skald.core.wire.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /** Fires schedules. A firing consumes its occurrence in the same batch as its effects. */
 final class Alarms {
@@ -44,14 +45,16 @@ final class Alarms {
       schedules.replace(timer, schedule, null);
       return;
     }
+    Recurrence recurrence = null;
     try {
+      recurrence = schedule.recurrence();
       Turns.Done done =
           turns.runEvent(
               object, turns.handler(timer.object(), schedule.handler()), schedule.body());
-      consume(timer, schedule);
+      consume(timer, schedule, recurrence);
       turns.apply(object, done, entry(timer, schedule, Entry.Verdict.APPLIED, ""));
     } catch (Refusal refusal) {
-      consume(timer, schedule);
+      consume(timer, schedule, recurrence);
       turns.record(
           object,
           entry(timer, schedule, Entry.Verdict.REFUSED, Failure.shorten(refusal.getMessage())));
@@ -71,8 +74,8 @@ final class Alarms {
     }
   }
 
-  private void consume(ScheduleBook.Timer timer, Schedule schedule) {
-    Recurrence recurrence = schedule.recurrence();
+  private void consume(
+      ScheduleBook.Timer timer, Schedule schedule, @Nullable Recurrence recurrence) {
     long next =
         recurrence == null
             ? Occurrences.NEVER

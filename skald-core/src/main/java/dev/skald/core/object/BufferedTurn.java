@@ -120,8 +120,7 @@ final class BufferedTurn implements Turn<Object> {
     Handler handler = ownHandler(event);
     add(
         new Effect.SetSchedule(
-            name,
-            new Schedule(handler.name(), encode(handler.codec(), event), recurrence, at, at, 0)),
+            name, Schedule.of(handler.name(), encode(handler.codec(), event), recurrence, at)),
         name);
   }
 
@@ -209,6 +208,7 @@ final class BufferedTurn implements Turn<Object> {
   @Override
   public <V> Optional<V> get(Keyed<V> collection, String key) {
     checkOpen();
+    Address.checkKey("An entry's key", key);
     return decode(collection, find(collection, key));
   }
 

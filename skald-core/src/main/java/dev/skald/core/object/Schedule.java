@@ -1,10 +1,12 @@
 package dev.skald.core.object;
 
 import dev.skald.api.Recurrence;
+import dev.skald.core.context.Failure;
 import dev.skald.core.state.Row;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
@@ -12,50 +14,71 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stored schedule.
  *
+ * @param rule its recurrence, still encoded, since this node may not know its time zone
  * @param occurrence the time that it is firing for
  * @param due when to try it, which is later after a failure
  */
-record Schedule(
-    String handler,
-    byte[] body,
-    @Nullable Recurrence recurrence,
-    long occurrence,
-    long due,
-    int failures)
+record Schedule(String handler, byte[] body, byte[] rule, long occurrence, long due, int failures)
     implements Row {
-  static Schedule read(Input in) {
-    return new Schedule(
-        in.string(), in.bytes(), readRecurrence(in), in.varlong(), in.varlong(), in.varint());
+  private static final int ONCE = 0;
+  private static final int EVERY = 1;
+  private static final int CRON = 2;
+
+  static Schedule of(String handler, byte[] body, @Nullable Recurrence recurrence, long first) {
+    Output rule = new Output(16);
+    switch (recurrence) {
+      case null -> rule.u8(ONCE);
+      case Recurrence.Every every -> rule.u8(EVERY).varint(every.period().toMillis());
+      case Recurrence.Cron cron ->
+          rule.u8(CRON).string(cron.expression()).string(cron.zone().getId());
+    }
+    return new Schedule(handler, body, rule.toBytes(), first, first, 0);
   }
 
-  private static @Nullable Recurrence readRecurrence(Input in) {
-    return switch (in.u8()) {
-      case 0 -> null;
-      case 1 -> Recurrence.every(Duration.ofMillis(in.varlong()));
-      case 2 -> Recurrence.cron(in.string(), ZoneId.of(in.string()));
+  static Schedule read(Input in) {
+    return new Schedule(
+        in.string(), in.bytes(), readRule(in), in.varlong(), in.varlong(), in.varint());
+  }
+
+  private static byte[] readRule(Input in) {
+    int start = in.position();
+    switch (in.u8()) {
+      case ONCE -> {}
+      case EVERY -> in.varlong();
+      case CRON -> {
+        in.skip(in.varint());
+        in.skip(in.varint());
+      }
       default -> throw new MalformedException("unknown kind of recurrence");
-    };
+    }
+    return in.since(start);
+  }
+
+  /** Null for a one-off schedule. */
+  @Nullable Recurrence recurrence() throws Failure {
+    Input in = new Input(rule);
+    try {
+      return switch (in.u8()) {
+        case EVERY -> Recurrence.every(Duration.ofMillis(in.varlong()));
+        case CRON -> Recurrence.cron(in.string(), ZoneId.of(in.string()));
+        default -> null;
+      };
+    } catch (DateTimeException unknownZone) {
+      throw new Failure(500, "this node's JDK lacks its time zone: " + unknownZone.getMessage());
+    }
   }
 
   @Override
   public void writeTo(Output out) {
-    out.string(handler).bytes(body);
-    switch (recurrence) {
-      case null -> out.u8(0);
-      case Recurrence.Every every -> out.u8(1).varint(every.period().toMillis());
-      case Recurrence.Cron cron -> out.u8(2).string(cron.expression()).string(cron.zone().getId());
-    }
-    out.varint(occurrence).varint(due).varint(failures);
+    out.string(handler).bytes(body).raw(rule).varint(occurrence).varint(due).varint(failures);
   }
 
   @Override
   public int weight() {
-    return body.length
-        + handler.length()
-        + (recurrence instanceof Recurrence.Cron cron ? cron.expression().length() : 0);
+    return body.length + handler.length() + rule.length;
   }
 
   Schedule at(long occurrence, long due, int failures) {
-    return new Schedule(handler, body, recurrence, occurrence, due, failures);
+    return new Schedule(handler, body, rule, occurrence, due, failures);
   }
 }

@@ -1,8 +1,12 @@
 package dev.skald.core.object;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.Recurrence;
+import dev.skald.core.context.Failure;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -46,5 +50,21 @@ class OccurrencesTest {
   void aDateThatDoesNotExistNeverOccurs() {
     assertThat(Occurrences.next(Recurrence.cron("0 0 30 2 *", LONDON), 0, 0))
         .isEqualTo(Occurrences.NEVER);
+  }
+
+  @Test
+  void aZoneThatThisNodeLacksFailsOnlyItsOwnSchedule() {
+    Output row =
+        new Output(64)
+            .string("tick")
+            .bytes(new byte[0])
+            .u8(2)
+            .string("0 9 * * *")
+            .string("Mars/Olympus");
+    Schedule stored = Schedule.read(new Input(row.varint(5).varint(5).varint(0).toBytes()));
+    assertThat(stored.due()).isEqualTo(5);
+    assertThatThrownBy(stored::recurrence)
+        .isInstanceOf(Failure.class)
+        .hasMessageContaining("Mars/Olympus");
   }
 }
