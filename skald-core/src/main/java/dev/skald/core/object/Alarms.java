@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Fires schedules. A firing consumes its occurrence in the same batch as its effects. */
 final class Alarms {
   /** Paces a burst: it takes only this much of each commit, and leaves the rest to other work. */
-  private static final int FIRINGS_PER_BATCH = 96;
+  private static final int FIRINGS_PER_BATCH = 192;
 
   private final Context context;
   private final Turns turns;
