@@ -16,7 +16,7 @@ final class Pacer {
   private static final double BURST_SECONDS = 0.05;
 
   /** A recovery goes on while the oldest new call has waited this long. */
-  private static final long BACKLOG_MILLIS = 250;
+  static final long BACKLOG_MILLIS = 250;
 
   /**
    * Behind an older backlog, demand is swollen by clients' retries, until the recovery is old too.

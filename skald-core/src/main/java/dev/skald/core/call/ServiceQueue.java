@@ -63,6 +63,10 @@ final class ServiceQueue implements Row {
             model == null ? 0 : share * model.service().maxPerSecond(),
             savedNormal,
             context.loop.millis());
+    // Even a planned hand-over may inherit a backlog that the last leader was pacing.
+    if (waitMillis() > Pacer.BACKLOG_MILLIS) {
+      trouble();
+    }
   }
 
   private ServiceQueue restore(Input in) {
