@@ -443,7 +443,8 @@ final class Shard implements Replica.Owner {
   }
 
   boolean healthy() {
-    return !spec.isOn(env.node()) || (replica.caughtUp() && replica.leader() != Replica.NOBODY);
+    return !spec.isOn(env.node())
+        || (replica.caughtUp() && replica.leader() != Replica.NOBODY && log.trouble() == null);
   }
 
   boolean leads() {
