@@ -1,0 +1,90 @@
+# The speed of a checkout
+
+All figures are `checkout.json` from the independent driver, on three nodes of 4 cores of one 32-core virtual machine.
+"Quiet" runs had that machine to themselves, and alternated with the commit that they are compared with. "Busy" runs
+shared it with builds and simulations, and are good only for profiles.
+
+## The baseline
+
+`81b2f8e` is the first commit that did the whole job. Its `--find-max` figure was **14,672 a second** on the busy
+machine. On quiet ones it gave 5,746, 16,971 and 20,182 (from 12,000, in 6 s steps) and 9,935, 12,338 and 16,000 (from
+8,000, in 8 s steps). The spread is the tail's: one step with a p99 just over 100 ms sends the search down for good.
+
+## Steps
+
+| commit | change | quiet `--find-max` | CPU-µs a checkout there |
+| --- | --- | --- | --- |
+| `81b2f8e` | Baseline. | 9,935, 12,338, 16,000 | 606 to 847 |
+| `583ddaa` | Followers fold batches at the checkpoint; LZ4; slabs; huge pages; one Bloom filter for each store. See [rows and batches](rows-and-batches.md). | 24,000, 24,000, 33,941 (6 s steps) | 305 to 408 |
+| `62992ce` | Three loops on four cores; one checkpoint at a time; a fixed, touched young generation; less work for each row. | 26,908, 26,908, 28,100 | 323 to 355 |
+
+## Loops and shards for each core
+
+We began with a loop and a shard for each core, as the design said. `cddd52a` has three of each on four cores. Quiet
+runs at 27,000 a second, alternating with `c43e111`:
+
+| | p50, ms | p99, ms | CPU-µs |
+| --- | --- | --- | --- |
+| Four loops, 12 shards | 54.6, 37.8, 40.0 | 174, 130, 107 | 369 to 376 |
+| Three loops, 9 shards | 30.1, 30.6, 30.0 | 115, 116, 100 | 347 to 348 |
+
+The p99s overlap, but the medians don't. A checkout crosses some thirty rounds of several loops, so any loop that
+waits for a core delays nearly all of them. Histograms inside a busy run at 25,000 a second showed it: with two
+checkpoints building beside three loops, a round's p99 was 2 to 3 ms and a step's 43 to 52 ms; with one, 1.1 ms and 27 to 32 ms. Four
+loops with the builders at nice 15 were no better than before (p99 161 ms). We took three loops and one builder.
+
+We did not vary the shards apart from the loops. More shards mean more channels, and so smaller parcels.
+
+## The collector
+
+| setting (busy runs) | result |
+| --- | --- |
+| G1 with a 20 ms goal | It shrank the young generation to 3 pauses a second on each node, of 16 to 20 ms each. |
+| G1, a quarter of the heap young, tenured after one collection | One pause a second, of 6 ms when quiet. Chosen. |
+| Parallel, 400 MB young | 41 ms pauses. |
+| ZGC | No pauses, but 9% more CPU; twice it was swamped at 25,000 a second. |
+
+Touching the heap at start-up removes first pauses of 75 to 130 ms. It can add 2 s to a start, where the host has never
+backed those pages.
+
+## Wrong guesses
+
+- **AVX-512.** Key comparison was 8% of a profile, and we suspected its intrinsic. `-XX:UseAVX=2` changed nothing. It was
+  cache misses.
+- **CPU for each checkout measures efficiency.** Below saturation, loops spend what is saved on smaller batches: at 500
+  a second, a checkout costs 8 ms of CPU.
+- **The file table.** Linux stalls socket creation for about 25 ms each time it doubles a process's table, which we
+  measured, and nodes now grow it at start-up. It was not the main cause of the first burst's slow two seconds: the flash
+  sale's p99 at 20,000 a second only went from 309 to 236 ms. The compiler is the next suspect, since it still uses a third
+  of a core when a new kind of load arrives.
+- **Smaller steps for a burst of schedules.** 96 firings a batch instead of 192 took 12.3 s for two million, against 9.8,
+  and checkouts' p99 only fell from 215 to 179 ms. The loops are saturated either way. Reading each schedule's row from
+  RocksDB is 14% of that profile, and could come from the timer's scan instead.
+
+## The floor
+
+An in-memory server that stores nothing spends 90 µs on a checkout's two HTTP exchanges. Three replicas' stores add
+about 3.5 rows at 4 µs each, or 42 µs. Handlers' JSON is about 15 µs. So the floor of this design is near 150 µs, and
+flat out we are at 290 to 310. The difference is peers' sockets and TLS, the log, and the rows that die young.
+
+## Overload
+
+Admission is a quota of starts for each commit, which needs no estimate of capacity: as the loops fill, commits slow
+down, and the rate of starts settles at what can be finished. With 64 starts a batch and twice the capacity offered, an
+undo's p99 was 132 ms. So the quota is now generous (112), and a quarter of that while the queue stands.
+
+| starts a batch in overload | finished, of the capacity | an undo's p99 in the flash sale |
+| --- | --- | --- |
+| 24 | 89.6% | 40 ms |
+| 28 | 101% | 70 ms |
+
+These are single runs, and the undo's figure rests on under 300 samples. A refusal is not free: it costs the two socket
+calls that are a quarter of a checkout.
+
+## Not yet built both ways
+
+- **Sending a step ahead of the saga's commit.** With the provider in the middle, which must wait for its mark, it would
+  take eight commits in a row to six. It needs a second kind of fence.
+- **How long a batch waits.** A batch goes as soon as the last has committed. Pacing whole rounds is measured in
+  [threading](threading.md); a wait for each batch is not.
+- **Client keys in time-ordered files.** Journals are, and expire whole; keys are swept.
