@@ -9,6 +9,7 @@ public final class ShardClock {
   /** A peer's reading counts for this long. It is longer than a leader lasts without its peers. */
   private static final long FRESH_MILLIS = 1500;
 
+  private static final long AGREEMENT_MILLIS = 250;
   private static final long UNKNOWN = Long.MIN_VALUE;
 
   private static final class Peer {
@@ -58,7 +59,7 @@ public final class ShardClock {
         0, median(loop.wallMillis(), freshReading(peers[0], at), freshReading(peers[1], at)));
   }
 
-  /** The best guess at the time: the median of three clocks, or the later of two. */
+  /** The best guess at the time: the median of three clocks if two agree, or else the latest. */
   public long now() {
     long at = loop.millis();
     long own = loop.wallMillis();
@@ -67,7 +68,11 @@ public final class ShardClock {
     boolean allFresh =
         freshReading(peers[0], at) != UNKNOWN && freshReading(peers[1], at) != UNKNOWN;
     if (allFresh) {
-      return median(own, first, second);
+      // If no two agree, one is wrong and a reading is stale. Late is then the safe side.
+      long middle = median(own, first, second);
+      long latest = Math.max(own, Math.max(first, second));
+      long earliest = Math.min(own, Math.min(first, second));
+      return Math.min(latest - middle, middle - earliest) <= AGREEMENT_MILLIS ? middle : latest;
     }
     boolean firstIsLater =
         second == UNKNOWN || (first != UNKNOWN && peers[0].heardAt > peers[1].heardAt);
