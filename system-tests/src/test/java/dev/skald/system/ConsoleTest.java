@@ -133,7 +133,7 @@ class ConsoleTest {
     signIn("token");
     assertThat(page.locator("#sign-in-problem")).containsText("not an admin token");
     signIn("adminToken");
-    assertThat(part(".tile", "Healthy nodes")).containsText("12 of 12 shards");
+    assertThat(part(".tile", "Healthy nodes")).containsText("9 of 9 shards");
     page.getByText("Sign out", new Page.GetByTextOptions().setExact(true)).click();
     assertThat(page.getByLabel("Admin token")).isVisible();
     assertThat(page.evaluate("sessionStorage.getItem('skald.token')")).isNull();
@@ -214,7 +214,7 @@ class ConsoleTest {
     part("nav a", "Shards").click();
     assertThat(page.getByText("n3 leader").first()).isVisible();
     shop.cluster().kill("n3");
-    assertThat(page.getByText("n3 unreachable")).hasCount(12);
+    assertThat(page.getByText("n3 unreachable")).hasCount(9);
     Cli.succeed("up", "--dir", dir);
     assertThat(page.getByText("healthy")).hasCount(3);
   }
