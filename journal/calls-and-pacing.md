@@ -19,7 +19,7 @@ The median alone failed the first long outage. After 13 s with no quorum it was 
 of 10 calls a second for each shard, sagas waited up to 27 s, and 447 missed their deadline at only 500 checkouts a
 second. We first let the estimate fall by at most 2% a second. It is stored with the shard, so a new leader has it.
 
-It then failed three more times:
+It then failed four more times:
 
 - 300,000 sagas started against a slow provider counted as normal demand, so after the kill the provider saw 9.1 times
   its real rate. A second now counts for the lesser of the calls added and the calls settled.
@@ -29,6 +29,9 @@ It then failed three more times:
 - The slow fall remembered an honest fourfold burst 50 s later, and clients' retries passed for lasting demand: the
   provider saw 3.3 times normal. It also kept idle shards writing, which failed 28 seeds in 100,000. The estimate now
   holds during a recovery and otherwise follows demand down at once, and demand behind an old backlog does not count.
+- The pacing then held for 31 s of a drain, until the provider saw 4.4 times normal for two seconds. We put it down to a
+  change of leader with no outage, after which the new leader knew of no recovery. A leader that inherits a backlog now paces it.
+  The next run still peaked at 2.8 times, so that was not the whole cause. This is open.
 
 Pacing first started on any change of leader. A restarted node taking its shards back is one, and a fourfold burst just
 after that waited 7 s. It now needs a wait of 200 ms as well, on a channel or before the takeover, which also confines it

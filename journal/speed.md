@@ -17,6 +17,12 @@ machine. On quiet ones it gave 5,746, 16,971 and 20,182 (from 12,000, in 6 s ste
 | `81b2f8e` | Baseline. | 9,935, 12,338, 16,000 | 606 to 847 |
 | `583ddaa` | Followers fold batches at the checkpoint; LZ4; slabs; huge pages; one Bloom filter for each store. See [rows and batches](rows-and-batches.md). | 24,000, 24,000, 33,941 (6 s steps) | 305 to 408 |
 | `62992ce` | Three loops on four cores; one checkpoint at a time; a fixed, touched young generation; less work for each row. | 26,908, 26,908, 28,100 | 323 to 355 |
+| `10c5784` | Fixes from the review, some on the hot path. The search began at 7,000, so its steps differ. | 25,676, 23,545, 25,676 | 357 to 386 |
+
+The last row alternated with DBOS (327, 1,625 and 1,427), not with the row above, so we don't know whether its fall is the
+fixes, the steps or the machine. In five of the six searches of the last two rows, one step after more than a million checkouts had a
+p99 of 300 to 930 ms at a rate close to one that passed. We have not found why; the first compactions and the first trimming
+of the log both come at about that point.
 
 ## Loops and shards for each core
 
@@ -64,7 +70,7 @@ backed those pages.
 ## The floor
 
 An in-memory server that stores nothing spends 90 µs on a checkout's two HTTP exchanges. Three replicas' stores add
-about 3.5 rows at 4 µs each, or 42 µs. Handlers' JSON is about 15 µs. So the floor of this design is near 150 µs, and
+about 3.5 rows at 4 µs each, or 42 µs. Handlers' JSON is about 20 µs. So the floor of this design is near 150 µs, and
 flat out we are at 290 to 310. The difference is peers' sockets and TLS, the log, and the rows that die young.
 
 ## Overload
