@@ -92,7 +92,14 @@ public final class Host {
             || (self != null && self.revision() > 0 && self.state() != NodeSpec.State.REMOVED);
     return informed
         && workers.stream().allMatch(Worker::healthy)
-        && workers.stream().mapToInt(Worker::members).sum() >= topology.shardsOn(env.node()).size();
+        && topology.shards().stream().allMatch(this::accountsFor);
+  }
+
+  /** A count would not do: a replica just dropped could stand in for one not yet opened. */
+  private boolean accountsFor(ShardSpec shard) {
+    return !shard.nodes().contains(env.node())
+        || (shard.epoch() != ShardSpec.GUESS
+            && workers.stream().anyMatch(worker -> worker.holds(shard)));
   }
 
   /** The node believed to lead a shard. */

@@ -42,7 +42,7 @@ public final class Worker {
   // For other threads, as of the last tick.
   private volatile boolean healthy;
   private volatile int leading;
-  private volatile int members;
+  private volatile List<ShardSpec> sound = List.of();
   private volatile List<Integer> takingOrders = List.of();
 
   Worker(Environment env, Loop loop, int index, Replicas replicas, @Nullable Agent agent) {
@@ -173,13 +173,16 @@ public final class Worker {
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
     boolean allHealthy = true;
     int led = 0;
-    int held = 0;
+    List<ShardSpec> held = new ArrayList<>();
     List<Integer> taking = new ArrayList<>();
     for (ShardSlot slot : replicas.all()) {
       slot.tick(retiring);
-      allHealthy &= slot.test(Shard::healthy);
+      boolean fit = slot.test(Shard::healthy);
+      allHealthy &= fit;
       led += slot.test(Shard::leads) ? 1 : 0;
-      held += slot.spec().isOn(env.node()) ? 1 : 0;
+      if (fit && slot.spec().isOn(env.node())) {
+        held.add(slot.spec());
+      }
       if (slot.test(Shard::takesOrders)) {
         taking.add(slot.spec().id());
       }
@@ -192,7 +195,7 @@ public final class Worker {
     }
     healthy = allHealthy;
     leading = led;
-    members = held;
+    sound = held;
     takingOrders = taking;
   }
 
@@ -204,9 +207,10 @@ public final class Worker {
     return leading;
   }
 
-  /** How many replicas it has, learners aside. */
-  int members() {
-    return members;
+  /** Whether it had a healthy member of that very group, as of the last tick. */
+  boolean holds(ShardSpec shard) {
+    return sound.stream()
+        .anyMatch(own -> own.id() == shard.id() && own.generation() == shard.generation());
   }
 
   List<Integer> takingOrders() {
