@@ -1,0 +1,141 @@
+# Checking on separate machines
+
+One machine can't show a missing sync, a wrong clock or a real network's cost. So the release was checked on virtual
+machines whose power, links, clocks and disks could be cut or changed from outside. Every run below used
+`skald verify drive` and `check`, with TLS to clients and between nodes.
+
+The machines were AMD EPYC guests, 2 ms or more apart. Their traffic went through tunnels that use their own cores, and
+their speeds differed by up to a factor of two. Each figure is one run.
+
+## Faults
+
+Three nodes of 4 cores, a provider (median 50 ms, 3.5% errors) and two client machines, under the mixed load at 2,000
+checkouts/s for 330 s. Power loss drops what was not synced. Clients also read each reminder just before it was due, by
+their own clocks. The gap is the longest write to any of 128 probe objects.
+
+At 0e6ed54, **every promise held** over 662,098 checkouts, 2.7 million events and 65,942 reminders. 566 checkouts were
+refused, and 51 were accepted but counted as misses. Much the same faults broke nothing at eddf7c1
+and 10c5784.
+
+| fault | gap |
+| --- | --- |
+| Power loss on one node | 1.1 s (once 2.06 s, at eddf7c1) |
+| Cut off from its peers | 0.9 s |
+| It can't be heard; it can't hear | 1.1 s; 0.9 s |
+| Paused for 7 s | 0.9 s |
+| Power loss on all, started 2 s later | 12.7 s |
+| One clock a day fast, and another node loses power | 1.3 s |
+| One clock ten minutes slow, and another node loses power | 1.0 s |
+| Power loss, and back with an empty disk | 0.9 s, and up to 0.9 s as it caught up |
+| A full disk for 45 s | under 0.5 s |
+| Two nodes cut from each other | under 0.5 s |
+
+- **A restarted node is slow.** It takes leadership back before its code is compiled, which causes further gaps of 0.5 to
+  1.8 s over the next 10 s or so.
+- **The gap hides the tail.** Checkouts' p99 is 7 to 60 s for those that start around a fault.
+- **A cut between only two nodes** shows no gap, but sagas whose messages cross it wait until it heals.
+- **While one node was down and another a day fast,** reminders fired on time by the clients' clocks, but recorded a time
+  a day ahead: handlers see the later of two clocks.
+- **Filling a disk once did nothing,** because the log gave up its retained segments and the node went on. The disk had
+  to be refilled ten times a second. `/health` then stayed 200 although nothing could be written, which would have let a
+  rolling restart stop a second node. It is 503 now.
+
+### Each promise, and what covers it
+
+| promise | on separate machines |
+| --- | --- |
+| Acknowledged writes survive | Checked, through power loss on one node and on all. |
+| Sagas end all-applied or all-compensated; money and stock are conserved | Checked, against the provider's ledger too. |
+| Nothing takes effect twice | Checked. |
+| Each sender's order | Checked. |
+| Schedules fire once, never early | Checked for reminders. A deadline is checked by the client's clock. The expiry of keys is not: only the simulation runs that long. |
+| Linearizable reads | Checked, through every node. |
+| A refusal has no effect | Checked for 429. A handler's 500 is left to the simulation. |
+| Another leader within 2 s | Measured above. Missed at the peak, below. |
+| Memory is bounded by configuration | Only observed: 22 GB resident at the peak, for a 16 GiB setting. |
+
+Not caused here: an old copy of a disk, flipped bits, and moves or splits across machines.
+
+## The peak
+
+At dd400bd: six 8-core hosts with 36 shards and 16 GiB each, six client machines and a provider (median 300 ms, p99 1.5 s).
+40 million wallets, 3 million items and 2 million reminders were written in 74 s. Then came 25,000 checkouts/s and 200,000
+events/s for **12 minutes**; at 18 MB/s a host, the 24 GB disks would not have held 15. One host was killed after 7 minutes,
+and started again a minute later. The audit read back one wallet, item and order in 100, and every reminder.
+
+**Every promise held, and the rates were kept. The latency target of 100 ms was missed throughout.**
+
+| period | checkouts' p50 | p99, for each 10 s |
+| --- | --- | --- |
+| Calm | 130 to 230 ms | 215 to 500 ms; once 1.3 s, for no known cause |
+| The reminders fire; the last after 9.2 s | up to 293 ms | 557 ms |
+| The kill: a gap of 2.7 to 5.0 s, by client | up to 1.5 s | Over 1 s for 50 s. In one period over 1% were refused. |
+| Five hosts, once settled | 230 to 280 ms | 460 to 630 ms |
+| The host returns, and takes 18 snapshots in 52 s | up to 850 ms | 2.5 to 8 s, for 60 s |
+
+Of 18.0 million checkouts, 6,262 were refused and none was dropped. Of 144 million events, 62,881 were refused.
+
+- A commit took 7 ms on average, and a checkout needs many in a row. Even three lightly loaded nodes had a median of 50 to
+  70 ms. Fewer commits in a row is what would help here; less CPU would not be enough.
+- A first, 70 s try had collector pauses of 280 ms on average. With the whole heap touched at the start (`-Xms` equal to
+  `-Xmx`, and `AlwaysPreTouch`) they averaged 40 ms. **The runs at the peak and below use that**, where the default
+  touches half.
+- A minute's absence outran the retained log, so every replica on that host needed a snapshot.
+
+## Scaling
+
+At dd400bd: 8-core hosts with 6 shards each, and 1,000 checkouts kept under way for each host. Items were equally
+popular, and 80% of checkouts needed no card, so that neither a hot item nor the one provider set the limit. The figures
+are for the last 50 s of 70. Every promise held in each run, with one in 50 read back.
+
+| hosts | checkouts/s | for each host | p50 | p99, for each 10 s |
+| --- | --- | --- | --- | --- |
+| 6 | 43,800 | 7,300 | 133 ms | 205 to 220 ms |
+| 12 | 69,300 | 5,800 | 171 ms | 254 to 268 ms |
+| 25 | 81,400 | 3,300 | 272 ms | 770 to 995 ms |
+
+**Scaling is poor beyond a dozen hosts.** At 25, one host made 6.4 socket writes to peers for each checkout of its share,
+of 760 bytes each, against under 2 in a three-node cluster. The likely cause is that every shard talks to every other, so
+parcels shrink as the cluster grows, and each write is dear in these tunnels. That was not profiled. Nor are these
+ceilings: the six hosts were a third idle. 100 machines could not be had, so nothing larger than 25 was run.
+
+## Seeds
+
+100,000 seeds take about a minute on 20 machines of 8 cores, each given its own `--first`. Each row used fresh seeds.
+
+| commit | failed | cause |
+| --- | --- | --- |
+| eddf7c1 | 28 | An idle shard kept saving its decaying call rate, and never came to rest. Fixed. |
+| dd400bd | 1 | The directory moved a shard, unasked, onto two nodes with wrong clocks. The simulation had broken its own assumption, and now allows one wrong clock and one bad disk in the whole cluster. |
+| | 2 | A limit split over about 100 shards left one with a fraction of a call a second. Its backlog outlasted the simulation's patience, which now grows with the number of shards. |
+| 2e7d446 | 1 | **A deadline came early** (seed 40039537). The leader's clock was slow, and one peer's only recent reading was 3.7 s old, so the median was that stale reading. When no two clocks agree, the latest now counts. |
+| | 1 | A slow share of a limit again (seed 40085380), draining steadily at 0.4 calls/s. It passes when given more time, but **still fails** as it stands: the patience should follow the narrowest shard, or progress. |
+| 10c5784, d45592d | 0 of 100,800 each | |
+| 0e6ed54 | 1 | **Committed data was lost** (seed 70006787). A node came back with an empty disk and a map that lacked a recent split, and reported itself healthy without that shard. The simulation then damaged the only other copy, as the assumptions allow. |
+
+Two clean runs had both of those bugs in them, so 100,000 seeds do not rule out a bug of that rarity.
+
+At d45592d, 29 of the 30 planted bugs were caught, each compiled and put ahead of the real classes. `move-announced-early`
+was **not caught** in 97,000 seeds, though a scripted case in `MovingTest` does catch it.
+
+## An independent driver
+
+At d45592d, a separately written driver ran its four fault workloads (bad disks, late steps, a host's death, reminders)
+with five fresh seeds each. Each run had one 8-core machine for itself and three nodes. None broke a promise. One run of
+the host's death missed the 2 s gap, with 2.6 s. So did one on each of two earlier commits, and one of those also sent the
+provider 1.74 times its normal rate.
+
+## Fuzzing
+
+Each [target](../docs/fuzzing.md) ran for ten minutes: 79 million inputs for messages, 80 million for replication, 7 million
+for batches, 10 million for the log and 580,000 for snapshots, before the directory and splits were added; and 240,000
+for frames both before and, at 2e7d446, after.
+
+| found | mended by |
+| --- | --- |
+| One damaged byte in a manifest made RocksDB's `open` spin for ever. | Checking the manifest's framing first. |
+| Keys in tables from 128 up would have been saved out of order. No table is that high yet. | An unsigned sort. |
+| A reply that named a step that was never sent threw `IndexOutOfBoundsException`. | `MalformedException`. |
+
+A batch of a few bytes could also claim 16 MB, which was seen by reading; its length is now bounded by what LZ4 can expand
+to. The frames target accepts a halt, including one for a body that is not JSON, because an edit can make a well-formed lie.
