@@ -111,7 +111,8 @@ ceilings: the six hosts were a third idle. 100 machines could not be had, so not
 | 2e7d446 | 1 | **A deadline came early** (seed 40039537). The leader's clock was slow, and one peer's only recent reading was 3.7 s old, so the median was that stale reading. When no two clocks agree, the latest now counts. |
 | | 1 | A slow share of a limit again (seed 40085380), draining steadily at 0.4 calls/s. It passes when given more time, but **still fails** as it stands: the patience should follow the narrowest shard, or progress. |
 | 10c5784, d45592d | 0 of 100,800 each | |
-| 0e6ed54 | 1 | **Committed data was lost** (seed 70006787). A node came back with an empty disk and a map that lacked a recent split, and reported itself healthy without that shard. The simulation then damaged the only other copy, as the assumptions allow. |
+| 0e6ed54 | 1 | **Committed data was lost** (seed 70006787). A node came back with an empty disk, and reported itself healthy without a shard that had recently split off, because health compared a stale count of replicas. The simulation then damaged the only other copy, as the assumptions allow. Health now checks each replica by its identity. |
+| 7cec952 | 0 of **20,000** | Run on one machine, so this commit has not had its 100,000. Seed 70006787 passes. |
 
 Two clean runs had both of those bugs in them, so 100,000 seeds do not rule out a bug of that rarity.
 
