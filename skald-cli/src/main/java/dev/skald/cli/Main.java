@@ -4,6 +4,7 @@ import dev.skald.cli.local.AddNodeCommand;
 import dev.skald.cli.local.DownCommand;
 import dev.skald.cli.local.Example;
 import dev.skald.cli.local.InitCommand;
+import dev.skald.cli.local.NodeCommand;
 import dev.skald.cli.local.Release;
 import dev.skald.cli.local.RemoveNodeCommand;
 import dev.skald.cli.local.RenewCommand;
@@ -38,6 +39,7 @@ public final class Main {
             .addSubcommand(new InitCommand(example))
             .addSubcommand(new UpCommand(example))
             .addSubcommand(new DownCommand())
+            .addSubcommand(new NodeCommand(example))
             .addSubcommand(new AddNodeCommand())
             .addSubcommand(new RemoveNodeCommand())
             .addSubcommand(new UpgradeCommand())

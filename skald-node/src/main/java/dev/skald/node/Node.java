@@ -30,11 +30,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,12 +66,16 @@ final class Node {
     this.app = app;
     NodeConfig.Http http = config.http();
     guard = new Guard(new TokenFile(http.clientTokens()), new TokenFile(http.adminTokens()));
-    Tls.Peers peerTls = Tls.peers(config);
-    SslContext clientTls = http.tls() == null ? null : Tls.clients(http.tls());
+    // These three mostly load classes and native code, so they go side by side.
+    CompletableFuture<Metrics> meters = meanwhile(Metrics::new);
+    cleanUp.push(() -> meters.join().close());
+    Tls.checkPeerCertificate(config); // Before an empty data folder is claimed for this identity.
+    CompletableFuture<Tls.Peers> peers = meanwhile(() -> Tls.peers(config));
     NodeStorage storage = openStorage(config);
     cleanUp.push(storage::close);
-    metrics = new Metrics();
-    cleanUp.push(metrics::close);
+    Tls.Peers peerTls = resultOf(peers);
+    SslContext clientTls = http.tls() == null ? null : Tls.clients(http.tls());
+    metrics = resultOf(meters);
     Observer observer = metrics;
     if (config.traces() != null) {
       Tracing tracing = new Tracing(config.traces(), app.name(), config.name(), metrics);
@@ -104,7 +111,7 @@ final class Node {
             reactors,
             r -> new Api(r, coreOn(r), views, atlas::topology, guard, metrics.requests()),
             clientTls,
-            HttpServer.Limits.of(http.maxConnections(), config.httpMemory()));
+            HttpServer.Limits.of(http.maxConnections(), config.memory().requests()));
 
     // Each start is queued before any loop runs, so that no frame comes ahead of it.
     var starts = reactors.stream().map(r -> r.submit(host.worker(r.index())::start)).toList();
@@ -120,7 +127,7 @@ final class Node {
         app.name(),
         uri,
         reactors.size(),
-        config.memory() >> 20);
+        config.memory().total() >> 20);
     if (alone(config)) {
       LOG.warn("This cluster has one node, so it keeps one copy: losing this disk loses the data");
     }
@@ -146,6 +153,18 @@ final class Node {
     return true;
   }
 
+  private static <T> CompletableFuture<T> meanwhile(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, Thread.ofPlatform().name("skald-start")::start);
+  }
+
+  private static <T> T resultOf(CompletableFuture<T> work) {
+    try {
+      return work.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
   private static boolean alone(NodeConfig config) {
     return config.nodes().size() == 1;
   }
@@ -156,7 +175,7 @@ final class Node {
         config.clusterIdentity(),
         config.node(),
         alone(config),
-        config.storeMemory(),
+        config.memory().stores(),
         config.retainedLog());
   }
 

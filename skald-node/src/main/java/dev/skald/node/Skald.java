@@ -2,6 +2,7 @@ package dev.skald.node;
 
 import dev.skald.api.App;
 import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.Memory;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.loop.FileTable;
 import dev.skald.node.setup.ClusterSetup;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.slf4j.LoggerFactory;
 
 /**
  * A running node.
@@ -52,6 +54,7 @@ public final class Skald implements AutoCloseable {
         throw new ConfigException("Give one argument: the path of this node's node.toml");
       }
       NodeConfig config = NodeConfig.load(Path.of(args[0]));
+      warnOfLargeHeap(config.memory());
       FileTable.growSoon();
       Skald skald = start(config, app.apply(config));
       Runtime.getRuntime().addShutdownHook(new Thread(skald::close, "skald-stop"));
@@ -120,6 +123,19 @@ public final class Skald implements AutoCloseable {
       cleanUp.pop().run();
     }
     closed.complete(null);
+  }
+
+  private static void warnOfLargeHeap(Memory memory) {
+    long heap = Runtime.getRuntime().maxMemory();
+    if (heap > memory.heap() + memory.heap() / 8) {
+      LoggerFactory.getLogger(Skald.class)
+          .warn(
+              "A heap of {} MiB can take this process past its memory setting of {} MiB. Use"
+                  + " -Xmx{}m, or start it with: skald node",
+              heap >> 20,
+              memory.total() >> 20,
+              memory.heap() >> 20);
+    }
   }
 
   @SuppressWarnings("SystemExitOutsideMain") // Skald.run stands in for main.

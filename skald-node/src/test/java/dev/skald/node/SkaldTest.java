@@ -282,7 +282,7 @@ public class SkaldTest {
   }
 
   private List<Skald> start(ClusterSetup setup) {
-    for (var node : setup.set("loops", "2").set("memory", "256MiB").write(dir).nodes()) {
+    for (var node : setup.set("loops", "2").set("memory", "768MiB").write(dir).nodes()) {
       nodes.add(Skald.start(NodeConfig.load(node.config()), APP));
     }
     eventually(() -> assertThat(nodes).allMatch(Skald::healthy));

@@ -20,6 +20,20 @@ class InitTest {
   @TempDir Path temp;
 
   @Test
+  void nodeSizesTheJvmFromTheFileAsItIsNow() throws IOException {
+    Path dir = temp.resolve("a b");
+    Cli.succeed("init", "--dir", dir, "--nodes", 1, "--memory", "1GiB");
+    Path file = dir.resolve("n1/node.toml");
+    Files.writeString(file, Files.readString(file).replace("1GiB", "2GiB"));
+    assertThat(Cli.succeed("node", file).out().split("\0", -1))
+        .contains("-Xmx1024m")
+        .endsWith("dev.skald.tidewell.Main", file.toString(), "");
+    Cli wrong = Cli.run("node", "--main", "com.example.Absent", file);
+    assertThat(wrong.out()).isEmpty();
+    assertThat(wrong.err()).contains("com.example.Absent was not found");
+  }
+
+  @Test
   void itDescribesTheCluster() throws IOException {
     Path dir = temp.toRealPath().resolve("c");
     Cli run =
@@ -43,7 +57,7 @@ class InitTest {
     JsonNode last = cluster.path("nodes").path(2);
     assertThat(cluster.path("provider").isNull()).isTrue();
     assertThat(last.path("http").asString()).isEqualTo("http://127.0.0.1:20030");
-    assertThat(last.path("command").toString()).contains("\"-Xmx1024m\"");
+    assertThat(last.path("command").toString()).contains("\"-Xmx416m\"");
     assertThat(Path.of(last.path("dataDir").asString())).isDirectory().startsWith(dir);
 
     NodeConfig config = NodeConfig.load(Path.of(last.path("config").asString()));

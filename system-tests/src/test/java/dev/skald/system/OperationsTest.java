@@ -87,7 +87,7 @@ class OperationsTest {
         "--port",
         RealCluster.freePorts(),
         "--memory",
-        "256MiB");
+        "768MiB");
     try (RealCluster cluster = new RealCluster(dir)) {
       JsonNode command = cluster.description().path("nodes").path(0).path("command");
       Process byHand =

@@ -46,7 +46,7 @@ final class RealCluster implements AutoCloseable {
   /** Small nodes, three unless {@code options} say otherwise. */
   static RealCluster up(Path dir, Object... options) throws IOException {
     List<Object> args = new ArrayList<>(List.of("up", "--dir", dir, "--port", freePorts()));
-    args.addAll(List.of("--memory", "256MiB", "--loops", 1));
+    args.addAll(List.of("--memory", "768MiB", "--loops", 1));
     args.addAll(List.of(options));
     Cli run = Cli.run(args.toArray());
     if (run.exit() != 0) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.Memory;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.ClusterSetup;
 import java.io.File;
@@ -23,8 +24,6 @@ import picocli.CommandLine.Option;
 final class ClusterOptions {
   private static final int DEFAULT_NODES = 3;
   private static final int DEFAULT_PORT = 9000;
-  private static final long SMALLEST_HEAP = 256L << 20;
-  private static final long LARGEST_HEAP = 4L << 30;
 
   @Option(names = "--nodes", paramLabel = "N", description = "1, or 3 or more. Default: 3.")
   private @Nullable Integer nodes;
@@ -78,7 +77,7 @@ final class ClusterOptions {
       names = "--memory",
       paramLabel = "SIZE",
       description =
-          "Each node's heap, such as 2GiB. Default: its share of half the machine, up to 4GiB.")
+          "For each node's whole process. Default: its share of half the machine, up to 4GiB.")
   private @Nullable String memory;
 
   @Option(
@@ -99,7 +98,7 @@ final class ClusterOptions {
   /** Writes the cluster's folder. {@code cluster.json} comes last, and marks it as complete. */
   ClusterFile create(Path folder, Example example) throws IOException {
     check(folder);
-    List<String> jvm = JavaCommand.words(System.getenv().getOrDefault("SKALD_JAVA_OPTS", ""));
+    List<String> jvm = JavaCommand.extraFlags();
     String main = mainClass == null ? example.mainClass() : mainClass;
     Libraries libraries = new Libraries(classpath);
     libraries.requireClass(main);
@@ -117,7 +116,8 @@ final class ClusterOptions {
               node.http(),
               node.config().toString(),
               node.dataDir().toString(),
-              JavaCommand.node(heap(node), jvm, installed, main, node.config())));
+              JavaCommand.node(
+                  NodeConfig.load(node.config()).memory(), jvm, installed, main, node.config())));
     }
     ClusterFile file =
         new ClusterFile(
@@ -203,7 +203,9 @@ final class ClusterOptions {
     if (tlsByProxy) {
       setup = setup.tlsByProxy();
     }
-    for (Map.Entry<String, String> setting : allSettings().entrySet()) {
+    Map<String, String> keys = allSettings();
+    keys.putIfAbsent("memory", (defaultMemory() >> 20) + "MiB");
+    for (Map.Entry<String, String> setting : keys.entrySet()) {
       setup = setup.set(setting.getKey(), setting.getValue());
     }
     Map<String, String> application = new LinkedHashMap<>(app);
@@ -221,17 +223,13 @@ final class ClusterOptions {
     return all;
   }
 
-  /** Unless told otherwise, a node sizes its buffers from its heap. */
-  private long heap(ClusterSetup.Node node) {
-    if (allSettings().containsKey("memory")) {
-      return NodeConfig.load(node.config()).memory();
-    }
+  private long defaultMemory() {
     if (separateHosts()) {
-      return LARGEST_HEAP;
+      return Memory.LARGEST_DEFAULT;
     }
     long machine =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return Math.clamp(machine / 2 / nodeCount(), SMALLEST_HEAP, LARGEST_HEAP);
+    return Math.clamp(machine / 2 / nodeCount(), Memory.LEAST, Memory.LARGEST_DEFAULT);
   }
 
   private int nodeCount() {

@@ -1,6 +1,7 @@
 package dev.skald.cli.local;
 
 import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.Memory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,15 +18,15 @@ final class JavaCommand {
 
   /** {@code extra} comes last, so it overrides the defaults. */
   static List<String> node(
-      long heapBytes, List<String> extra, String classpath, String mainClass, Path config) {
+      Memory memory, List<String> extra, String classpath, String mainClass, Path config) {
     List<String> command = java();
-    command.add("-Xmx" + (heapBytes >> 20) + "m");
+    command.add("-Xmx" + (memory.heap() >> 20) + "m");
     if (extra.stream().noneMatch(COLLECTOR.asMatchPredicate())) {
       command.addAll(List.of("-XX:+UseG1GC", "-XX:MaxTenuringThreshold=1"));
       // A pause costs about the same whatever the young generation's size, so have few of them.
-      command.add("-Xms" + (heapBytes >> 21) + "m");
-      command.add("-Xmn" + (heapBytes >> 22) + "m");
-      // The first pauses otherwise take 100 ms, faulting in the pages that they copy to.
+      command.add("-Xmn" + (memory.young() >> 20) + "m");
+      // A pause that faults in the pages that it copies to takes 100 to 300 ms.
+      command.add("-XX:InitialRAMPercentage=100"); // Unlike -Xms, it yields to another -Xmx.
       command.add("-XX:+AlwaysPreTouch");
     }
     // The JVM's statistics file is mapped memory, and a write to it can wait for a busy disk.
@@ -62,6 +63,11 @@ final class JavaCommand {
       throw new ConfigException("A command in cluster.json lacks \"-cp PATH CLASS\"");
     }
     return flag + 1;
+  }
+
+  /** The user's own flags for a node's JVM. */
+  static List<String> extraFlags() {
+    return words(System.getenv().getOrDefault("SKALD_JAVA_OPTS", ""));
   }
 
   /** Splits at white space, except inside quotes. */

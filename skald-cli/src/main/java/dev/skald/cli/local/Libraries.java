@@ -30,7 +30,7 @@ final class Libraries {
   /** Fails now, rather than when a node starts. */
   void requireClass(String name) throws IOException {
     List<URL> urls = new ArrayList<>();
-    for (Path entry : Stream.concat(application.stream(), skald.stream()).toList()) {
+    for (Path entry : all()) {
       urls.add(entry.toUri().toURL());
     }
     try (URLClassLoader loader = new URLClassLoader(urls.toArray(URL[]::new), null)) {
@@ -40,6 +40,15 @@ final class Libraries {
             "The class " + name + " was not found; " + advice + " --classpath");
       }
     }
+  }
+
+  /** The class path of the originals. */
+  String inPlace() {
+    return String.join(File.pathSeparator, all().stream().map(Path::toString).toList());
+  }
+
+  private List<Path> all() {
+    return Stream.concat(application.stream(), skald.stream()).toList();
   }
 
   /** Returns the class path of the copy. */

@@ -85,7 +85,8 @@ final class ConfigReader {
         root.has("loops")
             ? root.number("loops", 1, 256)
             : defaultLoops(runtime.availableProcessors()),
-        root.size("memory", Math.min(runtime.maxMemory(), 4L << 30), "128MiB"),
+        new Memory(
+            root.size("memory", Memory.aroundThisHeap().total(), (Memory.LEAST >> 20) + "MiB")),
         root.duration("retention", Settings.DEFAULT.retention(), "1s"),
         root.duration("handlerTimeout", Duration.ofSeconds(2), "100ms"),
         root.size("retainedLog", 2L << 30, "1MiB"),

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node this node's place in {@code nodes}
  * @param founders how many of {@code nodes} the cluster began with, in {@code shards} shards
- * @param memory the bytes that the node's buffers and caches are sized from
  * @param retainedLog the bytes of log kept for replicas that lag
  * @param shardsPerNode shards split until the cluster has this many for each node
  * @param traces an OTLP/HTTP address for spans
@@ -33,7 +32,7 @@ public record NodeConfig(
     int shards,
     Path data,
     int loops,
-    long memory,
+    Memory memory,
     Duration retention,
     Duration handlerTimeout,
     long retainedLog,
@@ -131,27 +130,12 @@ public record NodeConfig(
     return cluster + "-" + founders + "n-" + shards + "s";
   }
 
-  /** Replicas' logs in memory may take a quarter of {@link #memory}. */
+  /** Each replica may hold three checkpoints' worth of batches. */
   public Settings settings() {
     int founded = Math.ceilDiv(Math.min(3, founders) * shards, founders);
     int replicas = founders == 1 ? founded : Math.max(founded, 3 * shardsPerNode);
-    long checkpoint = Math.clamp(memory / 4 / 3 / replicas, 1 << 20, 64 << 20);
+    long checkpoint = Math.clamp(memory.batches() / 3 / replicas, 1 << 20, 64 << 20);
     return new Settings(retention, (int) checkpoint, Settings.DEFAULT.queueWindow());
-  }
-
-  /** The bytes for the stores' caches and buffers. */
-  public long storeMemory() {
-    return memory / 4;
-  }
-
-  /** The bytes for clients' requests and answers under way. */
-  public long httpMemory() {
-    return memory / 16;
-  }
-
-  /** The bytes for frames that wait to be sent. */
-  public long peerMemory() {
-    return memory / 16;
   }
 
   /** How many connections the application's calls may have open. */

@@ -35,7 +35,7 @@ public final class Port {
   Port(Transport transport, Reactor loop, int loops) {
     this.transport = transport;
     this.loop = loop;
-    share = Math.max(16 << 20, transport.config.peerMemory() / loops);
+    share = Math.max(16 << 20, transport.config.memory().frames() / loops);
     handOffs = new HandOff[loops];
     loop.every(Transport.TICK_MILLIS, this::tick);
   }

@@ -15,10 +15,17 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 
 /** TLS from a node's files. Netty uses BoringSSL where its library loads, and else the JDK's. */
@@ -26,32 +33,45 @@ public final class Tls {
   /** Mutual TLS within one cluster, and when this node's certificate runs out. */
   public record Peers(NodeName self, SslContext dialing, SslContext accepting, Instant expires) {}
 
+  private static final Pattern PKCS8 = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-");
+
   private Tls() {}
 
-  /** Throws {@link ConfigException} unless the files are this very node's, and in date. */
-  public static Peers peers(NodeConfig config) {
+  /** Throws {@link ConfigException} unless the certificate is this very node's, and in date. */
+  public static void checkPeerCertificate(NodeConfig config) {
     Identity identity = config.peer().identity();
-    X509Certificate authority = certificate(config.peer().authority());
     X509Certificate own = certificate(identity.certificate());
     NodeName self = NodeName.of(config);
     Secrets.warnIfPublic(identity.key());
     try {
-      own.verify(authority.getPublicKey());
+      own.verify(certificate(config.peer().authority()).getPublicKey());
       own.checkValidity();
       if (!NodeName.of(own).equals(self)) {
         throw new CertificateException(
             "it was issued to %s, but the configuration describes %s. The cluster's id, its number of shards and the order of its nodes can't change"
                 .formatted(NodeName.of(own), self));
       }
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw unusable(identity, e);
+    }
+  }
+
+  /** For a node whose certificate has passed {@link #checkPeerCertificate}. */
+  public static Peers peers(NodeConfig config) {
+    Identity identity = config.peer().identity();
+    X509Certificate authority = certificate(config.peer().authority());
+    X509Certificate own = certificate(identity.certificate());
+    try {
+      PrivateKey key = peerKey(identity.key(), own.getPublicKey().getAlgorithm());
       return new Peers(
-          self,
+          NodeName.of(config),
           SslContextBuilder.forClient()
-              .keyManager(pem(identity.certificate()), pem(identity.key()))
+              .keyManager(key, own)
               .trustManager(authority)
               .endpointIdentificationAlgorithm(null) // The link checks the NodeName instead.
               .protocols("TLSv1.3")
               .build(),
-          server(identity)
+          SslContextBuilder.forServer(key, own)
               .trustManager(authority)
               .clientAuth(ClientAuth.REQUIRE)
               .protocols("TLSv1.3")
@@ -65,7 +85,7 @@ public final class Tls {
   /** For the HTTP API. */
   public static SslContext clients(Identity identity) {
     try {
-      return server(identity)
+      return SslContextBuilder.forServer(pem(identity.certificate()), pem(identity.key()))
           .protocols("TLSv1.3", "TLSv1.2")
           .applicationProtocolConfig(
               new ApplicationProtocolConfig(
@@ -89,8 +109,14 @@ public final class Tls {
     }
   }
 
-  private static SslContextBuilder server(Identity identity) {
-    return SslContextBuilder.forServer(pem(identity.certificate()), pem(identity.key()));
+  /** Netty would read it with Bouncy Castle, whose 800 signed classes take 0.4 s to load. */
+  private static PrivateKey peerKey(Path file, String algorithm) throws GeneralSecurityException {
+    Matcher body = PKCS8.matcher(TextFiles.read(file));
+    if (!body.find()) {
+      throw new InvalidKeyException("the key is not in PKCS #8 form (BEGIN PRIVATE KEY)");
+    }
+    return KeyFactory.getInstance(algorithm)
+        .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(body.group(1))));
   }
 
   private static InputStream pem(Path file) {

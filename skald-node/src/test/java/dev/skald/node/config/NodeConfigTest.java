@@ -80,7 +80,7 @@ class NodeConfigTest {
           shards = 12          | shards = 1.5             | shards must be a whole number
           shards = 12          | shards = twelve          | line 4: not valid TOML
           shards = 12          | node = "a"               | Duplicate key
-          "2GiB"               | 2048                     | memory must be from "128MiB"
+          "2GiB"               | 2048                     | memory must be from "768MiB"
           "2GiB"               | "999999999GiB"           | memory must be from
           "90m"                | "90 fortnights"          | ms, s, m, h or d
           node = "b"           | node = "d"               | node must be the name of one

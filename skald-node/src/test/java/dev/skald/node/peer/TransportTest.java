@@ -50,7 +50,7 @@ class TransportTest {
 
   @BeforeEach
   void makeCluster() {
-    ClusterSetup.onLoopback(3, base).set("memory", "128MiB").write(dir.resolve("ours"));
+    ClusterSetup.onLoopback(3, base).set("memory", "768MiB").write(dir.resolve("ours"));
   }
 
   @AfterEach

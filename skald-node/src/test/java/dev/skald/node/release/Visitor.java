@@ -35,7 +35,7 @@ final class Visitor implements AutoCloseable {
     ClusterSetup.onLoopback(1, TestLoops.freePorts())
         .shards(2)
         .set("loops", "2")
-        .set("memory", "256MiB")
+        .set("memory", "768MiB")
         .write(dir);
     return NodeConfig.load(ClusterSetup.configFile(dir, 0));
   }

@@ -82,7 +82,7 @@ class ClusterSetupTest {
         List.of(
             text.replaceFirst("shards = \\d+", "shards = 24"),
             text.replace("node = \"n1\"", "node = \"n2\""))) {
-      assertThatThrownBy(() -> Tls.peers(NodeConfig.parse(edited, file)))
+      assertThatThrownBy(() -> Tls.checkPeerCertificate(NodeConfig.parse(edited, file)))
           .hasMessageContaining("but the configuration describes");
     }
   }

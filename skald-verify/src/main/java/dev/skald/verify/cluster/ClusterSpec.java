@@ -43,7 +43,7 @@ public record ClusterSpec(
 
   /** Three small nodes whose JVMs start fast, in place of running fast, to suit two cores. */
   public ClusterSpec light() {
-    List<String> init = List.of("--memory", "256MiB", "--loops", "1", "--shards", "3");
+    List<String> init = List.of("--memory", "768MiB", "--loops", "1", "--shards", "3");
     List<String> java = List.of("-XX:TieredStopAtLevel=1");
     return new ClusterSpec(launcher, parent, 3, port, List.of(), relayed, keep, init, java);
   }

@@ -1,0 +1,65 @@
+package dev.skald.cli.local;
+
+import dev.skald.node.config.NodeConfig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/**
+ * {@code skald node}. A JVM can't replace itself, so this prints the node's command, each word
+ * ended by a zero byte, and {@code bin/skald} executes that.
+ */
+@Command(
+    name = "node",
+    description = "Run one node in the foreground, on a JVM that is sized from its configuration.",
+    footer = "%nSKALD_JAVA_OPTS adds flags to the JVM.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class NodeCommand implements Callable<Integer> {
+  private final Example example;
+
+  @Parameters(paramLabel = "FILE", description = "The node's node.toml.")
+  private Path config;
+
+  @Option(
+      names = "--main",
+      paramLabel = "CLASS",
+      description = "Your application's main class. Default: Tidewell.")
+  private @Nullable String mainClass;
+
+  @Option(
+      names = "--classpath",
+      paramLabel = "PATH",
+      description = "Your application's jars and folders, as for java -cp. Skald's are added.")
+  private @Nullable String classpath;
+
+  @Spec private CommandSpec spec;
+
+  public NodeCommand(Example example) {
+    this.example = example;
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    String main = mainClass == null ? example.mainClass() : mainClass;
+    Libraries libraries = new Libraries(classpath);
+    libraries.requireClass(main);
+    PrintWriter out = spec.commandLine().getOut();
+    JavaCommand.node(
+            NodeConfig.load(config).memory(),
+            JavaCommand.extraFlags(),
+            libraries.inPlace(),
+            main,
+            config.toAbsolutePath())
+        .forEach(word -> out.print(word + '\0'));
+    out.flush();
+    return CommandLine.ExitCode.OK;
+  }
+}

@@ -1,0 +1,59 @@
+package dev.skald.node.config;
+
+/**
+ * How a node's {@code memory}, which bounds its whole process, is divided. The table in
+ * docs/configuration.md mirrors this.
+ */
+public record Memory(long total) {
+  public static final long LEAST = 768L << 20;
+  public static final long LARGEST_DEFAULT = 4L << 30;
+
+  /** The JVM's classes, compiled code, compilers and stacks, and the native libraries. */
+  private static final long FIXED = 256L << 20;
+
+  /** The total whose share for the heap is what this JVM has, up to the largest default. */
+  static Memory aroundThisHeap() {
+    long heap = Math.min(Runtime.getRuntime().maxMemory(), LARGEST_DEFAULT);
+    return new Memory(Math.min((heap / 5 * 8 + FIXED) / 15 * 16, LARGEST_DEFAULT));
+  }
+
+  /** The heap that the JVM should be given. It is a multiple of the collector's largest region. */
+  public long heap() {
+    return usable() / 8 * 5 & -(32L << 20);
+  }
+
+  /** The part of the heap for new objects. */
+  public long young() {
+    return heap() / 3;
+  }
+
+  /** On the heap: committed batches that await a checkpoint. */
+  public long batches() {
+    return actualHeap() / 8 * 3;
+  }
+
+  /** On the heap: clients' requests and answers under way. */
+  public long requests() {
+    return actualHeap() / 10;
+  }
+
+  /** Off the heap: the stores' cache and filters. */
+  public long stores() {
+    return usable() / 4;
+  }
+
+  /** Off the heap: frames that wait to be sent. As much again is left for connections' buffers. */
+  public long frames() {
+    return usable() / 16;
+  }
+
+  /** A sixteenth is for the collector's tables, compactions, and what malloc can't give back. */
+  private long usable() {
+    return total - total / 16 - FIXED;
+  }
+
+  /** A JVM that was started by hand may have less than its share. */
+  private long actualHeap() {
+    return Math.min(heap(), Runtime.getRuntime().maxMemory());
+  }
+}
