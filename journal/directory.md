@@ -46,3 +46,19 @@ The figures are in [the manual](../docs/cluster.md#cost-against-size). Idle cost
 which gets one report a second from each node. Under load a node's frames stay flat too, but its peers do not: a saga's
 steps go straight to their shards, so every node comes to dial every other. The transport's budget of connections, not
 placement, is what bounds that.
+
+## Health needs a whole map
+
+`/health` is the word on which an operator may lose the next disk, so a node must know of every replica that it should have.
+
+| Rule | What was wrong |
+|---|---|
+| It has as many replicas as its map lists | One just dropped stood in for one not yet opened, and the upper half of a split did not count until its members were known. Seed 70006787 lost data. |
+| It has each replica that its map lists, and has heard of itself from the directory | Any peer's news lists the node too, and an old disk has its old map. A node that had been given a shard, and could not hear its peers, said 200 without it. The seeds were blind to this: their nemesis also compared the node's map with the true one, which no operator can. |
+| The directory has answered in this run | The directory learns of a move afterwards, and may have missed it. |
+| All the other nodes but one have answered | Sound with no timing at all, but a large cluster always has two nodes down. Not built. |
+| Every shard's leader has reported to the directory since this run's first hello | Chosen. The answer lists the node's shards. A later move needs the node itself, and a later split comes through its log. |
+
+The price is up to a second, and a 503 from restarted nodes while any shard is leaderless. `HealthTest` has a case for each of
+the first three rows, and the nemesis now goes by `/health` alone. In theory a deposed leader's report could still vouch for an old
+map, if the directory and the node had both missed everything from the group that replaced it.

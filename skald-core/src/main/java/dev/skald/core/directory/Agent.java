@@ -12,8 +12,13 @@ import java.util.List;
 public final class Agent {
   static final long HELLO_MILLIS = 1000;
 
-  /** Until the first answer, since a node with an empty disk is waiting for its map. */
+  /** Until the directory has vouched for the map, since the node's health waits for that. */
   private static final long FIRST_HELLO_MILLIS = 100;
+
+  private static final int MOST_FIRST_HELLOS = 100;
+
+  /** Nodes that started a moment later are waiting for this one's report. */
+  private static final int FIRST_HELLOS_AFTERWARDS = 3;
 
   /** What an agent needs from its node. */
   public interface Owner {
@@ -22,7 +27,7 @@ public final class Agent {
 
     void carryOut(Order order);
 
-    /** The map has had its first answer from the directory, and a while to be saved. */
+    /** The directory has vouched for the map, which has had a while to be saved. */
     void informed();
   }
 
@@ -34,7 +39,9 @@ public final class Agent {
   private long version;
   private int target;
   private int unanswered;
-  private boolean everAnswered;
+  private int firstHellos = MOST_FIRST_HELLOS;
+  private long run;
+  private volatile boolean vouched;
   private boolean redirected;
 
   public Agent(Environment env, Loop loop, Owner owner) {
@@ -47,12 +54,21 @@ public final class Agent {
   /** A cluster of one node has no use for a directory. */
   public void start() {
     if (holders().size() > 1) {
+      run = loop.random().nextLong() | 1;
       tick();
+    } else {
+      vouched = true;
     }
   }
 
+  /** Whether the map has every shard that this node was given before it started. Any thread. */
+  public boolean vouched() {
+    return vouched;
+  }
+
   private void tick() {
-    loop.schedule(everAnswered || unanswered > 50 ? HELLO_MILLIS : FIRST_HELLO_MILLIS, this::tick);
+    loop.schedule(firstHellos == 0 ? HELLO_MILLIS : FIRST_HELLO_MILLIS, this::tick);
+    firstHellos = Math.max(0, firstHellos - 1);
     if (unanswered++ > 0) {
       List<Integer> holders = holders();
       target = holders.get((holders.indexOf(target) + 1) % holders.size());
@@ -70,7 +86,7 @@ public final class Agent {
   }
 
   private void hello(int node) {
-    loop.send(node, new Hello(version, owner.led()).toFrame());
+    loop.send(node, new Hello(version, vouched ? 0 : run, owner.led()).toFrame());
   }
 
   /** Answers a {@link Hello} that came to this node though it does not lead the directory. */
@@ -78,7 +94,8 @@ public final class Agent {
     int leader = env.leaders().of(Directory.SHARD);
     int other = leader == env.node() ? Leaders.NOBODY : leader;
     loop.send(
-        node, new Bulletin(other, 0, 0, env.atlas().about(Directory.SHARD), List.of()).toFrame());
+        node,
+        new Bulletin(other, 0, 0, 0, env.atlas().about(Directory.SHARD), List.of()).toFrame());
   }
 
   public void receive(int node, Input frame) {
@@ -90,8 +107,9 @@ public final class Agent {
       if (bulletin.after() <= version) {
         version = Math.max(version, bulletin.upTo());
       }
-      if (!everAnswered) {
-        everAnswered = true;
+      if (!vouched && bulletin.vouchedRun() == run) {
+        vouched = true;
+        firstHellos = Math.min(firstHellos, FIRST_HELLOS_AFTERWARDS);
         loop.schedule(INFORMED_MILLIS, owner::informed);
       }
       bulletin.orders().forEach(owner::carryOut);

@@ -10,17 +10,25 @@ import java.util.List;
  * The answer to a {@link Hello}.
  *
  * @param leader the sender if it leads the directory, or else who it thinks does, or -1
+ * @param vouchedRun a run of the receiver, if the news has every shard that it was given before
+ *     that began, or else 0
  * @param news all that the directory recorded after version {@code after}, up to {@code upTo}
  */
-record Bulletin(int leader, long after, long upTo, News news, List<Order> orders) {
+record Bulletin(int leader, long after, long upTo, long vouchedRun, News news, List<Order> orders) {
   static Bulletin read(Input in) {
     return new Bulletin(
-        in.varint() - 1, in.varlong(), in.varlong(), News.read(in), in.list(Order::read));
+        in.varint() - 1,
+        in.varlong(),
+        in.varlong(),
+        in.varlong(),
+        News.read(in),
+        in.list(Order::read));
   }
 
   byte[] toFrame() {
     Output out = Frames.start(Frames.Kind.BULLETIN, Directory.SHARD, 64);
-    news.writeTo(out.varint(leader + 1L).varint(after).varint(upTo)).varint(orders.size());
+    news.writeTo(out.varint(leader + 1L).varint(after).varint(upTo).varint(vouchedRun))
+        .varint(orders.size());
     orders.forEach(order -> order.writeTo(out));
     return out.toBytes();
   }

@@ -48,12 +48,16 @@ public final class Directory {
 
   private record Report(int leader, long at) {}
 
+  /** A run of a node's process, and when it was first heard of. */
+  private record Run(long id, long heardAt) {}
+
   private final Context context;
   private final Register register;
   private final long openedAt;
   private final Map<Integer, Long> heardAt = new HashMap<>();
   private final Map<Integer, Long> neededAt = new HashMap<>();
   private final Map<Integer, Report> reports = new HashMap<>();
+  private final Map<Integer, Run> runs = new HashMap<>();
   private final Map<Integer, Order> orders = new TreeMap<>();
   private @Nullable Topology recorded;
   private @Nullable Survey planned;
@@ -82,13 +86,35 @@ public final class Directory {
     hello.led().forEach(shard -> reports.put(shard.id(), new Report(sender, now)));
     List<Order> its =
         hello.led().stream().map(shard -> orders.get(shard.id())).filter(Objects::nonNull).toList();
-    tell(sender, hello.version(), its);
+    tell(sender, hello.version(), knowsAllOf(sender, hello.run(), now) ? hello.run() : 0, its);
   }
 
-  private void tell(int node, long seen, List<Order> its) {
+  /**
+   * Whether every shard has reported since that run of the node began. The register won't do, as it
+   * hears of a move or a split only afterwards.
+   */
+  private boolean knowsAllOf(int node, long run, long now) {
+    if (run == 0) {
+      return false;
+    }
+    long since =
+        runs.merge(node, new Run(run, now), (known, next) -> known.id() == run ? known : next)
+            .heardAt();
+    return context.env.topology().shards().stream().allMatch(shard -> reported(shard, since));
+  }
+
+  private boolean reported(ShardSpec shard, long since) {
+    Report report = reports.get(shard.id());
+    return report != null && report.at() >= since;
+  }
+
+  private void tell(int node, long seen, long vouchedRun, List<Order> its) {
+    News news = register.since(seen);
+    if (vouchedRun != 0) {
+      news.shards().addAll(context.env.topology().shardsOn(node));
+    }
     Bulletin bulletin =
-        new Bulletin(
-            context.env.node(), seen, register.publishedVersion(), register.since(seen), its);
+        new Bulletin(context.env.node(), seen, register.publishedVersion(), vouchedRun, news, its);
     context.loop.send(node, bulletin.toFrame());
   }
 
@@ -132,7 +158,7 @@ public final class Directory {
     // Any other order for the shard is planned afresh for the halves.
     orders.put(shard.id(), order);
     int leader = Objects.requireNonNull(reports.get(shard.id())).leader();
-    tell(leader, register.publishedVersion(), List.of(order));
+    tell(leader, register.publishedVersion(), 0, List.of(order));
   }
 
   public void tick() {
@@ -186,7 +212,7 @@ public final class Directory {
     for (Order order : planner.plan()) {
       orders.put(order.shard(), order);
       Report report = Objects.requireNonNull(reports.get(order.shard()));
-      tell(report.leader(), register.publishedVersion(), List.of(order));
+      tell(report.leader(), register.publishedVersion(), 0, List.of(order));
     }
   }
 
@@ -208,7 +234,6 @@ public final class Directory {
   }
 
   private boolean isClear(ShardSpec shard, int node, long since) {
-    Report report = reports.get(shard.id());
-    return !shard.nodes().contains(node) && report != null && report.at() >= since;
+    return !shard.nodes().contains(node) && reported(shard, since);
   }
 }

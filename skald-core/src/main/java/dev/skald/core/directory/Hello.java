@@ -10,16 +10,17 @@ import java.util.List;
  * What each node tells the directory once a second.
  *
  * @param version how much of the directory's record the node has seen
+ * @param run names this run of the node's process until its map is vouched for, and is then 0
  * @param led the shards that it leads
  */
-record Hello(long version, List<ShardSpec> led) {
+record Hello(long version, long run, List<ShardSpec> led) {
   static Hello read(Input in) {
-    return new Hello(in.varlong(), in.list(ShardSpec::read));
+    return new Hello(in.varlong(), in.varlong(), in.list(ShardSpec::read));
   }
 
   byte[] toFrame() {
     Output out = Frames.start(Frames.Kind.HELLO, Directory.SHARD, 128);
-    out.varint(version).varint(led.size());
+    out.varint(version).varint(run).varint(led.size());
     led.forEach(shard -> shard.writeTo(out));
     return out.toBytes();
   }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One node's core: a {@link Worker} for each loop. Its methods may be called from any thread. */
 public final class Host {
   private final Environment env;
+  private final Agent agent;
   private final List<Worker> workers = new ArrayList<>();
 
   /** Throws IllegalArgumentException if the application is not well formed. */
@@ -50,6 +51,7 @@ public final class Host {
             storage,
             loops.getFirst(),
             () -> onEachLoop(worker -> worker.replicas().follow()));
+    agent = new Agent(env, loops.getFirst(), new AgentsOwner());
     for (int i = 0; i < loops.size(); i++) {
       int loop = i;
       Replicas replicas =
@@ -60,8 +62,7 @@ public final class Host {
               slot -> slot % loops.size() == loop,
               map::saved,
               this::deliver);
-      Agent agent = i == 0 ? new Agent(env, loops.get(i), new AgentsOwner()) : null;
-      workers.add(new Worker(env, loops.get(i), i, replicas, agent));
+      workers.add(new Worker(env, loops.get(i), i, replicas, i == 0 ? agent : null));
     }
   }
 
@@ -84,13 +85,13 @@ public final class Host {
 
   /** Whether it has all the replicas that it should, each caught up and knowing its leader. */
   public boolean healthy() {
+    // Until then, an empty or old disk could be missing anything. The map must be read after this.
+    if (!agent.vouched()) {
+      return false;
+    }
     Topology topology = env.topology();
     NodeSpec self = env.atlas().node(env.node());
-    // Until the directory has told a node of itself, an empty disk could be missing anything.
-    boolean informed =
-        topology.shards().getFirst().nodes().size() == 1
-            || (self != null && self.revision() > 0 && self.state() != NodeSpec.State.REMOVED);
-    return informed
+    return (self == null || self.state() != NodeSpec.State.REMOVED)
         && workers.stream().allMatch(Worker::healthy)
         && topology.shards().stream().allMatch(this::accountsFor);
   }

@@ -354,7 +354,7 @@ public final class Nemesis {
   /** A node's health lags a tick behind its finding of damage, so it counts only a look later. */
   private void watchDisk(Node node, int ownRound, boolean wasDamaged) {
     boolean damaged = node.disk().holdsDamage();
-    if (!wasDamaged && !damaged && node.healthy()) {
+    if (!wasDamaged && !damaged && node.saysHealthy()) {
       badDisks.remove(node);
     } else if (round == ownRound) {
       time.afterMillis(DISK_WATCH_MILLIS, () -> watchDisk(node, ownRound, damaged));

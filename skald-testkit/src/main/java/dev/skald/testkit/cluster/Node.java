@@ -69,12 +69,15 @@ public final class Node {
     return paused;
   }
 
-  /** Whether it says that it is healthy, and knows of all its replicas. */
+  /** What its {@code /health} would answer, which is all that an operator has to go on. */
+  public boolean saysHealthy() {
+    return host != null && !paused && host.healthy();
+  }
+
+  /** Whether it says that it is healthy, and has also heard of the very latest changes. */
   public boolean healthy() {
-    return host != null
-        && !paused
-        && host.healthy()
-        && host.atlas().topology().shardsOn(index).equals(cluster.topology().shardsOn(index));
+    return saysHealthy()
+        && host().atlas().topology().shardsOn(index).equals(cluster.topology().shardsOn(index));
   }
 
   /** Whether it knows that it has been removed from the cluster. */

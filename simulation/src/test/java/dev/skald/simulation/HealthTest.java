@@ -1,0 +1,144 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.directory.Order;
+import dev.skald.core.host.ShardStatus;
+import dev.skald.core.port.Settings;
+import dev.skald.core.routing.Frames;
+import dev.skald.core.routing.News;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.routing.Topology;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Network;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.testkit.storage.SimStorage;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** A node's health is the word on which the next disk may be lost, so it must never come early. */
+class HealthTest {
+  private static final Layout FIVE_NODES =
+      new Layout(5, 1, 2, new Settings(Stage.RETENTION, 4 << 10, 8));
+  private static final int UPPER = Topology.HASHES / 2;
+
+  @Test
+  void aWipedNodeThatKnowsOnlyTheLowerHalfOfASplitIsNotHealthy() {
+    Stage.play(
+        1,
+        stage -> {
+          Node node = stage.cluster.node(2);
+          split(stage);
+          stage.append(stage.keyOn(0, "tape"), 1, 800); // So that the log no longer has the split.
+          Network.Trap trap = keepFrom(stage, node, UPPER);
+          node.crash();
+          node.disk().wipe();
+          node.start();
+          tell(stage, node, 0);
+
+          assertUnhealthyUntilOpened(stage, node, trap);
+        });
+  }
+
+  @Test
+  void aWipedNodeThatHasNotHeardOfAMoveToItIsNotHealthy() {
+    playOnFiveNodes(true);
+  }
+
+  @Test
+  void aNodeWithAnOldMapIsNotHealthy() {
+    playOnFiveNodes(false);
+  }
+
+  @Test
+  void aDirectoryThatHasNotHeardOfAMoveDoesNotVouchForTheMap() {
+    Stage.play(
+        FIVE_NODES,
+        stage -> {
+          Node node = stage.cluster.node(4);
+          Network.Trap reports =
+              stage.network.trap(
+                  frame ->
+                      frame.to() == 0
+                          && (frame.kind() == Frames.Kind.NEWS
+                              || (frame.kind() == Frames.Kind.HELLO && frame.from() == 1)));
+          stage.leader(1).host().carryOut(new Order(UPPER, 0, List.of(1, 2, 4)));
+          stage.await(() -> stage.cluster.topology().shardOf(UPPER).isOn(4));
+          stage.time.runFor(200);
+          Network.Trap peers = stage.network.trap(frame -> frame.to() == 4 && frame.from() != 0);
+          node.crash();
+          node.disk().wipe();
+          node.start();
+
+          assertThat(stage.time.runUntil(node.host()::healthy, 10_000)).isFalse();
+          reports.open();
+          peers.open();
+          assertThat(stage.time.runUntil(node.host()::healthy, 10_000)).isTrue();
+          assertThat(stage.cluster.status(node)).anyMatch(ShardStatus::caughtUp);
+        });
+  }
+
+  /** Of two shards, node 3 is founded with the upper, and is then given the lower. */
+  private static void playOnFiveNodes(boolean wiped) {
+    Stage.play(
+        FIVE_NODES,
+        stage -> {
+          Node node = stage.cluster.node(3);
+          SimStorage.Image before = node.disk().copy();
+          stage.leader(0).host().carryOut(new Order(0, 0, List.of(0, 1, 3)));
+          stage.await(() -> stage.cluster.topology().shardOf(0).isOn(3));
+          stage.world.awaitHealth();
+          // The directory's orders are lost, or it would move the replica away again.
+          stage.network.trap(frame -> frame.kind() == Frames.Kind.BULLETIN && frame.to() != 3);
+          Network.Trap trap = keepFrom(stage, node, 0);
+          node.crash();
+          if (wiped) {
+            node.disk().wipe();
+          } else {
+            node.disk().restore(before);
+          }
+          node.start();
+          tell(stage, node, UPPER);
+
+          assertUnhealthyUntilOpened(stage, node, trap);
+        });
+  }
+
+  private static void split(Stage stage) {
+    Reshaper reshaper = new Reshaper(stage.cluster);
+    ShardSpec whole = stage.cluster.topology().shardOf(0);
+    stage.await(
+        () -> {
+          reshaper.split(whole);
+          return stage.cluster.topology().shards().size() == 2;
+        });
+    stage.world.awaitHealth();
+  }
+
+  /** Loses all that could tell the node of that shard. */
+  private static Network.Trap keepFrom(Stage stage, Node node, int shard) {
+    Predicate<Network.Frame> telling =
+        frame ->
+            frame.target() == shard
+                || frame.kind() == Frames.Kind.NEWS
+                || frame.kind() == Frames.Kind.BULLETIN;
+    return stage.network.trap(frame -> frame.to() == node.index() && telling.test(frame));
+  }
+
+  /** What any peer says in passing: where one shard is, and who its nodes are. */
+  private static void tell(Stage stage, Node node, int shard) {
+    News news = stage.cluster.node(1).host().atlas().about(shard);
+    stage.network.deliver(new Network.Frame(1, node.index(), Frames.Kind.NEWS, news.toFrame()));
+  }
+
+  private static void assertUnhealthyUntilOpened(Stage stage, Node node, Network.Trap trap) {
+    assertThat(stage.time.runUntil(node.host()::healthy, 10_000)).isFalse();
+    assertThat(stage.cluster.status(node)).filteredOn(ShardStatus::caughtUp).hasSize(1);
+
+    trap.open();
+    assertThat(stage.time.runUntil(node.host()::healthy, 10_000)).isTrue();
+    assertThat(stage.cluster.status(node)).filteredOn(ShardStatus::caughtUp).hasSize(2);
+  }
+}
