@@ -68,7 +68,7 @@ Two in five seeds move replicas. A third of the changes are followed within 16 m
 | Waiting for A and B before announcing | Once by a seed under 3,000, but by none of 97,000 on later code. By `MovingTest.theNextGroupWaitsUntilBothThatStayHoldTheLog` |
 | Reading the saved map at a start | By a seed under 200 |
 | Stopping after the last batch | Not in 4,000 seeds. `MovingTest.theOldGroupAcknowledgesNothingOnceTheNextIsAnnounced` arranges it. |
-| Checking a frame's generation | Not in 4,000 seeds, and no test arranges it. It rests on the argument alone. |
+| Checking a frame's generation | Not in 4,000 seeds. `MovingTest.aReplicaOfTheOldGroupDoesNotCountForTheNext` arranges it. |
 
 ## The price, and what is left
 

@@ -135,6 +135,32 @@ class MovingTest {
   }
 
   @Test
+  void aReplicaOfTheOldGroupDoesNotCountForTheNext() {
+    play(
+        stage -> {
+          // Node 1 stays, but never hears of the next group.
+          Network.Trap news =
+              stage.network.trap(
+                  frame ->
+                      frame.to() == 1
+                          && (frame.kind() == Frames.Kind.NEWS
+                              || frame.kind() == Frames.Kind.BULLETIN));
+          order(stage, List.of(0, 1, 3));
+          stage.await(() -> shard(stage).generation() == 1);
+          stage.time.runFor(3000);
+
+          assertThat(stage.cluster.status(stage.cluster.node(0)).getFirst().activity())
+              .isEqualTo("waiting to hear from [n2]");
+          Request call = stage.client.call("tape", "t", new Tape.Append(1, false, Flaw.NONE, ""));
+          assertThat(stage.cluster.ask(stage.cluster.node(0), call).status()).isEqualTo(503);
+
+          news.open();
+          stage.append("t", 2, 2);
+          assertThat(stage.marks("t")).containsExactly(2);
+        });
+  }
+
+  @Test
   void anOperatorFreesAMoveWhoseMemberDiedAtTheWorstMoment() {
     play(
         stage -> {
