@@ -5,7 +5,6 @@ import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Request;
-import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import dev.skald.simulation.check.Violation;
 import dev.skald.testkit.cluster.Cluster;
@@ -22,7 +21,7 @@ import java.util.List;
 /**
  * For {@code bin/fuzz}: takes bytes as an edit to one frame in a working cluster. An edit may make
  * a well-formed lie, which no promise covers, so a node may halt on one of its own checks. It may
- * not hang, run out of memory or throw anything else.
+ * not halt on what it can't read, hang, run out of memory or throw anything else.
  */
 public final class FrameFuzz {
   private static final int CHOICE_BYTES = 4;
@@ -53,7 +52,7 @@ public final class FrameFuzz {
         });
     try {
       shop(world);
-    } catch (MalformedException | BadJsonException | IllegalStateException | Violation halted) {
+    } catch (BadJsonException | IllegalStateException | Violation halted) {
       // A check has caught the lie: the node's own, Raft's or the simulated provider's.
     }
   }
@@ -65,8 +64,10 @@ public final class FrameFuzz {
     edit.get(inserted);
     Output out = new Output(64).raw(frame, 0, at).raw(inserted);
     byte[] edited = out.raw(frame, rest, frame.length - rest).toBytes();
-    // The transport passes on nothing shorter.
-    return Arrays.copyOf(edited, Math.max(HEADER_BYTES, edited.length));
+    // The transport drops the link if a frame is shorter, or of no kind.
+    edited = Arrays.copyOf(edited, Math.max(HEADER_BYTES, edited.length));
+    edited[0] = (byte) Math.floorMod(edited[0], Frames.Kind.values().length);
+    return edited;
   }
 
   private static void shop(World world) {

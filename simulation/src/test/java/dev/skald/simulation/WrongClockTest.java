@@ -9,6 +9,7 @@ import dev.skald.simulation.lab.Alarm;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.lab.Trip;
+import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +28,42 @@ class WrongClockTest {
   @Test
   void aClockTenMinutesSlowMakesNothingEarlyOrLateAcrossAFailover() {
     onEachNode(Duration.ofMinutes(-10));
+  }
+
+  @Test
+  void aSlowLeaderWhoseOnlyPeerIsDelayedShortensNoDelay() {
+    Stage.play(
+        1,
+        stage -> {
+          Node leader = stage.leader(0);
+          stage.others(leader).getFirst().crash();
+          leader.setClockError(-600_000);
+          Network.Trap slowLink = delayFramesTo(stage, leader, 400);
+          stage.time.runFor(5000);
+          long start = stage.time.trueMillis();
+          Request ring =
+              stage.client.call("alarm", "a", new Alarm.Repeat("r", 1, 60_000, 1, Flaw.NONE));
+          assertThat(stage.cluster.ask(leader, ring).status()).isEqualTo(200);
+          slowLink.open();
+          leader.setClockError(0);
+          stage.others(leader).getFirst().start();
+
+          runUntil(stage, start + 60_000 - 50);
+          assertThat(rings(stage)).isZero();
+          runUntil(stage, start + 60_000 + PUNCTUAL_MILLIS);
+          assertThat(rings(stage)).isEqualTo(1);
+        });
+  }
+
+  private static Network.Trap delayFramesTo(Stage stage, Node node, long millis) {
+    return stage.network.trap(
+        frame -> {
+          boolean late = frame.to() == node.index() && frame.from() != node.index();
+          if (late) {
+            stage.time.afterMillis(millis, () -> stage.network.deliver(frame));
+          }
+          return late;
+        });
   }
 
   private static void onEachNode(Duration error) {

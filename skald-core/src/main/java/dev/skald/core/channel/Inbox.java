@@ -5,6 +5,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -12,12 +13,16 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A shard's incoming parcels. Each channel's high-water mark is a row of the same batch as the
  * effects that it counts, which is what makes a repeated parcel harmless.
  */
 public final class Inbox {
+  private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
+
   /** Beyond this, a lane drops parcels, which their senders still hold. */
   private static final int QUEUE_BYTES = 8 << 20;
 
@@ -113,7 +118,14 @@ public final class Inbox {
       Source source = arrival.source();
       Input messages = arrival.messages();
       while (messages.remaining() > 0 && context.hasRoom()) {
-        Envelope envelope = Envelope.read(messages);
+        int at = messages.position();
+        Envelope envelope;
+        try {
+          envelope = Envelope.read(messages);
+        } catch (MalformedException malformed) {
+          drop(arrival, at, malformed);
+          return;
+        }
         // After a split, both halves get the parcels that were made for the whole.
         if (context.shard.holds(envelope.destination())) {
           handler.accept(envelope);
@@ -131,6 +143,18 @@ public final class Inbox {
       }
       context.rows.put(source.key, source);
     }
+  }
+
+  /** Forgets a parcel from {@code at} on, and those behind it. Their sender still has them. */
+  private void drop(Arrival arrival, int at, MalformedException cause) {
+    Source source = arrival.source();
+    LOG.error("Dropped a parcel from node {}: {}", source.node + 1, cause.getMessage());
+    Queue queue = queues[source.lane.ordinal()];
+    queue.arrivals.removeIf(queued -> queued.source().equals(source));
+    queue.bytes = queue.arrivals.stream().mapToLong(Arrival::size).sum();
+    source.expected = source.handled;
+    source.handledBytes = at - arrival.start();
+    context.rows.put(source.key, source);
   }
 
   private void confirm(Source source, long handled, int bytes) {

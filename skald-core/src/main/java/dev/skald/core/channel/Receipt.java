@@ -2,6 +2,7 @@ package dev.skald.core.channel;
 
 import dev.skald.core.routing.Frames;
 import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
 
 /**
  * A receiver's word to the sender of a channel.
@@ -13,6 +14,12 @@ import dev.skald.core.wire.Input;
  */
 public record Receipt(
     int destination, int end, Lane lane, long handled, long resendFrom, int window) {
+  public Receipt {
+    if (end <= destination) {
+      throw new MalformedException("a receipt is for no range");
+    }
+  }
+
   public static Receipt read(Input in) {
     return new Receipt(
         in.i32(), in.i32(), Lane.read(in), in.varlong(), in.varlong() - 1, in.varint());

@@ -69,7 +69,7 @@ public final class Context {
     sliceRanOut = false;
   }
 
-  /** The best guess at the time, from which deadlines and lifetimes are counted. */
+  /** A time that is not behind the true one, from which deadlines and lifetimes are counted. */
   public long now() {
     return now;
   }

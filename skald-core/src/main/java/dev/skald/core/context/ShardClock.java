@@ -2,51 +2,120 @@ package dev.skald.core.context;
 
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
 import java.util.List;
 
-/** The time by a shard's replicas, such that no one clock can make anything happen early. */
+/**
+ * The time by a shard's replicas, such that neither one wrong clock nor any delay can make anything
+ * happen early. A peer's reading is a floor under its clock. The round trip that brought it gives a
+ * ceiling. Waits start at a ceiling and end at a floor: see journal/clocks.md.
+ */
 public final class ShardClock {
+  /** The room that {@link #writeTo} needs. */
+  public static final int BYTES = 18;
+
   /** A peer's reading counts for this long. It is longer than a leader lasts without its peers. */
   private static final long FRESH_MILLIS = 1500;
 
-  private static final long AGREEMENT_MILLIS = 250;
+  /** How long a tight ceiling is preferred to the looser ones that follow it. */
+  private static final long KEEP_MILLIS = 1000;
+
+  /** A stamp is not echoed for longer than this, since monotonic clocks drift apart. */
+  private static final long ECHO_MILLIS = 10_000;
+
+  /** A clock that is no further than this from the ceiling counts as right. */
+  private static final long TOLERANCE_MILLIS = 10;
+
+  /** What counting in whole milliseconds can take off a round trip. */
+  private static final int ROUNDING_MILLIS = 2;
+
+  private static final int NO_STAMP = 0;
   private static final long UNKNOWN = Long.MIN_VALUE;
 
   private static final class Peer {
     long reading = UNKNOWN;
     long heardAt;
-    // Its clock less our monotonic time. Delay only lowers that, so keep the most of two periods.
-    long offset = UNKNOWN;
-    long earlierOffset = UNKNOWN;
-    long periodStart;
+    int stamp = NO_STAMP;
+    // The most that its clock can be ahead of our monotonic time, by a reading from after askedAt.
+    long mostAhead = UNKNOWN;
+    long askedAt = UNKNOWN;
   }
 
   private final Loop loop;
   private final List<Integer> others;
   private final Peer[] peers = {new Peer(), new Peer()};
 
+  /** This node's place in each peer's list of others. */
+  private final int[] places = new int[peers.length];
+
+  private final long startedAt;
+
+  /** Random, so that the echo of an earlier run's stamp means nothing. */
+  private final int firstStamp;
+
   public ShardClock(Loop loop, ShardSpec spec, int node) {
     this.loop = loop;
-    others = spec.nodes().stream().filter(other -> other != node).toList();
+    // A learner never leads. Members may differ on the order of the nodes, so they are sorted.
+    others =
+        spec.nodes().contains(node)
+            ? spec.nodes().stream().filter(other -> other != node).sorted().toList()
+            : List.of();
+    for (int i = 0; i < others.size(); i++) {
+      places[i] = node < others.get(others.size() - 1 - i) ? 0 : 1;
+    }
+    startedAt = loop.millis();
+    firstStamp = loop.random().nextInt();
   }
 
-  /** Takes what a peer's clock said when it sent a frame. */
-  public void report(int node, long wallMillis) {
+  /** Writes this clock's reading, a stamp, and each peer's last stamp plus the time it was held. */
+  public Output writeTo(Output frame) {
+    long at = loop.millis();
+    frame.varint(loop.wallMillis()).i32(stamp(at));
+    for (Peer peer : peers) {
+      long held = at - peer.heardAt;
+      boolean known = peer.stamp != NO_STAMP && held <= ECHO_MILLIS;
+      frame.i32(known ? peer.stamp + (int) held - ROUNDING_MILLIS : NO_STAMP);
+    }
+    return frame;
+  }
+
+  /** Takes what a peer's {@link #writeTo} wrote. */
+  public void read(int node, Input frame) {
+    long reading = frame.varlong();
+    int stamp = frame.i32();
+    int firstEcho = frame.i32();
+    int secondEcho = frame.i32();
     int index = others.indexOf(node);
-    // A learner has three others, and never leads.
-    if (index < 0 || others.size() > peers.length) {
+    if (index < 0) {
       return;
     }
     Peer peer = peers[index];
     long at = loop.millis();
-    if (peer.reading == UNKNOWN || at - peer.periodStart > FRESH_MILLIS) {
-      peer.earlierOffset = peer.offset;
-      peer.offset = UNKNOWN;
-      peer.periodStart = at;
-    }
-    peer.offset = Math.max(peer.offset, wallMillis - at);
-    peer.reading = wallMillis;
+    peer.reading = reading;
     peer.heardAt = at;
+    peer.stamp = stamp;
+    int echo = places[index] == 0 ? firstEcho : secondEcho;
+    int roundTrip = stamp(at) - echo;
+    if (echo != NO_STAMP && roundTrip >= 0 && roundTrip <= at - startedAt + 2 * ROUNDING_MILLIS) {
+      bound(peer, at - roundTrip);
+    }
+  }
+
+  /** The peer's latest reading was taken after {@code askedAt}. */
+  private static void bound(Peer peer, long askedAt) {
+    long mostAhead = peer.reading - askedAt;
+    boolean steppedOn = peer.reading - peer.heardAt > peer.mostAhead;
+    if (steppedOn
+        || (askedAt >= peer.askedAt
+            && (mostAhead <= peer.mostAhead || askedAt - peer.askedAt > KEEP_MILLIS))) {
+      peer.mostAhead = mostAhead;
+      peer.askedAt = askedAt;
+    }
+  }
+
+  private int stamp(long at) {
+    return firstStamp + (int) (at - startedAt);
   }
 
   /** The latest time that a majority of the replicas have reported as passed, or 0. */
@@ -59,32 +128,24 @@ public final class ShardClock {
         0, median(loop.wallMillis(), freshReading(peers[0], at), freshReading(peers[1], at)));
   }
 
-  /** The best guess at the time: the median of three clocks if two agree, or else the latest. */
+  /** A time that no majority's clocks have passed: the median of three, or the later of two. */
   public long now() {
     long at = loop.millis();
     long own = loop.wallMillis();
-    long first = estimate(peers[0], at);
-    long second = estimate(peers[1], at);
-    boolean allFresh =
-        freshReading(peers[0], at) != UNKNOWN && freshReading(peers[1], at) != UNKNOWN;
-    if (allFresh) {
-      // If no two agree, one is wrong and a reading is stale. Late is then the safe side.
-      long middle = median(own, first, second);
-      long latest = Math.max(own, Math.max(first, second));
-      long earliest = Math.min(own, Math.min(first, second));
-      return Math.min(latest - middle, middle - earliest) <= AGREEMENT_MILLIS ? middle : latest;
+    Peer newer = peers[0].askedAt > peers[1].askedAt ? peers[0] : peers[1];
+    long older = Math.min(peers[0].askedAt, peers[1].askedAt);
+    if (newer.askedAt == UNKNOWN) {
+      return own;
     }
-    boolean firstIsLater =
-        second == UNKNOWN || (first != UNKNOWN && peers[0].heardAt > peers[1].heardAt);
-    return Math.max(own, firstIsLater ? first : second);
+    long ceiling =
+        older >= at - KEEP_MILLIS - FRESH_MILLIS
+            ? median(own, at + peers[0].mostAhead, at + peers[1].mostAhead)
+            : Math.max(own, at + newer.mostAhead);
+    return Math.abs(ceiling - own) <= TOLERANCE_MILLIS ? own : ceiling;
   }
 
   private static long freshReading(Peer peer, long at) {
     return at - peer.heardAt <= FRESH_MILLIS ? peer.reading : UNKNOWN;
-  }
-
-  private static long estimate(Peer peer, long at) {
-    return peer.reading == UNKNOWN ? UNKNOWN : at + Math.max(peer.offset, peer.earlierOffset);
   }
 
   private static long median(long a, long b, long c) {

@@ -177,7 +177,7 @@ final class Shard implements Replica.Owner {
         if (frame.varint() != spec.generation()) {
           loop.send(node, env.atlas().about(spec.id()).toFrame());
         } else if (replica.hears(node)) {
-          clock.report(node, frame.varlong());
+          clock.read(node, frame);
           replica.receive(node, frame);
         }
       }
@@ -280,6 +280,10 @@ final class Shard implements Replica.Owner {
       readsTheStore.run();
     } catch (DamagedException damage) {
       onDamage.accept(damage);
+    } catch (MalformedException unreadable) {
+      // This must not pass for a bad frame, or the replica would go on without the entry.
+      throw new IllegalStateException(
+          "Shard " + spec.id() + " has committed data that can't be read", unreadable);
     }
   }
 
@@ -382,9 +386,13 @@ final class Shard implements Replica.Owner {
 
   @Override
   public Output newFrame(int capacity) {
-    return Frames.start(Frames.Kind.REPLICATION, spec.id(), capacity)
-        .varint(spec.generation())
-        .varint(loop.wallMillis());
+    Output frame = Frames.start(Frames.Kind.REPLICATION, spec.id(), capacity + ShardClock.BYTES);
+    return clock.writeTo(frame.varint(spec.generation()));
+  }
+
+  @Override
+  public void check(byte[] payload) {
+    CommittedState.check(Split.isIn(payload) ? Split.read(payload).batch() : payload);
   }
 
   @Override

@@ -99,6 +99,9 @@ public final class RaftReplica implements Replica {
       throw new MalformedException("node " + node + " is no peer in shard " + seat.spec.id());
     }
     Message message = Codec.read(frame);
+    if (message instanceof Append append) {
+      append.entries().forEach(entry -> owner.check(entry.payload()));
+    }
     boolean reply =
         message instanceof Accepted || message instanceof Rejected || message instanceof Pull;
     if (seat.closed() || !(reply || seat.peers.contains(node))) {

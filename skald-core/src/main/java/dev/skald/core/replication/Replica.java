@@ -19,6 +19,9 @@ public interface Replica {
      */
     Output newFrame(int capacity);
 
+    /** Throws MalformedException if a peer's entry could not be applied, before it is logged. */
+    default void check(byte[] payload) {}
+
     /** Gives every committed entry after the store's position, in order. Raft's own are empty. */
     void apply(Position position, byte[] payload);
 

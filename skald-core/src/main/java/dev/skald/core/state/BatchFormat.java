@@ -28,6 +28,10 @@ final class BatchFormat {
   /** LZ4 needs at least a byte for this many. */
   private static final int MOST_EXPANSION = 255;
 
+  private static final int SCRATCH_BYTES = 1 << 20;
+  private static final ThreadLocal<byte[]> SCRATCH =
+      ThreadLocal.withInitial(() -> new byte[SCRATCH_BYTES]);
+
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
@@ -67,6 +71,32 @@ final class BatchFormat {
       throw new MalformedException("a batch is too long");
     }
     return length;
+  }
+
+  /** Throws MalformedException unless every change of the batch can be read. */
+  static void check(byte[] batch) {
+    Input packed = new Input(batch);
+    Header.read(packed);
+    int length = changesLength(packed);
+    byte[] changes = length <= SCRATCH_BYTES ? SCRATCH.get() : new byte[length];
+    unpack(batch, packed, changes, 0, length);
+    for (Input in = new Input(changes, 0, length); in.remaining() > 0; ) {
+      int operation = in.u8();
+      int keyLength = in.varint();
+      skipChange(operation, keyLength, in);
+    }
+  }
+
+  /** Passes over a change from its key on, and returns where that is. */
+  static int skipChange(int operation, int keyLength, Input in) {
+    int keyAt = in.skip(keyLength);
+    if (keyLength == 0 || operation > DELETE) {
+      throw new MalformedException("a batch holds an unknown change");
+    }
+    if (operation != DELETE) {
+      in.skip(in.varint());
+    }
+    return keyAt;
   }
 
   /** Unpacks the rest of a batch, which must be {@code length} bytes of changes, at {@code at}. */

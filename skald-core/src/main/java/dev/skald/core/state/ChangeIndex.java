@@ -2,7 +2,6 @@ package dev.skald.core.state;
 
 import dev.skald.core.port.Store;
 import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -91,13 +90,7 @@ final class ChangeIndex {
       group[count * 4] = in.position();
       int operation = in.u8();
       int keyLength = in.varint();
-      int keyAt = in.skip(keyLength);
-      if (keyLength == 0 || operation > BatchFormat.DELETE) {
-        throw new MalformedException("a batch holds an unknown change");
-      }
-      if (operation != BatchFormat.DELETE) {
-        in.skip(in.varint());
-      }
+      int keyAt = BatchFormat.skipChange(operation, keyLength, in);
       group[count * 4 + 1] = keyAt;
       group[count * 4 + 2] = keyLength;
       group[count * 4 + 3] = Key.hash(slab, keyAt, keyLength);

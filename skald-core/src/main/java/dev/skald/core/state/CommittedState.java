@@ -51,6 +51,13 @@ public final class CommittedState {
     applied = position;
   }
 
+  /** Throws MalformedException unless this is empty, or a batch whose changes can all be read. */
+  public static void check(byte[] batch) {
+    if (batch.length > 0) {
+      BatchFormat.check(batch);
+    }
+  }
+
   public long applied() {
     return applied.index();
   }

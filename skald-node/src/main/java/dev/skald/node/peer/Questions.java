@@ -1,6 +1,7 @@
 package dev.skald.node.peer;
 
 import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,6 +9,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Operators' questions from one node to another, such as for its status. They travel as frames of
@@ -16,6 +19,7 @@ import java.util.function.Function;
 public final class Questions {
   public static final int LOOP = 0;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Questions.class);
   private static final int QUESTION = 0xFE;
   private static final int ANSWER = 0xFF;
   private static final int PATIENCE_MILLIS = 1000;
@@ -48,7 +52,14 @@ public final class Questions {
   }
 
   public void receive(int sender, byte[] frame) {
-    Input in = new Input(frame);
+    try {
+      take(sender, new Input(frame));
+    } catch (MalformedException malformed) {
+      LOG.error("Dropped a frame from node {}: {}", sender + 1, malformed.getMessage());
+    }
+  }
+
+  private void take(int sender, Input in) {
     int kind = in.u8();
     long id = in.i64();
     if (kind == ANSWER) {

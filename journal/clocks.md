@@ -1,0 +1,37 @@
+# Time that can't run short
+
+One wrong clock must make nothing early. The end of a wait is easy: it falls due when two replicas have *reported* the time
+as passed, and a delayed report only makes that later. The start is the hard part. A deadline is "now + 30 s", and there a
+delayed reading errs the wrong way.
+
+## What failed
+
+| Rule for "now" | How it ran short |
+| --- | --- |
+| The median of the leader's clock and its peers' readings, each aged from its arrival | A slow leader and one reading 3.7 s old made that reading the median (seed 40039537). |
+| The same, but the latest of the three when no two agree | A slow leader whose only peer is delayed has two low values and nothing else. With 400 ms of delay, a 60 s schedule rang early in `WrongClockTest`. A clock and a reading that are behind by the same also "agree". |
+
+No rule on one-way readings can work: a right peer behind a slow link sends exactly what a slow peer would.
+
+## Ceilings
+
+A round trip tells them apart. Each replication frame carries a stamp from its sender's monotonic clock, and gives back each
+peer's last stamp plus the time that it was held. So the leader knows a moment, by its own monotonic clock, *before* which the
+reading can't have been taken. The reading plus all the time since then is a ceiling on that peer's clock, however the delay was
+divided. Of any two clocks one is right, so the larger of any two ceilings is not behind the true time. With three, the median
+is the least such value. A leader always has a ceiling, since its election was a round trip.
+
+- A ceiling is high by the delay on the way out. The tightest of the last second is kept, so one slow frame lengthens nothing.
+  A reading above the kept ceiling shows that the peer's clock has stepped, and replaces it.
+- Within 10 ms of the ceiling the leader uses its own clock. Otherwise `turn.now()` would always be a few milliseconds in the
+  future. That is the promise's meaning of a "right" clock.
+- Stamps start at a random number, and an echo from before the clock was made is ignored. After a restart, the echo of an old
+  stamp could otherwise pass for a short trip.
+- Frames are broadcast as one array, so each carries both peers' echoes: 12 bytes in all. Frames of their own for this would
+  have left a new leader with no ceiling for its first turns.
+
+## What remains
+
+A reading counts for up to 2.5 s after it was asked for, or until a newer one if it is the only one. A clock that has just been
+put right is "wrong" for that long. A suspended virtual machine whose monotonic clock stands still takes its old ceilings for
+fresh ones, until the next frame from a peer.
