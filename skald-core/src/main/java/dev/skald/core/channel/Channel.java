@@ -44,6 +44,13 @@ final class Channel implements Row {
   private final int destination;
   private final Lane lane;
   private final Key key;
+
+  /**
+   * Whether it leads back to its own shard. Its parcels then need not wait for a commit, since
+   * their effects can't commit without them.
+   */
+  private final boolean circular;
+
   private int end;
   private Predecessor predecessor = Predecessor.NONE;
   private Loans loans = Loans.NONE;
@@ -76,6 +83,7 @@ final class Channel implements Row {
     this.destination = destination;
     this.end = end;
     this.lane = lane;
+    circular = destination == context.shard.id();
     key = fillingKey = Key.of(Table.CHANNEL.key().i32(destination).u8(lane.ordinal()));
     heardAt = context.loop.millis();
     rewoundAt = heardAt - REWIND_GAP_MILLIS;
@@ -178,6 +186,10 @@ final class Channel implements Row {
     fillingKey = parcelKey(number);
     fillingBatch = context.rows.batch();
     context.rows.put(key, this);
+    if (circular) {
+      context.hurry();
+      return parcel;
+    }
     context.afterCommit(
         () -> {
           committed = number + 1;
@@ -205,28 +217,49 @@ final class Channel implements Row {
     return context.rows.require(parcelKey(number), Parcel::read);
   }
 
-  private boolean canSend() {
-    return confirmed + sent.size() < committed && sentBytes < window;
+  private long sendable() {
+    return circular ? next : committed;
+  }
+
+  boolean canSend() {
+    return confirmed + sent.size() < sendable() && sentBytes < window;
+  }
+
+  /** Gives a circular channel's next parcel to the shard's own inbox. */
+  void handTo(Inbox inbox) {
+    long number = confirmed + sent.size();
+    Output bytes = load(number).bytes();
+    filling = null;
+    noteSent(bytes.size());
+    inbox.receiveOwn(
+        lane,
+        number,
+        number == 0 ? predecessor : Predecessor.NONE,
+        new Input(bytes.array(), 0, bytes.size()));
   }
 
   private void transmit(Parcel parcel) {
-    if (sent.isEmpty()) {
-      target = context.env.leaders().of(destination);
-      waitingSince = context.loop.millis();
-    }
     Output frame = Frames.start(Frames.Kind.PARCEL, destination, parcel.weight() + 16);
     long number = confirmed + sent.size();
     frame.i32(context.shard.id()).u8(lane.ordinal()).varint(number);
     parcel.writeTo(number == 0 ? predecessor.writeTo(frame) : frame);
+    noteSent(parcel.weight());
     context.loop.send(target, frame.toBytes());
-    sent.add(parcel.weight());
-    sentBytes += parcel.weight();
+  }
+
+  private void noteSent(int bytes) {
+    if (sent.isEmpty()) {
+      target = context.env.leaders().of(destination);
+      waitingSince = context.loop.millis();
+    }
+    sent.add(bytes);
+    sentBytes += bytes;
   }
 
   /** {@code siblings} are all the channels of its lane. */
   void receive(Receipt receipt, List<Channel> siblings) {
     long now = context.loop.millis();
-    if (receipt.handled() > confirmed && receipt.handled() <= committed) {
+    if (receipt.handled() > confirmed && receipt.handled() <= sendable()) {
       for (; confirmed < receipt.handled(); confirmed++) {
         Integer size = sent.poll();
         sentBytes -= size == null ? 0 : size;
@@ -291,7 +324,7 @@ final class Channel implements Row {
   }
 
   private void sendWhatFits() {
-    while (canSend()) {
+    while (!circular && canSend()) {
       transmit(load(confirmed + sent.size()));
     }
   }

@@ -53,6 +53,10 @@ public final class Inbox {
       context.rows.get(key, this::restore);
     }
 
+    boolean isOwn() {
+      return shard == context.shard.id();
+    }
+
     private Source restore(Input in) {
       handled = committed = expected = in.varlong();
       handledBytes = in.varint();
@@ -73,12 +77,15 @@ public final class Inbox {
   }
 
   private final Context context;
+  private final Consumer<Receipt> ownReceipts;
   private final Map<Long, Source> sources = new HashMap<>();
   private final Queue[] queues = {new Queue(), new Queue()};
   private final Set<Source> owedReceipts = new LinkedHashSet<>();
 
-  public Inbox(Context context) {
+  /** {@code ownReceipts} takes the receipts for what this shard has sent itself. */
+  public Inbox(Context context, Consumer<Receipt> ownReceipts) {
     this.context = context;
+    this.ownReceipts = ownReceipts;
   }
 
   /** Queues a parcel if it is the next on its channel. */
@@ -86,11 +93,20 @@ public final class Inbox {
     int shard = frame.i32();
     Lane lane = Lane.read(frame);
     long number = frame.varlong();
-    Source source = source(shard, lane);
     Predecessor first = number == 0 ? Predecessor.read(frame) : Predecessor.NONE;
+    Source source = source(shard, lane);
+    source.node = node;
+    queue(source, number, first, frame);
+  }
+
+  void receiveOwn(Lane lane, long number, Predecessor first, Input messages) {
+    queue(source(context.shard.id(), lane), number, first, messages);
+  }
+
+  private void queue(Source source, long number, Predecessor first, Input frame) {
+    Lane lane = source.lane;
     boolean early = first.parcels() > 0 && source(first.source(), lane).expected < first.parcels();
     Queue queue = queues[lane.ordinal()];
-    source.node = node;
     if (number == source.expected && !early && queue.bytes < QUEUE_BYTES) {
       Arrival arrival = new Arrival(source, frame, frame.position(), frame.remaining());
       if (number == source.handled) {
@@ -139,7 +155,13 @@ public final class Inbox {
         source.handledBytes = 0;
         long handled = ++source.handled;
         int size = arrival.size();
-        context.afterEventualCommit(() -> confirm(source, handled, size));
+        if (source.isOwn()) {
+          // The sender's rows commit with the mark, so it can be told at once.
+          source.committed = handled;
+          sendReceipt(source);
+        } else {
+          context.afterEventualCommit(() -> confirm(source, handled, size));
+        }
       }
       context.rows.put(source.key, source);
     }
@@ -177,7 +199,11 @@ public final class Inbox {
             source.committed,
             source.gap ? source.expected : -1,
             window);
-    context.loop.send(source.node, receipt.toFrame(source.shard));
+    if (source.isOwn()) {
+      ownReceipts.accept(receipt);
+    } else {
+      context.loop.send(source.node, receipt.toFrame(source.shard));
+    }
     source.gap = false;
     source.unconfirmedBytes = 0;
   }

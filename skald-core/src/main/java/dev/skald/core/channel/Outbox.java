@@ -1,5 +1,6 @@
 package dev.skald.core.channel;
 
+import dev.skald.core.context.BatchQuota;
 import dev.skald.core.context.Context;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.ShardSpec;
@@ -23,7 +24,11 @@ public final class Outbox {
 
   private static final long CROWDED_OBJECT_MILLIS = 2000;
 
+  /** Bounds the hops within one batch, so that an endless exchange can't keep the loop. */
+  private static final int OWN_PARCELS_PER_BATCH = 64;
+
   private final Context context;
+  private final BatchQuota ownParcels;
   private final Routes[] routes = {new Routes(), new Routes()};
   private final Set<Channel> busy = new LinkedHashSet<>();
   private final Map<Address, Long> crowdedUntil = new HashMap<>();
@@ -32,6 +37,7 @@ public final class Outbox {
 
   public Outbox(Context context) {
     this.context = context;
+    ownParcels = new BatchQuota(context, OWN_PARCELS_PER_BATCH);
     context.rows.forEachKey(
         Table.CHANNEL,
         key -> {
@@ -60,6 +66,19 @@ public final class Outbox {
       busy.add(channel);
     }
     channel.post(envelope);
+  }
+
+  /** Gives the shard's inbox what the shard has sent itself, and says whether there was any. */
+  public boolean handOwnTo(Inbox inbox) {
+    boolean any = false;
+    for (Routes known : routes) {
+      Channel circular = known.to(context.shard.id());
+      while (circular != null && circular.canSend() && ownParcels.take(1)) {
+        circular.handTo(inbox);
+        any = true;
+      }
+    }
+    return any;
   }
 
   public void receive(Receipt receipt) {

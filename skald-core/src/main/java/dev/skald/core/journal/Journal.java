@@ -49,7 +49,7 @@ public final class Journal {
     Output out = block.bytes();
     Head appended =
         new Head(head.number() + 1, block.retentionSeconds(), block.batch(), out.size());
-    entry.writeTo(head.writeTo(out.i32(owner.hash())).varint(context.now()));
+    entry.writeTo(head.writeTo(out.i32(owner.checksum())).varint(context.now()));
     long expiry = context.now() + 1000L * block.retentionSeconds();
     Bytes.setLong(out.array(), 0, Math.max(expiry, Bytes.getLong(out.array(), 0)));
     context.rows.put(block.key(), block);
@@ -104,7 +104,7 @@ public final class Journal {
       }
       Input in = new Input(block.bytes().array(), 0, block.bytes().size());
       in.skip(at.offset());
-      if (in.i32() != owner.hash()) {
+      if (in.i32() != owner.checksum()) {
         throw new MalformedException("another's entry");
       }
       Head previous = Head.read(in);

@@ -65,7 +65,7 @@ public final class Leader {
     this.context = context;
     Journal journal = new Journal(context);
     outbox = new Outbox(context);
-    inbox = new Inbox(context);
+    inbox = new Inbox(context, outbox::receive);
     calls = new Calls(context);
     objects = new ObjectEngine(context, journal, outbox, calls);
     sagas = new SagaEngine(context, journal, outbox, calls);
@@ -121,6 +121,7 @@ public final class Leader {
   public boolean runTurns() {
     context.readClocks();
     context.startSlice();
+    outbox.handOwnTo(inbox);
     inbox.drain(Lane.URGENT, dispatcher::handle);
     calls.settle(dispatcher);
     context.startSlice();
@@ -132,6 +133,11 @@ public final class Leader {
     others.drain();
     context.startSlice();
     starts.drain();
+    context.startSlice();
+    while (outbox.handOwnTo(inbox)) {
+      inbox.drain(Lane.URGENT, dispatcher::handle);
+      inbox.drain(Lane.ORDINARY, dispatcher::handle);
+    }
     context.startSlice();
     calls.dispatch(dispatcher);
     if (maySweep && context.sweep.underWay() && context.hasRoom()) {

@@ -28,7 +28,9 @@ public final class Address {
 
   private Address(byte[] encoded) {
     this.encoded = encoded;
-    hash = (int) (Bytes.hash(encoded, 0, encoded.length) >>> 34);
+    Input in = new Input(encoded);
+    in.skip(in.varint());
+    hash = (int) (Bytes.hash(encoded, in.position(), in.remaining()) >>> 34);
   }
 
   public static Address read(Input in) {
@@ -75,7 +77,10 @@ public final class Address {
     return key;
   }
 
-  /** From 0 up to {@link Topology#HASHES}. */
+  /**
+   * From 0 up to {@link Topology#HASHES}. It depends on the key alone, so objects and sagas with
+   * one key share a shard, and messages between them need no commit of their own.
+   */
   public int hash() {
     return hash;
   }
@@ -93,5 +98,10 @@ public final class Address {
   @Override
   public String toString() {
     return type() + "/" + key();
+  }
+
+  /** Unlike {@link #hash}, it tells apart two types with one key. It is stored. */
+  public int checksum() {
+    return (int) Bytes.hash(encoded, 0, encoded.length);
   }
 }
