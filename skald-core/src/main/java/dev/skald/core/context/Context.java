@@ -21,6 +21,8 @@ public final class Context {
   /** How long one kind of work may keep the loop. */
   private static final long SLICE_NANOS = 2_000_000;
 
+  private static final long BRIEF_SLICE_NANOS = Integer.getInteger("b", 250_000);
+
   private static final long MAX_CLOCK_LEAD_MILLIS = 1000;
 
   public final Environment env;
@@ -161,6 +163,14 @@ public final class Context {
   /** Gives the next kind of work its own share of the loop's time. */
   public void startSlice() {
     sliceEnd = loop.nanos() + SLICE_NANOS;
+  }
+
+  /**
+   * As {@link #startSlice}, for work that nobody waits for: every hop of other work waits this
+   * long.
+   */
+  public void startBriefSlice() {
+    sliceEnd = loop.nanos() + BRIEF_SLICE_NANOS;
   }
 
   /** Whether the batch has room, and the slice has time, for another turn. */

@@ -1,7 +1,6 @@
 package dev.skald.core.object;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Recurrence;
 import dev.skald.api.Refusal;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Fires schedules. A firing consumes its occurrence in the same batch as its effects. */
 final class Alarms {
   /** Paces a burst: it takes only this much of each commit, and leaves the rest to other work. */
-  private static final int FIRINGS_PER_BATCH = 192;
+  private static final int FIRINGS_PER_BATCH = Integer.getInteger("f", 96);
 
   private final Context context;
   private final Turns turns;
@@ -33,9 +32,10 @@ final class Alarms {
   }
 
   void run() {
-    for (ScheduleBook.Timer timer; (timer = schedules.firstDue()) != null && quota.take(1); ) {
+    while (schedules.anyDue() && quota.take(1)) {
       context.hurry();
-      fire(timer, requireNonNull(schedules.get(timer)));
+      ScheduleBook.Due due = schedules.firstDue();
+      fire(due.timer(), due.schedule());
     }
   }
 

@@ -67,7 +67,9 @@ public final class ObjectEngine {
 
   /** Does a batch's share of the work that has fallen due. */
   public void runDue() {
+    context.startBriefSlice();
     alarms.run();
+    context.startBriefSlice();
     events.run();
     purger.run();
   }

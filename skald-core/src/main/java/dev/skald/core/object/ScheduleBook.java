@@ -1,5 +1,7 @@
 package dev.skald.core.object;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.routing.Address;
@@ -8,12 +10,27 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
 import org.jspecify.annotations.Nullable;
 
-/** Objects' schedules: a row for each by name, and an index of them by due time. */
+/** Objects' schedules in order of due time, and a row for each that gives that time by its name. */
 final class ScheduleBook {
   /** A schedule's place in the index. */
   record Timer(Address object, long life, String name) {}
+
+  /** A schedule that has fallen due. */
+  record Due(Timer timer, Schedule schedule) {}
+
+  private record DueAt(long time) implements Row {
+    static DueAt read(Input in) {
+      return new DueAt(in.varlong());
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      out.varint(time);
+    }
+  }
 
   private final Context context;
   private final DueQueue timers;
@@ -24,7 +41,8 @@ final class ScheduleBook {
   }
 
   @Nullable Schedule get(Timer timer) {
-    return context.rows.get(rowKey(timer), Schedule::read);
+    DueAt due = context.rows.get(rowKey(timer), DueAt::read);
+    return due == null ? null : context.rows.require(timerKey(timer, due.time()), Schedule::read);
   }
 
   /**
@@ -33,21 +51,26 @@ final class ScheduleBook {
   void replace(Timer timer, @Nullable Schedule before, @Nullable Schedule after) {
     Key row = rowKey(timer);
     if (before != null) {
-      timers.remove(timerKey(timer, before));
+      timers.remove(timerKey(timer, before.due()));
       context.rows.delete(row);
       if (before.failures() > 0 && (after == null || after.failures() == 0)) {
         context.troubles.clear(timer.object(), Troubles.Kind.SCHEDULE, timer.name());
       }
     }
     if (after != null) {
-      timers.add(timerKey(timer, after), Row.Raw.EMPTY);
-      context.rows.insert(row, after);
+      timers.add(timerKey(timer, after.due()), after);
+      context.rows.insert(row, new DueAt(after.due()));
     }
   }
 
-  @Nullable Timer firstDue() {
-    Key key = timers.firstDue(context.passed());
-    return key == null ? null : readTimer(timers.rest(key));
+  boolean anyDue() {
+    return timers.firstDue(context.passed()) != null;
+  }
+
+  /** There must be {@link #anyDue}. */
+  Due firstDue() {
+    Key key = requireNonNull(timers.firstDue(context.passed()));
+    return new Due(readTimer(timers.rest(key)), context.rows.require(key, Schedule::read));
   }
 
   long nextDue() {
@@ -72,11 +95,11 @@ final class ScheduleBook {
   /**
    * Those due together sort by hash, as their rows do, so that a burst reads the store in order.
    */
-  private Key timerKey(Timer timer, Schedule schedule) {
+  private Key timerKey(Timer timer, long due) {
     return Key.of(
         timer
             .object()
-            .writeTo(timers.key(schedule.due()).i32(timer.object().hash()))
+            .writeTo(timers.key(due).i32(timer.object().hash()))
             .i64(timer.life())
             .string(timer.name()));
   }

@@ -45,6 +45,9 @@ final class ChangeIndex {
    */
   private final int[] group = new int[GROUP * 4 + 1];
 
+  /** By table, whether any row has been put. */
+  private final boolean[] tablesPut = new boolean[256];
+
   private long[] slots;
   private int[] hashes;
   private int used;
@@ -77,7 +80,11 @@ final class ChangeIndex {
         int keyAt = group[i * 4 + 1];
         int hash = group[i * 4 + 3];
         long slot = slabBits | (slab[keyAt] & 0xFFL) << TABLE_SHIFT | offset;
-        slot |= slab[offset] == BatchFormat.DELETE ? DELETED : 0;
+        if (slab[offset] == BatchFormat.DELETE) {
+          slot |= DELETED;
+        } else {
+          tablesPut[slab[keyAt] & 0xFF] = true;
+        }
         index(probe(hash, slab, keyAt, group[i * 4 + 2]), hash, slot, slab[offset]);
       }
     }
@@ -125,6 +132,9 @@ final class ChangeIndex {
 
   /** Visits the latest change of every key of a table that is not deleted, in no order. */
   void forEachLive(int table, Consumer<Change> visitor) {
+    if (!tablesPut[table]) {
+      return;
+    }
     for (long slot : slots) {
       if ((slot >>> TABLE_SHIFT & 0xFF) == table && (slot & (USED | DELETED)) == USED) {
         visitor.accept(change(slot));
@@ -134,39 +144,18 @@ final class ChangeIndex {
 
   /** Safe on any thread, once nothing more is added. */
   void forEachInKeyOrder(Store.ChangeVisitor visitor) {
-    // Sorts by each key's first five bytes as plain numbers, and then only the ties by whole keys.
-    Change[] changes = new Change[used];
-    long[] order = new long[used];
+    Change[] sorted = new Change[used];
     int count = 0;
     for (long slot : slots) {
       if (slot != 0) {
-        changes[count] = change(slot);
-        order[count] = (prefix(changes[count]) << 24 | count) ^ Long.MIN_VALUE; // Unsigned.
-        count++;
+        sorted[count++] = change(slot);
       }
     }
-    Arrays.sort(order);
-    Change[] sorted = new Change[used];
-    Arrays.setAll(sorted, i -> changes[(int) (order[i] & FIELD)]);
-    int tieStart = 0;
-    for (int i = 1; i <= used; i++) {
-      if (i == used || order[i] >>> 24 != order[tieStart] >>> 24) {
-        Arrays.sort(sorted, tieStart, i, (a, b) -> a.compareKey(b.slab, b.keyAt, b.keyLength));
-        tieStart = i;
-      }
-    }
+    ChangeSorter.sort(sorted);
     for (Change change : sorted) {
       visitor.visit(
           change.slab, change.keyAt, change.keyLength, change.valueAt, change.valueLength);
     }
-  }
-
-  private static long prefix(Change change) {
-    long prefix = 0;
-    for (int i = 0; i < 5; i++) {
-      prefix = prefix << 8 | (i < change.keyLength ? change.slab[change.keyAt + i] & 0xFF : 0);
-    }
-    return prefix;
   }
 
   private Change change(long slot) {

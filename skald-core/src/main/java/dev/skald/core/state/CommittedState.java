@@ -14,6 +14,7 @@ public final class CommittedState {
   private static final Key META = Key.of(Table.META.key());
 
   private final Store store;
+  private final Scanned scanned = new Scanned();
   private Generation active = new Generation();
 
   /** Those being saved, the newest first. Only a split makes it more than one. */
@@ -111,6 +112,7 @@ public final class CommittedState {
         last.time(),
         () -> {
           checkpointing.remove(saving);
+          scanned.clear();
           checkpointed = position.index();
           done.accept(checkpointed);
         });
@@ -126,12 +128,14 @@ public final class CommittedState {
     if (change != null) {
       return change.value();
     }
-    byte[] stored = store.get(key.bytes());
+    byte[] kept = scanned.take(key);
+    byte[] stored = kept != null ? kept : store.get(key.bytes());
     return stored == null ? null : new Input(stored);
   }
 
   /** Offers the keys of a range, within one table, that {@code hidden} does not claim. */
   void collect(FirstKeys keys, Predicate<Key> hidden) {
+    scanned.begin(keys.from());
     store.scan(
         keys.from().bytes(),
         keys.to().bytes(),
@@ -139,6 +143,7 @@ public final class CommittedState {
           Key key = new Key(bytes);
           if (recent(key) == null && !hidden.test(key)) {
             keys.offer(key);
+            scanned.keep(key, value);
           }
           return !keys.full();
         });

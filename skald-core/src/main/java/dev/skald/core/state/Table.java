@@ -18,7 +18,7 @@ public enum Table {
   OBJECT(4),
   /** An entry of an object's keyed collection. */
   COLLECTION(5),
-  /** An object's schedule, by name. */
+  /** When an object's schedule is due, by its name. */
   SCHEDULE(6),
   /** Schedules by due time. */
   SCHEDULE_TIMER(7),
