@@ -1,5 +1,6 @@
 package dev.skald.simulation;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.directory.Order;
@@ -13,14 +14,21 @@ import dev.skald.simulation.load.Client;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.storage.SimStorage;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard, founded on nodes 0, 1 and 2 of five, and moved by hand. */
 class MovingTest {
   /** No heartbeat is this long, and every append with a batch is. */
   private static final int BATCH_FRAME_BYTES = 70;
+
+  private static final Layout LAYOUT =
+      new Layout(5, 1, 1, new Settings(Stage.RETENTION, 4 << 10, 8));
 
   @Test
   void noCallFailsOrWaitsLongWhileEveryReplicaMoves() {
@@ -89,10 +97,11 @@ class MovingTest {
   }
 
   @Test
-  void theNextGroupWaitsUntilBothThatStayHoldTheLog() {
+  void theNextGroupWaitsUntilTwoOfItsMembersHoldTheLog() {
     play(
         stage -> {
-          Network.Trap trap = keepBatchesFromNode1(stage);
+          stage.append("t", 1, 3);
+          Network.Trap trap = keepLastBatchFrom(stage, 1, 3);
           order(stage, List.of(0, 1, 3));
           stage.await(() -> !trap.caught().isEmpty());
           stage.time.runFor(2000);
@@ -101,10 +110,10 @@ class MovingTest {
           // The next leader finds the last batch in its log, and finishes the move.
           stage.cluster.node(0).losePower();
           trap.open();
-          stage.time.runFor(2000);
-          stage.cluster.node(0).start();
           stage.await(() -> shard(stage).generation() == 1);
-          stage.append("t", 1, 3);
+          stage.append("t", 4, 6);
+          stage.cluster.node(0).start();
+          assertThat(stage.marks("t")).isEqualTo(Stage.upTo(6));
           stage.finish();
         });
   }
@@ -117,7 +126,9 @@ class MovingTest {
           Network.Trap news =
               stage.network.trap(
                   frame ->
-                      frame.kind() == Frames.Kind.NEWS || frame.kind() == Frames.Kind.BULLETIN);
+                      frame.kind() == Frames.Kind.NEWS
+                          || frame.kind() == Frames.Kind.BULLETIN
+                          || (frame.kind() == Frames.Kind.PRESENT && frame.to() != 0));
           order(stage, List.of(0, 1, 3));
           stage.await(() -> shard(stage).generation() == 1);
           Runnable mend = stage.network.isolate(List.of(0));
@@ -134,23 +145,59 @@ class MovingTest {
         });
   }
 
+  /** The leader stays, or leaves. The victim is any of the four, at each moment of the change. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aMoveHealsUnaidedWheneverOneNodeDies(int victim) {
+    for (int moment = 0; moment < 60; moment++) {
+      List<Integer> place = moment % 2 == 0 ? List.of(0, 1, 3) : List.of(3, 1, 2);
+      long delayMicros = moment / 2 * 700L;
+      Stage.play(
+          LAYOUT,
+          moment,
+          stage -> {
+            stage.append("t", 1, 3);
+            Node node = stage.cluster.node(victim);
+            stage.network.watch(
+                frame -> {
+                  if (carriesBatch(frame) && frame.to() == 1) {
+                    stage.network.watch(later -> {});
+                    stage.time.afterMicros(delayMicros, node::losePower);
+                  }
+                });
+            order(stage, place);
+            stage.await(() -> !node.up());
+            long died = stage.time.micros();
+
+            Request call = stage.client.call("tape", "t", new Tape.Append(4, false, Flaw.NONE, ""));
+            Node gateway = stage.cluster.node(victim == 1 ? 2 : 1);
+            assertThat(stage.cluster.ask(gateway, call).status()).isEqualTo(200);
+            assertThat(stage.time.micros() - died).isLessThan(2_000_000);
+
+            node.start();
+            assertThat(stage.marks("t")).isEqualTo(Stage.upTo(4));
+            stage.finish();
+          });
+    }
+  }
+
   @Test
   void aReplicaOfTheOldGroupDoesNotCountForTheNext() {
     play(
         stage -> {
-          // Node 1 stays, but never hears of the next group.
+          // Node 1 stays, but never hears of the next group, in which node 3 is never heard.
+          Set<Frames.Kind> telling = Set.of(Frames.Kind.NEWS, Frames.Kind.BULLETIN, Frames.Kind.PRESENT);
           Network.Trap news =
               stage.network.trap(
                   frame ->
-                      frame.to() == 1
-                          && (frame.kind() == Frames.Kind.NEWS
-                              || frame.kind() == Frames.Kind.BULLETIN));
+                      (frame.to() == 1 && telling.contains(frame.kind()))
+                          || (frame.from() == 3 && shard(stage).generation() == 1));
           order(stage, List.of(0, 1, 3));
           stage.await(() -> shard(stage).generation() == 1);
           stage.time.runFor(3000);
 
           assertThat(stage.cluster.status(stage.cluster.node(0)).getFirst().activity())
-              .isEqualTo("waiting to hear from [n2]");
+              .startsWith("waiting for an election");
           Request call = stage.client.call("tape", "t", new Tape.Append(1, false, Flaw.NONE, ""));
           assertThat(stage.cluster.ask(stage.cluster.node(0), call).status()).isEqualTo(503);
 
@@ -161,29 +208,79 @@ class MovingTest {
   }
 
   @Test
-  void anOperatorFreesAMoveWhoseMemberDiedAtTheWorstMoment() {
+  void electionsInTheOldGroupDoNotOutrankTheNewOnesWrites() {
     play(
         stage -> {
-          stage.append("t", 1, 3);
-          Network.Trap trap = keepBatchesFromNode1(stage);
-          order(stage, List.of(0, 1, 3));
-          stage.await(() -> !trap.caught().isEmpty());
-          stage.cluster.node(1).losePower();
-          stage.time.runFor(2000);
+          Runnable mend = foundWithoutNode1(stage);
+          for (int election = 0; election < 3; election++) {
+            stage.cluster.node(2).pause();
+            stage.time.runFor(1500);
+            stage.cluster.node(2).resume();
+            stage.time.runFor(1500);
+          }
+          stage.cluster.node(0).losePower();
+          stage.cluster.node(0).start();
+          mend.run();
 
-          stage.cluster.nodes().stream().filter(Node::up).forEach(n -> n.host().assumeLost(1));
-
-          assertThat(stage.marks("t")).isEqualTo(Stage.upTo(3));
-          assertThat(shard(stage).nodes()).containsExactly(0, 1, 3);
+          assertThat(stage.marks("t")).isEqualTo(Stage.upTo(6));
+          stage.finish();
         });
   }
 
-  private static Network.Trap keepBatchesFromNode1(Stage stage) {
+  @Test
+  void aFounderWithAnOldDiskDoesNotFoundTheGroupAgain() {
+    play(
+        stage -> {
+          Node founder = stage.cluster.node(0);
+          SimStorage.Image before = founder.disk().copy();
+          Runnable mend = foundWithoutNode1(stage);
+          founder.losePower();
+          founder.disk().restore(before);
+          Runnable mendNewcomer = stage.network.isolate(List.of(3));
+          Runnable mendBystander = stage.network.isolate(List.of(4));
+          mend.run();
+          founder.start();
+          stage.time.runFor(5000);
+
+          // The old group has made the same move again, but only node 3 has the later marks.
+          assertThat(founder.host().atlas().topology().shardOf(0).generation()).isOne();
+          Request read = Request.of(Request.Op.READ, "tape", "t");
+          assertThat(stage.cluster.ask(founder, read).status()).isEqualTo(503);
+
+          mendNewcomer.run();
+          mendBystander.run();
+          assertThat(stage.marks("t")).isEqualTo(Stage.upTo(6));
+          stage.finish();
+        });
+  }
+
+  /** Moves the shard while nodes 1 and 2 hear nothing, and writes. Gives the way to mend that. */
+  private static Runnable foundWithoutNode1(Stage stage) {
+    stage.append("t", 1, 3);
+    Network.Trap lastBatch = keepLastBatchFrom(stage, 1);
+    order(stage, List.of(0, 1, 3));
+    stage.await(() -> !lastBatch.caught().isEmpty());
+    Runnable mend = stage.network.isolate(List.of(1, 2));
+    lastBatch.open();
+    for (int mark = 4; mark <= 6; mark++) {
+      Request call = stage.client.call("tape", "t", new Tape.Append(mark, false, Flaw.NONE, ""));
+      assertThat(stage.cluster.ask(stage.cluster.node(0), call).status()).isEqualTo(200);
+    }
+    return mend;
+  }
+
+  /** Lets the newcomer be taught, and then keeps batches from these nodes. */
+  private static Network.Trap keepLastBatchFrom(Stage stage, Integer... nodes) {
+    AtomicBoolean begun = new AtomicBoolean();
     return stage.network.trap(
-        frame ->
-            frame.to() == 1
-                && frame.kind() == Frames.Kind.REPLICATION
-                && frame.bytes().length > BATCH_FRAME_BYTES);
+        frame -> {
+          begun.compareAndSet(false, carriesBatch(frame) && frame.to() == 1);
+          return begun.get() && carriesBatch(frame) && List.of(nodes).contains(frame.to());
+        });
+  }
+
+  private static boolean carriesBatch(Network.Frame frame) {
+    return frame.kind() == Frames.Kind.REPLICATION && frame.bytes().length > BATCH_FRAME_BYTES;
   }
 
   private static void order(Stage stage, List<Integer> nodes) {
@@ -195,6 +292,6 @@ class MovingTest {
   }
 
   private static void play(Consumer<Stage> script) {
-    Stage.play(new Layout(5, 1, 1, new Settings(Stage.RETENTION, 4 << 10, 8)), script);
+    Stage.play(LAYOUT, script);
   }
 }

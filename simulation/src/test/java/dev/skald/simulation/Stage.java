@@ -70,14 +70,18 @@ final class Stage {
 
   static void play(Layout layout, Consumer<Stage> script) {
     for (long seed = 1; seed <= SEEDS; seed++) {
-      Stage stage = new Stage(layout, seed);
-      try {
-        script.accept(stage);
-      } catch (RuntimeException | AssertionError e) {
-        List<String> last =
-            stage.trace.subList(Math.max(0, stage.trace.size() - 40), stage.trace.size());
-        throw new AssertionError("Seed " + seed + " failed after:\n" + String.join("\n", last), e);
-      }
+      play(layout, seed, script);
+    }
+  }
+
+  static void play(Layout layout, long seed, Consumer<Stage> script) {
+    Stage stage = new Stage(layout, seed);
+    try {
+      script.accept(stage);
+    } catch (RuntimeException | AssertionError e) {
+      List<String> last =
+          stage.trace.subList(Math.max(0, stage.trace.size() - 40), stage.trace.size());
+      throw new AssertionError("Seed " + seed + " failed after:\n" + String.join("\n", last), e);
     }
   }
 

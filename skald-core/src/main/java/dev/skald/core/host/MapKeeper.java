@@ -4,10 +4,12 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.News;
+import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.routing.Topology;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,13 +71,15 @@ final class MapKeeper {
       return;
     }
     saving = true;
-    Topology topology = atlas.topology();
+    List<ShardSpec> pledged = atlas.takePledged();
+    Topology topology = atlas.topology().with(pledged);
     Output out = new News(atlas.nodes(), topology.shards()).writeTo(new Output(1024).u8(FORMAT));
     storage.saveMap(
         out.i64(Bytes.hash(out.array(), 0, out.size())).toBytes(),
         loop,
         () -> {
           saving = false;
+          atlas.learn(new News(List.of(), pledged));
           saved = topology;
           onSaved.run();
           save();

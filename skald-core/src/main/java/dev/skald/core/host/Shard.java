@@ -56,6 +56,7 @@ final class Shard implements Replica.Owner {
   private ShardSpec spec;
   private ShardClock clock;
   private Replica replica;
+  private Succession succession;
   private CommittedState state;
   private Checkpointer checkpointer;
 
@@ -97,6 +98,8 @@ final class Shard implements Replica.Owner {
     state = new CommittedState(store);
     checkpointer = newCheckpointer(state);
     replica = new RaftReplica(env.node(), spec, loop, log, store, this);
+    succession = new Succession(env, loop, log, spec, replica, loop.random().nextLong());
+    succession.inspect(state);
   }
 
   private Checkpointer newCheckpointer(CommittedState of) {
@@ -114,6 +117,10 @@ final class Shard implements Replica.Owner {
     return replica;
   }
 
+  Succession succession() {
+    return succession;
+  }
+
   /** Takes on a later epoch. A later generation is a new Raft group, which goes on with the log. */
   void follow(ShardSpec next) {
     boolean regroups = next.generation() > spec.generation();
@@ -126,6 +133,8 @@ final class Shard implements Replica.Owner {
       env.leaders().observe(spec.id(), Leaders.NOBODY);
       clock = new ShardClock(loop, spec, env.node());
       replica = new RaftReplica(env.node(), spec, loop, log, store, this);
+      succession = succession.into(spec, replica);
+      succession.inspect(state);
       replica.resume(state.position());
     }
   }
@@ -201,6 +210,7 @@ final class Shard implements Replica.Owner {
           loop.send(node, Frames.redirect(frame.i32(), spec.id(), replica.leader()));
         }
       }
+      case ROLL_CALL, PRESENT -> succession.receive(node, kind, frame);
       case SPLIT_NOTICE -> checkpointer.hurry();
       case RECEIPT -> {
         if (leader != null) {
@@ -222,13 +232,13 @@ final class Shard implements Replica.Owner {
   boolean work() {
     boolean more = leader != null && lead(leader);
     replica.flush();
+    succession.work();
     return more;
   }
 
   private boolean lead(Leader current) {
     current.release();
-    if (mover != null && mover.ended()) {
-      mover.announce();
+    if (succession.ended()) {
       return false;
     }
     boolean more =
@@ -241,7 +251,8 @@ final class Shard implements Replica.Owner {
       return more;
     }
     if (current.wantsCommit()) {
-      propose(current.seal());
+      byte[] batch = current.seal();
+      propose(mover != null && mover.closing() ? Succession.mark(batch) : batch);
       // The new batch has room for whatever the last one had to leave.
       return true;
     }
@@ -288,7 +299,12 @@ final class Shard implements Replica.Owner {
   }
 
   private void applyEntry(Position position, byte[] payload) {
-    state.apply(position, Split.isIn(payload) ? divide(position, Split.read(payload)) : payload);
+    if (Succession.isMarked(payload)) {
+      state.apply(position, Succession.unmark(payload));
+      succession.inspect(state);
+    } else {
+      state.apply(position, Split.isIn(payload) ? divide(position, Split.read(payload)) : payload);
+    }
     checkpointer.applied();
     if (!hung.isEmpty()) {
       hung.keySet().removeIf(owner -> state.contains(Key.of(Table.QUARANTINE.key(owner))));
@@ -341,7 +357,7 @@ final class Shard implements Replica.Owner {
     leader = opened;
     rangeEnd = context.shard.end();
     splitter = new Splitter(context, replica, checkpointer);
-    mover = new Mover(context, replica, spec);
+    mover = new Mover(context, replica, succession, spec, leadingTerm);
   }
 
   @Override
@@ -409,6 +425,7 @@ final class Shard implements Replica.Owner {
         () -> {
           state = new CommittedState(store);
           checkpointer = newCheckpointer(state);
+          succession.inspect(state);
         });
   }
 
@@ -419,6 +436,7 @@ final class Shard implements Replica.Owner {
       birth.offer(store, nursery, loop.millis());
     }
     checkpointer.tick();
+    succession.tick();
     if (!hung.isEmpty()) {
       hung.values().removeIf(since -> loop.millis() - since > HUNG_MEMORY_MILLIS);
     }
@@ -452,7 +470,10 @@ final class Shard implements Replica.Owner {
 
   boolean healthy() {
     return !spec.isOn(env.node())
-        || (replica.caughtUp() && replica.leader() != Replica.NOBODY && log.trouble() == null);
+        || (replica.caughtUp()
+            && replica.leader() != Replica.NOBODY
+            && log.trouble() == null
+            && !succession.ended());
   }
 
   boolean leads() {

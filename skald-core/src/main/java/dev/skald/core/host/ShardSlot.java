@@ -83,7 +83,9 @@ final class ShardSlot {
 
   /** Whether it is a learner that no leader wants any more. */
   boolean uninvited() {
-    return !spec().isOn(env.node()) && loop.millis() - invitedAt > INVITATION_MILLIS;
+    return !spec().isOn(env.node())
+        && loop.millis() - invitedAt > INVITATION_MILLIS
+        && !test(open -> open.succession().pledged());
   }
 
   void close() {
@@ -101,7 +103,7 @@ final class ShardSlot {
       Shard opened = new Shard(env, spec, loop, log, store, counters, nursery, this::rebuild);
       shard = opened;
       if (first) {
-        opened.replica().waiveGuard();
+        opened.replica().waiveGuard(0);
       }
       opened.replica().start();
       assumedLost.forEach(opened.replica()::assumeLost);

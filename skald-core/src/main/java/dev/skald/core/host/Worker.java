@@ -80,7 +80,8 @@ public final class Worker {
         }
         default -> {
           ShardSlot slot = replicas.get(target);
-          if (slot == null || (kind != Frames.Kind.REPLICATION && !slot.spec().isOn(env.node()))) {
+          boolean forAnyReplica = kind == Frames.Kind.REPLICATION || kind == Frames.Kind.ROLL_CALL;
+          if (slot == null || (!forAnyReplica && !slot.spec().isOn(env.node()))) {
             turnAway(node, kind, target, in);
           } else {
             slot.heard(node);

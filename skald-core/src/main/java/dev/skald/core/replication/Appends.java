@@ -67,7 +67,8 @@ final class Appends {
 
   private Frame encode(Position previous, List<Log.Entry> entries, Position last) {
     Append append =
-        new Append(consensus.term(), nextRound(), previous, consensus.committed(), entries);
+        new Append(
+            consensus.term(), nextRound(), previous, seat.lasting(consensus.committed()), entries);
     return new Frame(append.round(), previous.index() + 1, last, seat.encode(append));
   }
 }

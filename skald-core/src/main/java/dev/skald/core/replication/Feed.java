@@ -136,8 +136,12 @@ final class Feed {
     }
     pump();
     if (seat.now() - sentAt >= RECENT_MILLIS) {
-      send(appends.heartbeat(expected()));
+      beat();
     }
+  }
+
+  void beat() {
+    send(appends.heartbeat(expected()));
   }
 
   /** Sends as much as the window allows. */

@@ -69,9 +69,12 @@ final class Leadership {
         && feed.match() >= Math.max(firstIndex, tail.last().index() - CLOSE_BEHIND);
   }
 
-  boolean holdsAll(int node) {
-    long last = tail.last().index();
-    return gate.synced().index() == last && (node == seat.node || feed(node).match() == last);
+  /** Tells everyone at once what is committed. */
+  void beat() {
+    feeds.forEach(Feed::beat);
+    if (learner != null) {
+      learner.beat();
+    }
   }
 
   void pump() {

@@ -75,7 +75,7 @@ final class Member {
 
   /** How far entries may be applied. MicroRaft commits a lone member's before they are synced. */
   long committed() {
-    long committed = consensus.committed();
+    long committed = seat.lasting(consensus.committed());
     return seat.peers.isEmpty() ? Math.min(committed, gate.synced().index()) : committed;
   }
 
@@ -298,7 +298,8 @@ final class Member {
 
     @Override
     public void append(long index, int term, byte[] payload) {
-      seat.log.append(tail.put(index, term, payload), Math.min(knownCommitted, index));
+      seat.log.append(
+          tail.put(index, term, payload), Math.min(seat.lasting(knownCommitted), index));
       gate.wrote(tail.last());
     }
   }

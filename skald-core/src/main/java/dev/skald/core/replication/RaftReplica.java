@@ -49,7 +49,7 @@ public final class RaftReplica implements Replica {
   private int leadingTerm;
   private boolean telling;
 
-  /** Whether its group has just been made by a split, and has had no leader yet. */
+  /** Whether its group has just been made by a split or a move, and has had no leader yet. */
   private boolean newborn;
 
   public RaftReplica(
@@ -67,9 +67,18 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
-  public void waiveGuard() {
-    guard.waive();
+  public void waiveGuard(int floor) {
+    guard.waive(floor);
     newborn = true;
+  }
+
+  @Override
+  public void end(long index, int floor) {
+    seat.end(index, floor);
+    Leadership leadership = leadership();
+    if (leadership != null) {
+      leadership.beat();
+    }
   }
 
   @Override
@@ -104,7 +113,7 @@ public final class RaftReplica implements Replica {
     }
     boolean reply =
         message instanceof Accepted || message instanceof Rejected || message instanceof Pull;
-    if (seat.closed() || !(reply || seat.peers.contains(node))) {
+    if (seat.closed() || seat.outlived() || !(reply || seat.peers.contains(node))) {
       return;
     }
     guard.heard(node);
@@ -178,14 +187,6 @@ public final class RaftReplica implements Replica {
   public boolean inStep(int node) {
     Leadership leadership = leadership();
     return leadership != null && hears(node) && leadership.inStep(node);
-  }
-
-  @Override
-  public boolean holdsAll(int node) {
-    Leadership leadership = leadership();
-    return leadership != null
-        && hears(node)
-        && leadership.holdsAll(guard.assumesLost(node) ? seat.node : node);
   }
 
   @Override

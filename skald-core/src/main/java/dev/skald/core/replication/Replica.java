@@ -49,9 +49,17 @@ public interface Replica {
 
   /**
    * Call it before {@link #start}, if no earlier run of this node can have been in the group. The
-   * replica then need not hear from both peers first.
+   * replica then need not hear from both peers first. It starts at the term {@code floor}, or
+   * later.
    */
-  void waiveGuard();
+  void waiveGuard(int floor);
+
+  /**
+   * The group's work ends with the entry at {@code index}, which has been applied. No later entry
+   * will be applied or said to be committed, and at the term {@code floor} the replica falls
+   * silent.
+   */
+  void end(long index, int floor);
 
   /** Whether the entry at {@code position} was certainly not committed when this replica began. */
   boolean predates(Position position);
@@ -67,9 +75,6 @@ public interface Replica {
 
   /** Whether this replica leads, and {@code node} has just answered and is close behind. */
   boolean inStep(int node);
-
-  /** Whether this replica leads, and it and {@code node} (unless lost) have synced all its log. */
-  boolean holdsAll(int node);
 
   /** Whether a snapshot is replacing the store. */
   boolean installing();

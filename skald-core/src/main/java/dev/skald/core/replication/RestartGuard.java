@@ -54,7 +54,8 @@ final class RestartGuard {
   }
 
   /** The group is newer than this process, so there is nothing that it could have forgotten. */
-  void waive() {
+  void waive(int leastTerm) {
+    floor = Math.max(floor, leastTerm);
     peers.forEach(peer -> reported.put(peer, Position.NONE));
   }
 
@@ -68,10 +69,6 @@ final class RestartGuard {
     if (!lost.isEmpty()) {
       lost.remove(peer);
     }
-  }
-
-  boolean assumesLost(int peer) {
-    return lost.contains(peer);
   }
 
   void assumeLost(int peer) {

@@ -21,6 +21,8 @@ final class Seat {
   /** The room that the owner's frames have beyond what is asked for. */
   private int spareBytes;
 
+  private long lastIndex = Long.MAX_VALUE;
+  private int nextGroupsFloor;
   private boolean closed;
 
   Seat(int node, ShardSpec spec, Loop loop, Log log, Store store, Replica.Owner owner) {
@@ -65,6 +67,22 @@ final class Seat {
     spareBytes = Math.max(0, out.array().length - out.size() - capacity);
     Codec.write(message, out);
     return out.size() == out.array().length ? out.array() : out.toBytes();
+  }
+
+  /** See {@link Replica#end}. */
+  void end(long index, int floor) {
+    lastIndex = index;
+    nextGroupsFloor = floor;
+  }
+
+  /** How much of the log up to {@code committed} stays committed in any later group. */
+  long lasting(long committed) {
+    return Math.min(committed, lastIndex);
+  }
+
+  /** Whether its term belongs to the next group. */
+  boolean outlived() {
+    return nextGroupsFloor > 0 && log.term() >= nextGroupsFloor;
   }
 
   boolean closed() {

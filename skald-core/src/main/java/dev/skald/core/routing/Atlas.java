@@ -5,13 +5,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest that a node knows of its cluster's nodes and shards. Any thread may use it. */
 public final class Atlas {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final Queue<ShardSpec> pledged = new ConcurrentLinkedQueue<>();
   private volatile Topology topology;
   private volatile NavigableMap<Integer, NodeSpec> nodes = Collections.emptyNavigableMap();
 
@@ -42,6 +46,17 @@ public final class Atlas {
   /** Takes in shards that their own logs have committed to. */
   public void learn(ShardSpec... shards) {
     learn(new News(List.of(), List.of(shards)));
+  }
+
+  /** Asks for {@code shard} to be learned, but only once the node's saved map has it. */
+  public void pledge(ShardSpec shard) {
+    pledged.add(shard);
+    listeners.forEach(Runnable::run);
+  }
+
+  /** Hands what has been pledged to whoever saves the map. */
+  public List<ShardSpec> takePledged() {
+    return Stream.generate(pledged::poll).takeWhile(Objects::nonNull).toList();
   }
 
   /** Keeps whatever is later than what it had. */

@@ -37,7 +37,11 @@ public final class Frames {
     /** The directory's answer. */
     BULLETIN,
     /** A leader is about to split its shard, which is quicker after a checkpoint. */
-    SPLIT_NOTICE
+    SPLIT_NOTICE,
+    /** A replica asks a member of its shard's next group how it stands, or to announce it. */
+    ROLL_CALL,
+    /** The answer. */
+    PRESENT
   }
 
   private static final Kind[] KINDS = Kind.values();

@@ -1,25 +1,53 @@
 package dev.skald.core.state;
 
 import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The row in which a shard records its own range and replicas, once they have changed. */
-public record Placement(ShardSpec spec) implements Row {
+/**
+ * The row in which a shard records its own range and replicas, once they have changed.
+ *
+ * @param floor after a move, a term that the old group stays below, and otherwise 0
+ * @param founders after a move, the runs of the new group's members that saw it made
+ */
+public record Placement(ShardSpec spec, int floor, List<Long> founders) implements Row {
   public static final Key KEY = Key.of(Table.PLACEMENT.key());
 
   /** What the shard's log says, or {@code founding} if it has never changed. */
   public static ShardSpec get(Rows rows, ShardSpec founding) {
-    Placement row = rows.get(KEY, in -> new Placement(ShardSpec.read(in)));
+    Placement row = rows.get(KEY, Placement::read);
     // The upper half of a split starts with its parent's row.
     return row == null || row.spec().id() != founding.id() ? founding : row.spec();
   }
 
+  /** The committed row that ends {@code group}, if there is one. */
+  public static @Nullable Placement after(ShardSpec group, CommittedState state) {
+    Input stored = state.get(KEY);
+    Placement row = stored == null ? null : read(stored);
+    return row != null && row.spec.id() == group.id() && row.spec.generation() > group.generation()
+        ? row
+        : null;
+  }
+
   public static void put(Rows rows, ShardSpec spec) {
-    rows.put(KEY, new Placement(spec));
+    rows.put(KEY, new Placement(spec, 0, List.of()));
+  }
+
+  private static Placement read(Input in) {
+    ShardSpec spec = ShardSpec.read(in);
+    return in.remaining() == 0
+        ? new Placement(spec, 0, List.of())
+        : new Placement(spec, in.varint(), in.list(Input::i64));
   }
 
   @Override
   public void writeTo(Output out) {
     spec.writeTo(out);
+    if (floor > 0) {
+      out.varint(floor).varint(founders.size());
+      founders.forEach(out::i64);
+    }
   }
 }

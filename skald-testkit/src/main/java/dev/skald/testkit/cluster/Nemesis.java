@@ -3,6 +3,7 @@ package dev.skald.testkit.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.directory.Directory;
+import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.testkit.storage.SimStorage;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class Nemesis {
   private static final int MOST_NEW_SHARDS = 8;
   private static final long DAY_MILLIS = 86_400_000;
   private static final int MOST_NEW_NODES = 4;
+  private static final long AMBUSH_GAP_MICROS = 300_000;
   private static final long DISK_WATCH_MILLIS = 50;
 
   private final Cluster cluster;
@@ -44,6 +46,7 @@ public final class Nemesis {
   private final Reshaper reshaper;
 
   private Runnable omen = () -> {};
+  private long nextAmbushMicros;
   private boolean started;
 
   /** Grows at each start and healing, which calls off what was planned before. */
@@ -79,6 +82,7 @@ public final class Nemesis {
       started = true;
       strikeLater(++round);
       cluster.onChange(this::ambush);
+      network.watch(this::ambushMove);
       List.copyOf(badDisks).forEach(node -> watchDisk(node, round, true));
     }
   }
@@ -96,6 +100,7 @@ public final class Nemesis {
     started = false;
     round++;
     cluster.onChange(shard -> {});
+    network.watch(frame -> {});
     cluster.trace().note(() -> "healing");
     List.copyOf(repairs).forEach(this::repair);
   }
@@ -118,6 +123,18 @@ public final class Nemesis {
     if (random.nextInt(3) == 0) {
       Node member = cluster.node(shard.nodes().get(random.nextInt(shard.nodes().size())));
       time.afterMicros(random.nextLong(250L << random.nextInt(7)), () -> strike(ownRound, member));
+    }
+  }
+
+  /** A move's last batch comes between two roll calls, and any party to them may be lost. */
+  private void ambushMove(Network.Frame frame) {
+    int ownRound = round;
+    if (frame.kind() == Frames.Kind.PRESENT && time.micros() >= nextAmbushMicros) {
+      nextAmbushMicros = time.micros() + AMBUSH_GAP_MICROS;
+      if (random.nextBoolean()) {
+        Node party = cluster.node(random.nextBoolean() ? frame.from() : frame.to());
+        time.afterMicros(random.nextLong(15_000, 30_000), () -> strike(ownRound, party));
+      }
     }
   }
 

@@ -1,0 +1,216 @@
+package dev.skald.core.host;
+
+import dev.skald.core.context.Environment;
+import dev.skald.core.directory.Directory;
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Loop;
+import dev.skald.core.replication.Replica;
+import dev.skald.core.routing.Frames;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.Placement;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's part in the passing of its shard from one Raft group to the next. Once the last batch
+ * has committed, it calls the roll of the next group, and announces that group when two of its
+ * members hold the batch. The argument is in journal/moving-replicas.md.
+ */
+final class Succession {
+  /** Starts the last batch's entry, where a plain batch has the version of its format. */
+  private static final byte MARK = (byte) 0x82;
+
+  /** How long the third member is waited for. One that is left behind starts under the guard. */
+  private static final long PATIENCE_MILLIS = 400;
+
+  private static final long INVITATION_MILLIS = 100;
+
+  private final Environment env;
+  private final Loop loop;
+  private final Log log;
+  private final ShardSpec group;
+  private final Replica replica;
+
+  /** Names this run of the replica, which has forgotten nothing since it began. */
+  private final long run;
+
+  private final Map<Integer, Long> runs = new HashMap<>();
+  private final Set<Integer> holders = new HashSet<>();
+
+  /** Who has called the roll, and is answered once the log is synced. */
+  private final Set<Integer> callers = new HashSet<>();
+
+  private @Nullable Placement next;
+  private long endedAt;
+  private long invitedAt;
+  private boolean announced;
+
+  Succession(Environment env, Loop loop, Log log, ShardSpec group, Replica replica, long run) {
+    this.env = env;
+    this.loop = loop;
+    this.log = log;
+    this.group = group;
+    this.replica = replica;
+    this.run = run;
+    invitedAt = loop.millis() - INVITATION_MILLIS;
+  }
+
+  /** Lets every replica know the last batch without looking into each. */
+  static byte[] mark(byte[] batch) {
+    return new Output(batch.length + 1).u8(MARK).raw(batch).toBytes();
+  }
+
+  static boolean isMarked(byte[] payload) {
+    return payload.length > 0 && payload[0] == MARK;
+  }
+
+  static byte[] unmark(byte[] payload) {
+    return Arrays.copyOfRange(payload, 1, payload.length);
+  }
+
+  /** Ends the group if {@code state} holds its last batch. */
+  void inspect(CommittedState state) {
+    Placement row = Placement.after(group, state);
+    if (row != null) {
+      next = row;
+      endedAt = loop.millis();
+      replica.end(state.applied(), row.floor());
+      if (replica.leader() == env.node()) {
+        tick();
+      }
+    }
+  }
+
+  /** Whether the last batch has committed, so that nothing more may be proposed. */
+  boolean ended() {
+    return next != null;
+  }
+
+  /** Goes on in a later group, whose {@code successor} has yet to start. */
+  Succession into(ShardSpec later, Replica successor) {
+    if (next != null
+        && next.spec().generation() == later.generation()
+        && next.founders().contains(run)) {
+      successor.waiveGuard(next.floor());
+    }
+    return new Succession(env, loop, log, later, successor, run);
+  }
+
+  /** Whether others may be counting on this learner's copy. */
+  boolean pledged() {
+    return announced;
+  }
+
+  /** Has the leader send its log to whichever of {@code nodes} is no member, and says which. */
+  int teach(List<Integer> nodes) {
+    int newcomer =
+        nodes.stream().filter(node -> !group.isOn(node)).findFirst().orElse(Replica.NOBODY);
+    replica.teach(newcomer);
+    if (newcomer != Replica.NOBODY && loop.millis() - invitedAt >= INVITATION_MILLIS) {
+      invitedAt = loop.millis();
+      Output frame = Frames.start(Frames.Kind.INVITATION, group.id(), 256);
+      loop.send(newcomer, env.atlas().about(group.id()).writeTo(frame).toBytes());
+    }
+    return newcomer;
+  }
+
+  /** Asks each of {@code nodes} for its run, and whether it holds the last batch. */
+  void callRoll(List<Integer> nodes) {
+    byte[] frame = start(Frames.Kind.ROLL_CALL).bool(false).toBytes();
+    others(nodes).forEach(node -> loop.send(node, frame));
+  }
+
+  /** The runs of those of {@code nodes} that have answered since this was last asked. */
+  List<Long> takeRuns(List<Integer> nodes) {
+    runs.put(env.node(), run);
+    List<Long> taken = nodes.stream().filter(runs::containsKey).map(runs::get).toList();
+    runs.clear();
+    return taken;
+  }
+
+  void receive(int node, Frames.Kind kind, Input frame) {
+    if (frame.varint() != group.generation()) {
+      loop.send(node, env.atlas().about(group.id()).toFrame());
+    } else if (kind == Frames.Kind.PRESENT) {
+      runs.put(node, frame.i64());
+      if (frame.bool()) {
+        holders.add(node);
+      }
+    } else if (!frame.bool()) {
+      callers.add(node);
+    } else if (next != null && next.spec().isOn(env.node()) && synced() && !announced) {
+      // A learner counts as a holder only once its saved map keeps it from deleting its copy.
+      announced = true;
+      env.atlas().pledge(next.spec());
+    }
+  }
+
+  /** Called in each round of the loop. */
+  void work() {
+    if (!callers.isEmpty() && (next == null || synced())) {
+      byte[] frame = start(Frames.Kind.PRESENT).i64(run).bool(next != null).toBytes();
+      callers.forEach(node -> loop.send(node, frame));
+      callers.clear();
+    }
+    if (next != null && !announced && group.isOn(env.node())) {
+      if (synced()) {
+        holders.add(env.node());
+      }
+      if (holders.containsAll(next.spec().nodes())) {
+        announce(next.spec());
+      }
+    }
+  }
+
+  void tick() {
+    if (next == null || announced || !group.isOn(env.node())) {
+      return;
+    }
+    ShardSpec moved = next.spec();
+    if (replica.leader() == env.node()) {
+      teach(moved.nodes());
+    }
+    callRoll(moved.nodes());
+    List<Integer> held = moved.nodes().stream().filter(holders::contains).toList();
+    boolean enough = held.size() >= 2 && loop.millis() - endedAt >= PATIENCE_MILLIS;
+    // A term this high shows that this node was in the next group, and has lost its map.
+    if ((next.floor() > 0 && log.term() >= next.floor())
+        || (enough && held.stream().filter(group::isOn).count() == 2)) {
+      announce(moved);
+    } else if (enough) {
+      byte[] goAhead = start(Frames.Kind.ROLL_CALL).bool(true).toBytes();
+      held.stream().filter(node -> !group.isOn(node)).forEach(node -> loop.send(node, goAhead));
+    }
+  }
+
+  private void announce(ShardSpec moved) {
+    announced = true;
+    env.atlas().learn(moved);
+    byte[] news = env.atlas().about(group.id()).toFrame();
+    Stream.of(moved.nodes(), group.nodes(), List.of(env.leaders().of(Directory.SHARD)))
+        .flatMap(this::others)
+        .distinct()
+        .forEach(node -> loop.send(node, news));
+  }
+
+  private boolean synced() {
+    return log.synced() >= log.written();
+  }
+
+  private Output start(Frames.Kind kind) {
+    return Frames.start(kind, group.id(), 16).varint(group.generation());
+  }
+
+  private Stream<Integer> others(List<Integer> nodes) {
+    return nodes.stream().filter(node -> node != env.node());
+  }
+}
