@@ -1,6 +1,5 @@
 package dev.skald.simulation;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.directory.Order;
@@ -16,6 +15,7 @@ import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.storage.SimStorage;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -186,7 +186,8 @@ class MovingTest {
     play(
         stage -> {
           // Node 1 stays, but never hears of the next group, in which node 3 is never heard.
-          Set<Frames.Kind> telling = Set.of(Frames.Kind.NEWS, Frames.Kind.BULLETIN, Frames.Kind.PRESENT);
+          Set<Frames.Kind> telling =
+              Set.of(Frames.Kind.NEWS, Frames.Kind.BULLETIN, Frames.Kind.PRESENT);
           Network.Trap news =
               stage.network.trap(
                   frame ->
@@ -213,10 +214,10 @@ class MovingTest {
         stage -> {
           Runnable mend = foundWithoutNode1(stage);
           for (int election = 0; election < 3; election++) {
-            stage.cluster.node(2).pause();
             stage.time.runFor(1500);
-            stage.cluster.node(2).resume();
+            Runnable rejoin = stage.network.isolate(List.of(2));
             stage.time.runFor(1500);
+            rejoin.run();
           }
           stage.cluster.node(0).losePower();
           stage.cluster.node(0).start();
@@ -257,11 +258,14 @@ class MovingTest {
   /** Moves the shard while nodes 1 and 2 hear nothing, and writes. Gives the way to mend that. */
   private static Runnable foundWithoutNode1(Stage stage) {
     stage.append("t", 1, 3);
+    Network.Trap answers =
+        stage.network.trap(frame -> frame.kind() == Frames.Kind.PRESENT && frame.to() != 0);
     Network.Trap lastBatch = keepLastBatchFrom(stage, 1);
     order(stage, List.of(0, 1, 3));
     stage.await(() -> !lastBatch.caught().isEmpty());
     Runnable mend = stage.network.isolate(List.of(1, 2));
     lastBatch.open();
+    answers.open();
     for (int mark = 4; mark <= 6; mark++) {
       Request call = stage.client.call("tape", "t", new Tape.Append(mark, false, Flaw.NONE, ""));
       assertThat(stage.cluster.ask(stage.cluster.node(0), call).status()).isEqualTo(200);

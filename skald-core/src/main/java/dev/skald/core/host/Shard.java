@@ -408,7 +408,8 @@ final class Shard implements Replica.Owner {
 
   @Override
   public void check(byte[] payload) {
-    CommittedState.check(Split.isIn(payload) ? Split.read(payload).batch() : payload);
+    CommittedState.check(
+        Split.isIn(payload) ? Split.read(payload).batch() : Succession.unmark(payload));
   }
 
   @Override

@@ -73,8 +73,9 @@ final class Succession {
     return payload.length > 0 && payload[0] == MARK;
   }
 
+  /** Leaves a plain batch as it is. */
   static byte[] unmark(byte[] payload) {
-    return Arrays.copyOfRange(payload, 1, payload.length);
+    return isMarked(payload) ? Arrays.copyOfRange(payload, 1, payload.length) : payload;
   }
 
   /** Ends the group if {@code state} holds its last batch. */
