@@ -176,7 +176,8 @@ final class Node {
         config.node(),
         alone(config),
         config.memory().stores(),
-        config.retainedLog());
+        config.retainedLog(),
+        Node::halt);
   }
 
   private Core coreOn(Reactor loop) {

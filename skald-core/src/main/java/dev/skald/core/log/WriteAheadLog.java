@@ -44,6 +44,11 @@ public final class WriteAheadLog {
     pool.wake();
   }
 
+  /** Whether the disk has any segment of a log. */
+  public static boolean exists(Disk disk) throws IOException {
+    return disk.list().stream().anyMatch(name -> name.endsWith(Segment.SUFFIX));
+  }
+
   /** Founds the given replicas on an empty disk. */
   public static void format(Disk disk, List<Integer> shards, RandomGenerator random)
       throws IOException {

@@ -143,18 +143,22 @@ final class Consensus {
 
   /** Counts a granted vote. Returns the request for real votes, if this wins a pre-vote. */
   @Nullable VoteWanted count(int from, Vote vote) {
-    return voteWanted(handle(models.grant(from, vote)));
+    VoteWanted request = voteWanted(handle(models.grant(from, vote)));
+    if (leads() && state.log().lastLogOrSnapshotTerm() != term()) {
+      throw swallowed("open its term");
+    }
+    return request;
   }
 
   boolean grants(int from, VoteWanted request) {
-    RaftMessage reply = handle(models.voteWanted(from, request));
+    RaftMessage reply = ask(models.voteWanted(from, request));
     return (reply instanceof VoteResponse vote && vote.isGranted())
         || (reply instanceof PreVoteResponse trial && trial.isGranted());
   }
 
   /** Returns how far the log is now known to match the leader's, or {@link #REFUSED}. */
   long append(int from, Append append) {
-    return handle(models.append(from, append)) instanceof AppendEntriesSuccessResponse success
+    return ask(models.append(from, append)) instanceof AppendEntriesSuccessResponse success
         ? success.getLastLogIndex()
         : REFUSED;
   }
@@ -171,6 +175,20 @@ final class Consensus {
   /** Says that both this leader and {@code peer} have synced up to {@code index}. */
   void acknowledge(int peer, long index) {
     handle(models.acknowledgement(peer, term(), index));
+  }
+
+  /** Every request has a reply, unless MicroRaft has caught a failure and merely logged it. */
+  private RaftMessage ask(RaftMessage request) {
+    RaftMessage reply = handle(request);
+    if (reply == null) {
+      throw swallowed("answer a request");
+    }
+    return reply;
+  }
+
+  private IllegalStateException swallowed(String work) {
+    return new IllegalStateException(
+        "MicroRaft failed to " + work + " in shard " + node.getGroupId() + ", and has logged why");
   }
 
   private @Nullable RaftMessage handle(RaftMessage message) {
@@ -243,15 +261,28 @@ final class Consensus {
 
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState term) {
-      writer.saveTerm(term.getTerm(), Models.node(term.getVotedFor(), Log.NO_VOTE));
+      try {
+        writer.saveTerm(term.getTerm(), Models.node(term.getVotedFor(), Log.NO_VOTE));
+      } catch (Error e) {
+        throw fatal(e);
+      }
     }
 
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
       for (LogEntry entry : entries) {
         byte[] payload = ((Models.Operation) entry.getOperation()).take();
-        writer.append(entry.getIndex(), entry.getTerm(), payload);
+        try {
+          writer.append(entry.getIndex(), entry.getTerm(), payload);
+        } catch (Error e) {
+          throw fatal(e);
+        }
       }
+    }
+
+    /** MicroRaft passes on its store's exceptions, but would log an error and go on. */
+    private static RuntimeException fatal(Error failure) {
+      return new IllegalStateException("the log could not take a write", failure);
     }
   }
 

@@ -45,6 +45,10 @@ final class Recovery {
     if (log.synced() < log.written()) {
       // An earlier replica in this process left writes that can't be read yet.
       seat.after(POLL_MILLIS, this::start);
+    } else if (seat.peers.isEmpty() && lostEntries()) {
+      throw beyondRepair(
+          "a store at entry %d, but a log of entries %d to %d"
+              .formatted(stored.index(), log.firstIndex(), log.lastIndex()));
     } else if (log.firstIndex() > log.lastIndex()) {
       finish();
     } else if (log.lastIndex() < stored.index() || log.firstIndex() > stored.index() + 1) {
@@ -54,6 +58,21 @@ final class Recovery {
     } else {
       readOn();
     }
+  }
+
+  /**
+   * Whether a lone member's store or log has gone back in time. Its checkpoints never outrun its
+   * log, which is trimmed only behind them. A log that has been cleared says nothing.
+   */
+  private boolean lostEntries() {
+    return log.firstIndex() > stored.index() + 1
+        || (log.lastIndex() > 0 && log.lastIndex() < stored.index());
+  }
+
+  private IllegalStateException beyondRepair(String found) {
+    return new IllegalStateException(
+        "The only copy of shard %d has %s. Restore the data folder from a backup."
+            .formatted(seat.spec.id(), found));
   }
 
   /** A checkpoint can outrun the log, which may then end in entries that were being replaced. */
@@ -101,12 +120,7 @@ final class Recovery {
 
   private void endEarly() {
     if (seat.peers.isEmpty()) {
-      throw new IllegalStateException(
-          "The only copy of shard "
-              + seat.spec.id()
-              + " has a log that can't be read past "
-              + last
-              + ". Restore the data folder from a backup.");
+      throw beyondRepair("a log that can't be read past " + last);
     }
     LOG.warn("Shard {}: the log can't be followed past {}, so it ends there", seat.spec.id(), last);
     if (last.equals(stored)) {

@@ -1,6 +1,7 @@
 package dev.skald.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.Position;
 import dev.skald.core.replication.Message.Append;
@@ -9,6 +10,7 @@ import dev.skald.core.replication.Message.Report;
 import dev.skald.core.replication.Message.Vote;
 import dev.skald.core.replication.Message.VoteWanted;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.Test;
 
 class RestartTest {
@@ -168,6 +170,35 @@ class RestartTest {
 
     group.heal();
     group.await(500, group::level);
+  }
+
+  @Test
+  void theOnlyCopyIsRefusedIfItsStoreHasGoneBackBehindTheTrimmedLog() {
+    assertOnlyCopyRefused((old, now) -> new Machine.Backup(now.log(), old.store()));
+    assertOnlyCopyRefused((old, now) -> new Machine.Backup(now.log(), MemoryStore.Contents.EMPTY));
+  }
+
+  @Test
+  void theOnlyCopyIsRefusedIfItsLogHasGoneBackBehindTheStore() {
+    assertOnlyCopyRefused((old, now) -> new Machine.Backup(old.log(), now.store()));
+  }
+
+  private static void assertOnlyCopyRefused(BinaryOperator<Machine.Backup> mix) {
+    Group alone = new Group(1, 1);
+    alone.checkpointEvery = 10;
+    alone.retainedEntries = 3;
+    alone.pinnedEntries = 0;
+    alone.start(0);
+    alone.await(10, alone::level);
+    alone.commit(25, 8);
+    Machine.Backup old = alone.machine(0).backUp();
+    alone.commit(50, 8);
+    alone.pass(500);
+    Machine.Backup disk = mix.apply(old, alone.machine(0).backUp());
+    alone.retainedEntries = 1000; // A MemoryLog that is trimmed to nothing forgets where it ended.
+
+    assertThatThrownBy(() -> alone.restart(0, disk)).hasMessageContaining("from a backup");
+    assertThat(alone.run(0).log.written()).as("writes to the log").isZero();
   }
 
   @Test

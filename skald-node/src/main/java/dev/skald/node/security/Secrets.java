@@ -1,9 +1,9 @@
 package dev.skald.node.security;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.skald.node.storage.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,11 +25,11 @@ public final class Secrets {
     return HexFormat.of().formatHex(random);
   }
 
-  /** Replaces a file atomically with one that only its owner can read. */
+  /** Replaces a file, atomically and durably, with one that only its owner can read. */
   public static void write(Path file, String text) throws IOException {
     Path fresh = Files.createTempFile(file.toAbsolutePath().getParent(), "new", null);
     Files.writeString(fresh, text, WRITE, SYNC);
-    Files.move(fresh, file, ATOMIC_MOVE);
+    Folders.move(fresh, file);
   }
 
   static void warnIfPublic(Path file) {

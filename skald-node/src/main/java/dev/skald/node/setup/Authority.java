@@ -6,6 +6,7 @@ import dev.skald.node.config.TextFiles;
 import dev.skald.node.security.NodeName;
 import dev.skald.node.security.Secrets;
 import dev.skald.node.security.Tls;
+import dev.skald.node.storage.Folders;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringReader;
@@ -63,7 +64,7 @@ final class Authority {
 
   static Authority create(Path dir, String cluster) throws IOException, GeneralSecurityException {
     Authority authority = new Authority(new X500Principal("CN=Skald " + cluster), newKeys());
-    Files.createDirectories(dir);
+    Folders.createPrivate(dir);
     authority.sign(
         authority
             .describe(authority.name, authority.keys.getPublic(), OWN_LIFE)
@@ -130,6 +131,7 @@ final class Authority {
       String signed = pem("CERTIFICATE", certificate.build(signer).getEncoded());
       Secrets.write(files.key(), pem("PRIVATE KEY", itsKey.getEncoded()));
       Files.writeString(files.certificate(), signed);
+      Folders.sync(files.certificate());
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);
     }

@@ -7,6 +7,7 @@ import dev.skald.node.config.NodeConfig;
 import dev.skald.node.security.NodeName;
 import dev.skald.node.security.Secrets;
 import dev.skald.node.security.Tls;
+import dev.skald.node.storage.Folders;
 import dev.skald.node.storage.NodeStorage;
 import java.io.IOException;
 import java.net.URI;
@@ -112,10 +113,11 @@ public final class ClusterSetup {
       String adminToken = Secrets.randomHex(24);
       List<Node> nodes = new ArrayList<>();
       for (int i = 0; i < http.size(); i++) {
-        Path file = Files.createDirectory(root.resolve(name(i))).resolve(CONFIG);
+        Folders.createPrivate(root.resolve(name(i)));
+        Path file = configFile(root, i);
         String text = configText(id, i);
         NodeConfig config = NodeConfig.parse(text, file);
-        Files.copy(trusted, config.peer().authority());
+        Folders.sync(Files.copy(trusted, config.peer().authority()));
         issue(authority, config);
         Secrets.write(config.http().clientTokens(), token + "\n");
         Secrets.write(config.http().adminTokens(), adminToken + "\n");

@@ -6,6 +6,7 @@ import dev.skald.node.config.Endpoint;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.config.TextFiles;
 import dev.skald.node.security.Secrets;
+import dev.skald.node.storage.Folders;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -50,8 +51,9 @@ public final class NodeSetup {
     String text = text(nodes);
     NodeConfig config = NodeConfig.parse(text, file);
     if (!Files.exists(file)) {
-      Files.createDirectories(root.resolve(added.name()));
+      Folders.createPrivate(root.resolve(added.name()));
       Files.writeString(config.peer().authority(), TextFiles.read(model.peer().authority()));
+      Folders.sync(config.peer().authority());
       try {
         ClusterSetup.issue(authority, config);
       } catch (GeneralSecurityException e) {

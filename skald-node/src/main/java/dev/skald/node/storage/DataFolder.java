@@ -33,8 +33,8 @@ final class DataFolder implements AutoCloseable {
 
   /** Locks a folder, and creates it if need be. */
   static DataFolder lock(Path path) throws IOException {
-    Path root = Files.isDirectory(path) ? path : Files.createDirectories(path);
-    root = root.toRealPath();
+    Folders.createPrivate(path);
+    Path root = path.toRealPath();
     if (!IN_USE.add(root)) {
       throw inUse(root);
     }
@@ -77,19 +77,21 @@ final class DataFolder implements AutoCloseable {
   void claim(String clusterId, int node) throws IOException {
     if (isEmpty()) {
       writeIdentity(clusterId, node);
+      Path parent = root.resolve("..");
+      if (Files.isReadable(parent)) {
+        Folders.sync(parent); // Whoever made the folder may not have.
+      }
     } else {
       checkIdentity(clusterId, node);
     }
     for (Path folder : List.of(log(), stores(), scratch())) {
-      if (!Files.isDirectory(folder)) {
-        Files.createDirectories(folder);
-      }
+      Folders.createPrivate(folder);
+      Folders.sync(folder); // The last process may have died between a rename and its sync.
     }
     for (String name : Folders.names(scratch())) {
       Folders.delete(scratch().resolve(name));
     }
     Folders.sync(root);
-    Folders.sync(root.resolve(".."));
   }
 
   @Override

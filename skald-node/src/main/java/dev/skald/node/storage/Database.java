@@ -65,15 +65,20 @@ final class Database implements AutoCloseable {
 
   /** Whether a failure lies in the files, rather than in something that may pass. */
   static boolean isDamage(Exception failure) {
-    if (!(failure instanceof RocksDBException rocks) || rocks.getStatus() == null) {
-      return false;
-    }
-    Status.Code code = rocks.getStatus().getCode();
-    return code == Status.Code.Corruption
-        || code == Status.Code.NotFound
-        || String.valueOf(rocks.getMessage()).contains("No such file")
-        || String.valueOf(rocks.getMessage()).contains("does not exist")
-        || String.valueOf(rocks.getMessage()).contains("Column family not found");
+    return isMissingFile(failure)
+        || (failure instanceof RocksDBException rocks
+            && rocks.getStatus() != null
+            && (rocks.getStatus().getCode() == Status.Code.Corruption
+                || String.valueOf(rocks.getMessage()).contains("Column family not found")));
+  }
+
+  /** Whether RocksDB could not find a file, which need not be one of the database's own. */
+  static boolean isMissingFile(Exception failure) {
+    return failure instanceof RocksDBException rocks
+        && rocks.getStatus() != null
+        && (rocks.getStatus().getCode() == Status.Code.NotFound
+            || String.valueOf(rocks.getMessage()).contains("No such file")
+            || String.valueOf(rocks.getMessage()).contains("does not exist"));
   }
 
   static byte[] encode(Position position) {

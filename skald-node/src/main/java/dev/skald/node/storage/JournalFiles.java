@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.rocksdb.CompactionOptions;
-import org.rocksdb.CompressionType;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
 
@@ -83,8 +82,7 @@ final class JournalFiles {
       throws RocksDBException {
     if (run.size() >= FILES_TO_JOIN / 2) {
       List<String> names = run.stream().map(SstFileMetaData::fileName).toList();
-      try (CompactionOptions options =
-          new CompactionOptions().setCompression(CompressionType.LZ4_COMPRESSION)) {
+      try (CompactionOptions options = new CompactionOptions()) {
         database.rocks.compactFiles(options, database.journal, names, level, 0, null);
       }
     }

@@ -30,7 +30,7 @@ final class LiveDatabase {
   /** Null only if no database could be created or opened at all. */
   private @Nullable Database database;
 
-  private boolean writable;
+  private volatile boolean writable;
   private boolean empty;
   private boolean stopped;
   private volatile boolean damaged;
@@ -77,7 +77,9 @@ final class LiveDatabase {
   /** RocksDB refuses writes after some failures, and Java has no call to resume it. */
   void reopenIfStuck() {
     // Opening writes a new manifest, so without room it would only hold up reads.
-    writable = writable && !folder.hasRoom();
+    if (folder.hasRoom()) {
+      writable = false;
+    }
   }
 
   /** Switches to the staged contents. */
@@ -136,6 +138,11 @@ final class LiveDatabase {
 
   /** Notes a failure if it shows damage, and says whether it does. */
   boolean noteDamage(Exception failure) {
+    if (Database.isMissingFile(failure) && openedWell()) {
+      // It may have been a temporary file. Opening the store again looks for all of its own.
+      writable = false;
+      return false;
+    }
     boolean damage = Database.isDamage(failure);
     if (damage && !damaged) {
       damaged = true;
@@ -147,6 +154,10 @@ final class LiveDatabase {
   synchronized void stop() {
     close();
     stopped = true;
+  }
+
+  private synchronized boolean openedWell() {
+    return database != null || empty;
   }
 
   private void close() {

@@ -15,6 +15,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -33,7 +34,12 @@ public final class NodeStorage implements Storage, AutoCloseable {
   private final List<Integer> found;
   private boolean closed;
 
-  private NodeStorage(DataFolder folder, boolean onlyCopy, long memoryBytes, long retainedLogBytes)
+  private NodeStorage(
+      DataFolder folder,
+      boolean onlyCopy,
+      long memoryBytes,
+      long retainedLogBytes,
+      Consumer<Throwable> fatal)
       throws IOException {
     this.folder = folder;
     this.onlyCopy = onlyCopy;
@@ -43,7 +49,10 @@ public final class NodeStorage implements Storage, AutoCloseable {
             .filter(name -> name.matches("[0-9]{1,10}"))
             .map(Integer::parseUnsignedInt)
             .toList();
-    threads = new StorageThreads();
+    if (onlyCopy && !found.isEmpty() && !WriteAheadLog.exists(new FileDisk(folder.log()))) {
+      throw new DamagedException("it has stores, but its log is gone", null);
+    }
+    threads = new StorageThreads(fatal);
     map = new MapFile(folder.map(), threads);
     log =
         new WriteAheadLog(
@@ -75,6 +84,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
    * @param onlyCopy whether there are no peers, so that damage can't be repaired
    * @param memoryBytes what the stores may take, outside the heap, for their cache and filters
    * @param retainedLogBytes how much of the log to keep for peers that lag
+   * @param fatal takes any failure of a storage thread that nobody expected. A node halts there.
    */
   public static NodeStorage open(
       Path dataDir,
@@ -82,12 +92,13 @@ public final class NodeStorage implements Storage, AutoCloseable {
       int node,
       boolean onlyCopy,
       long memoryBytes,
-      long retainedLogBytes) {
+      long retainedLogBytes,
+      Consumer<Throwable> fatal) {
     try {
       DataFolder folder = DataFolder.lock(dataDir);
       try {
         folder.claim(clusterId, node);
-        return new NodeStorage(folder, onlyCopy, memoryBytes, retainedLogBytes);
+        return new NodeStorage(folder, onlyCopy, memoryBytes, retainedLogBytes, fatal);
       } catch (IOException | RuntimeException e) {
         folder.close();
         throw e;

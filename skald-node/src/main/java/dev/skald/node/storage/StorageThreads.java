@@ -13,6 +13,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** The threads of a node's storage. None is ever interrupted, as that would close its file. */
 final class StorageThreads implements LogThreads {
@@ -24,11 +25,16 @@ final class StorageThreads implements LogThreads {
   private final CountDownLatch stopped = new CountDownLatch(1);
   private final Executor writer = pool("log-writer", 1);
   private final Executor readers = pool("log-reader", 4);
+  private final Consumer<Throwable> fatal;
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(
           1, named("log-timer"), new ThreadPoolExecutor.DiscardPolicy());
 
-  StorageThreads() {
+  /**
+   * {@code fatal} takes whatever a task throws, since what waits for that task would wait for ever.
+   */
+  StorageThreads(Consumer<Throwable> fatal) {
+    this.fatal = fatal;
     timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     executors.add(timer);
   }
@@ -45,7 +51,8 @@ final class StorageThreads implements LogThreads {
 
   @Override
   public void later(long delayMillis, Runnable task) {
-    timer.schedule(() -> background(task), delayMillis, TimeUnit.MILLISECONDS);
+    timer.schedule(
+        () -> runUnlessStopped(() -> background(task)), delayMillis, TimeUnit.MILLISECONDS);
   }
 
   /** Gives an executor whose threads exist only while it has work. One thread keeps order. */
@@ -93,6 +100,8 @@ final class StorageThreads implements LogThreads {
       }
     } catch (RejectedExecutionException ignored) {
       // The loop that wanted the result has stopped.
+    } catch (Throwable e) {
+      fatal.accept(e);
     }
   }
 

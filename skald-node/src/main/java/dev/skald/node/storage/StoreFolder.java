@@ -6,9 +6,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Where one replica's store lives, and how its contents are replaced atomically. */
 final class StoreFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
   private static final AtomicLong SCRATCH_NAMES = new AtomicLong();
 
   final Path path;
@@ -23,6 +26,13 @@ final class StoreFolder {
 
   /** A path for temporary work, on the same file system. */
   Path newScratchPath() {
+    try {
+      if (Files.exists(path.resolveSibling("."))) {
+        Folders.createPrivate(scratch); // Someone may have deleted it to make room.
+      }
+    } catch (IOException e) {
+      LOG.debug("{} can't be made again", scratch, e); // Using the path will say why.
+    }
     return scratch.resolve(name + "-" + SCRATCH_NAMES.incrementAndGet());
   }
 

@@ -4,16 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.Log;
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeStorageTest {
   private final TestLoop loop = new TestLoop();
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   @TempDir Path data;
 
   @BeforeEach
@@ -72,10 +78,41 @@ class NodeStorageTest {
   }
 
   @Test
+  void otherUsersCantReadTheData() throws IOException {
+    for (String name : List.of("log", "stores", "scratch")) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(data.resolve(name))))
+          .isEqualTo("rwx------");
+    }
+  }
+
+  @Test
+  void anErrorOnAStorageThreadIsFatalRatherThanAHang() {
+    Error error = new InternalError("no direct memory");
+    try (NodeStorage storage = open(true)) {
+      Store.Changes changes =
+          visitor -> {
+            throw error;
+          };
+      storage.openStore(0, loop.loop).checkpoint(changes, new Position(1, 1), 0, () -> {});
+      assertThat(failure).succeedsWithin(Duration.ofMinutes(1)).isSameAs(error);
+    }
+  }
+
+  @Test
+  void theOnlyCopyIsRefusedIfItsLogWasDeleted() throws IOException {
+    try (NodeStorage storage = open(true)) {
+      storage.openStore(0, loop.loop);
+    }
+    Folders.delete(data.resolve("log"));
+    assertThatThrownBy(() -> open(true)).hasMessageContainingAll("log is gone", "backup");
+    open(false).close();
+  }
+
+  @Test
   void theWrongFolderIsRefused() throws IOException {
-    assertThatThrownBy(() -> NodeStorage.open(data, "d", 1, false, 0, 0))
+    assertThatThrownBy(() -> NodeStorage.open(data, "d", 1, false, 0, 0, failure::complete))
         .hasMessageContaining("another cluster");
-    assertThatThrownBy(() -> NodeStorage.open(data, "c", 2, false, 0, 0))
+    assertThatThrownBy(() -> NodeStorage.open(data, "c", 2, false, 0, 0, failure::complete))
         .hasMessageContaining("another node");
     assertThatThrownBy(() -> NodeStorage.format(data, "c", 1, List.of(0)))
         .hasMessageContaining("already holds");
@@ -90,7 +127,7 @@ class NodeStorageTest {
   }
 
   private NodeStorage open(boolean onlyCopy) {
-    return NodeStorage.open(data, "c", 1, onlyCopy, 16 << 20, 8 << 20);
+    return NodeStorage.open(data, "c", 1, onlyCopy, 16 << 20, 8 << 20, failure::complete);
   }
 
   private void append(Log log, long index, int size) {

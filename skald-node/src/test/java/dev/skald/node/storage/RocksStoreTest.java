@@ -26,7 +26,8 @@ class RocksStoreTest extends StoreContract {
   @Override
   Storage start() {
     stop();
-    storage = NodeStorage.open(data, "c", 0, onlyCopy, 16 << 20, 16 << 20);
+    storage =
+        NodeStorage.open(data, "c", 0, onlyCopy, 16 << 20, 16 << 20, Throwable::printStackTrace);
     return storage;
   }
 
@@ -131,6 +132,45 @@ class RocksStoreTest extends StoreContract {
       assertThat(store.get(journalKey(1, round))).isNull();
       assertThat(store.get(journalKey(2, round))).isNotNull();
     }
+  }
+
+  @Test
+  void losingTheScratchFolderIsNoDamage() throws IOException {
+    fill();
+    Folders.delete(data.resolve("scratch"));
+    save(store, new Rows().put(key(5, 1), value(1, 8)), 0);
+    assertThat(store.damaged()).isFalse();
+    assertThat(store.get(key(5, 1))).isEqualTo(value(1, 8));
+  }
+
+  @Test
+  void aTableThatGoesMissingUnderAnOpenStoreIsDamage() throws IOException {
+    fill();
+    Files.delete(tables().getFirst());
+    for (int tries = 0; tries < 2; tries++) {
+      assertThat(loop.<Boolean>await(done -> store.export(made -> done.accept(made != null))))
+          .isFalse();
+    }
+    assertThat(store.damaged()).isTrue();
+  }
+
+  @Test
+  void losingACheckpointsFilesWhileItIsBuiltIsNoDamage() {
+    fill();
+    Rows rows = new Rows().put(key(5, 1), value(1, 8));
+    boolean[] swept = {false};
+    Store.Changes changes =
+        visitor -> {
+          rows.forEachInKeyOrder(visitor);
+          if (!swept[0]) {
+            swept[0] = true;
+            Folders.deleteScratch(data.resolve("scratch"));
+          }
+        };
+    Position next = new Position(store.position().term(), store.position().index() + 1);
+    loop.finish(done -> store.checkpoint(changes, next, 0, done));
+    assertThat(store.damaged()).isFalse();
+    assertThat(store.get(key(5, 1))).isEqualTo(value(1, 8));
   }
 
   @Test

@@ -28,7 +28,14 @@ public final class SnapshotFuzz {
 
   public static void fuzzerInitialize() throws IOException {
     NodeStorage storage =
-        NodeStorage.open(Files.createTempDirectory("fuzz"), "c", 0, false, 16 << 20, 16 << 20);
+        NodeStorage.open(
+            Files.createTempDirectory("fuzz"),
+            "c",
+            0,
+            false,
+            16 << 20,
+            16 << 20,
+            Throwable::printStackTrace);
     sender = storage.openStore(0, LOOP.loop);
     receiver = storage.openStore(1, LOOP.loop);
     for (int round = 1; round <= 3; round++) {

@@ -149,7 +149,8 @@ final class StorageBench {
   }
 
   private NodeStorage open() {
-    return NodeStorage.open(folder, "bench", 0, false, 1L << 30, 2L << 30);
+    return NodeStorage.open(
+        folder, "bench", 0, false, 1L << 30, 2L << 30, Throwable::printStackTrace);
   }
 
   private static long timeGet(Store store, byte[] key) {
