@@ -9,7 +9,11 @@ public interface Attempt {
   /** The same for every attempt at this call, on any node. Pass it on to the service. */
   String idempotencyKey();
 
-  /** Sends a request on the node's pooled HTTP client. It fails if no answer comes in time. */
+  /**
+   * Sends a request on the node's pooled HTTP client. It fails if no answer comes in time. If this
+   * attempt has not asked for its key, any request but a GET or HEAD is given an {@code
+   * Idempotency-Key} header, made of that key and a hash of the request.
+   */
   CompletionStage<Http.Response> http(Http.Request request);
 
   /** Runs code that blocks on a virtual thread, which is interrupted at the time-out. */

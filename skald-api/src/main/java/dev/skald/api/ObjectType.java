@@ -16,8 +16,8 @@ import java.util.function.Function;
  */
 public record ObjectType<S>(
     String name, S initial, Optional<Duration> journalRetention, List<Migration<?>> migrations) {
-  /** Reads stored state as {@code from}, and returns it in the next version's form. */
-  public record Migration<T>(Class<T> from, Function<T, ?> change) {}
+  /** Reads stored state as {@code initial}'s type, and returns it in the next version's form. */
+  public record Migration<T extends Record>(T initial, Function<T, ?> change) {}
 
   public ObjectType {
     Names.check("object type", name);
@@ -33,10 +33,15 @@ public record ObjectType<S>(
     return new ObjectType<>(name, initial, Optional.of(retention), migrations);
   }
 
-  /** Adds the next version of the state. Keep every migration, oldest first. */
-  public <T> ObjectType<S> withMigration(Class<T> from, Function<T, ?> change) {
+  /**
+   * Adds the next version of the state. Keep every migration, oldest first.
+   *
+   * @param oldInitial the initial state of the version being replaced. It supplies any field that
+   *     was added after an object was last written.
+   */
+  public <T extends Record> ObjectType<S> withMigration(T oldInitial, Function<T, ?> change) {
     List<Migration<?>> more = new ArrayList<>(migrations);
-    more.add(new Migration<>(from, change));
+    more.add(new Migration<>(oldInitial, change));
     return new ObjectType<>(name, initial, journalRetention, more);
   }
 }

@@ -10,13 +10,16 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import tools.jackson.databind.JsonNode;
 
@@ -39,6 +42,9 @@ public final class Transport implements AutoCloseable {
             .executor(executor)
             .connectTimeout(options.attemptTimeout().dividedBy(2));
     options.tls().ifPresent(builder::sslContext);
+    if (!options.nodes().stream().allMatch(ClientOptions::isHttps)) {
+      builder.proxy(HttpClient.Builder.NO_PROXY); // The JVM's proxy could read the token.
+    }
     http = builder.build();
     router = new Router(options, node -> attempt(node, HttpCall.of("GET", "v1", "routes")));
   }
@@ -172,10 +178,18 @@ public final class Transport implements AutoCloseable {
       case ConnectException unused -> Answer.local(503, "Could not connect to " + node, false);
       case HttpConnectTimeoutException unused ->
           Answer.local(503, "Could not connect to " + node + " in time", false);
+      // The JDK gives this name to any break while TLS has something to exchange, even after a
+      // request.
       case SSLHandshakeException e ->
-          Answer.local(503, "TLS with " + node + " failed: " + e.getMessage(), false);
+          Answer.local(503, "TLS with " + node + " failed: " + e.getMessage(), !distrusted(e));
       case TimeoutException unused -> Answer.local(503, node + " did not answer in time", true);
       default -> Answer.local(503, "The connection to " + node + " broke: " + cause, true);
     };
+  }
+
+  /** Whether this client refused the node's certificate, and so sent nothing. */
+  private static boolean distrusted(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(CertificateException.class::isInstance);
   }
 }

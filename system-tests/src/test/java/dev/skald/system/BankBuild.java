@@ -72,7 +72,8 @@ record BankBuild(Map<String, String> sources) {
             "Account.CLOSED)",
             """
             Account.CLOSED).withMigration(
-                V1.class, old -> new Account(old.owner, old.number, old.balance, old.underWay))
+                new V1("", "", 0, 0, "EUR"),
+                old -> new Account(old.owner, old.number, old.balance, old.underWay))
             """);
   }
 

@@ -23,7 +23,7 @@ final class DirectoryClient implements AutoCloseable {
   DirectoryClient(ClusterFile cluster) {
     List<URI> nodes = cluster.nodes().stream().map(ClusterFile.Node::http).toList();
     ClientOptions options =
-        ClientOptions.of(nodes, cluster.adminToken())
+        ClientOptions.overPlainHttp(nodes, cluster.adminToken())
             .withRouteToLeaders(false)
             .withTimeout(PATIENCE);
     boolean https = nodes.stream().anyMatch(node -> node.getScheme().equals("https"));

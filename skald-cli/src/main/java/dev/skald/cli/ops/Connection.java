@@ -42,6 +42,11 @@ final class Connection {
   private @Nullable Path authority;
 
   @Option(
+      names = "--plain-http",
+      description = "Allow --url to send the token to another machine without TLS.")
+  private boolean plainHttp;
+
+  @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
       description = "How long to keep trying (default: 15).")
@@ -64,8 +69,10 @@ final class Connection {
         tokenFile == null
             ? cluster.path("adminToken").asString(cluster.path("token").asString(""))
             : firstToken(tokenFile);
+    // cluster.json has http for other machines only if the cluster was made with --tls-by-proxy.
+    boolean plain = plainHttp || urls.isEmpty();
     ClientOptions options =
-        ClientOptions.of(nodes, token)
+        (plain ? ClientOptions.overPlainHttp(nodes, token) : ClientOptions.of(nodes, token))
             .withRouteToLeaders(false)
             .withTimeout(Duration.ofSeconds(timeoutSeconds));
     return new Transport(authority == null ? options : options.withAuthority(authority));

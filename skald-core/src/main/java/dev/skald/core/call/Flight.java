@@ -38,6 +38,7 @@ final class Flight implements Attempt {
   private Retry policy;
   private long deadline = Long.MAX_VALUE;
   private boolean ended;
+  private boolean keyTaken;
   private @Nullable Object value;
   private @Nullable Throwable error;
 
@@ -172,12 +173,15 @@ final class Flight implements Attempt {
 
   @Override
   public String idempotencyKey() {
+    keyTaken = true;
     return call.idempotencyKey();
   }
 
   @Override
   public CompletionStage<Http.Response> http(Http.Request request) {
-    return watched(context.loop.http(request, timeout()));
+    return watched(
+        context.loop.http(
+            keyTaken ? request : DefaultKey.add(request, call.idempotencyKey()), timeout()));
   }
 
   @Override

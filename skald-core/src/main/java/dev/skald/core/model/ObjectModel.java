@@ -43,8 +43,9 @@ public final class ObjectModel {
     type.migrations().forEach(migration -> migrations.add(onJson(migration)));
   }
 
-  private static <T> UnaryOperator<byte[]> onJson(ObjectType.Migration<T> migration) {
-    Codec<T> from = Codec.of(migration.from());
+  private static <T extends Record> UnaryOperator<byte[]> onJson(
+      ObjectType.Migration<T> migration) {
+    Codec<T> from = Codec.withDefaults(migration.initial());
     return json -> Json.write(migration.change().apply(from.fromStore(json)));
   }
 

@@ -11,6 +11,7 @@ import dev.skald.api.ObjectType;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CatalogTest {
@@ -66,9 +67,12 @@ class CatalogTest {
   void olderStateIsMigratedAndNewerStateIsRefused() {
     ObjectType<Counter> type =
         ObjectType.of("counter", new Counter(0))
-            .withMigration(OldCounter.class, old -> new Counter(Long.parseLong(old.text())));
+            .withMigration(new OldCounter("5"), old -> new Counter(Long.parseLong(old.text())));
     ObjectModel model = new Catalog(App.named("test").object(type)).object("counter");
     assertThat(model.read(0, Json.write(new OldCounter("7")))).isEqualTo(new Counter(7));
+    assertThat(model.read(0, Json.write(Map.of())))
+        .as("state from before the field was added")
+        .isEqualTo(new Counter(5));
     assertThatThrownBy(() -> model.read(2, Json.write(new Counter(7))))
         .hasMessageContaining("2 migrations");
   }

@@ -102,6 +102,7 @@ final class ConfigReader {
   private static Map<String, String> app(Table table) {
     for (String key :
         List.of(
+            "data",
             "loops",
             "memory",
             "retention",

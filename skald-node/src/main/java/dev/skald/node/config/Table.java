@@ -102,6 +102,9 @@ final class Table {
   }
 
   Duration duration(String key, Duration fallback, String least) {
+    if (has(key) && values.get(key).asString("").strip().endsWith("M")) {
+      throw wrong(key, "could be minutes or months; write minutes as m, or give days as d");
+    }
     return has(key)
         ? Duration.of(quantity(key, TIMES, "ms, s, m, h or d", least, "3650d"), ChronoUnit.MILLIS)
         : fallback;

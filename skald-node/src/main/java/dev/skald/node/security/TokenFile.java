@@ -4,10 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.TextFiles;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +46,10 @@ public final class TokenFile {
     return found;
   }
 
-  /** Takes up changes. A half-saved or wrong file leaves the last good tokens in force. */
+  /**
+   * Takes up changes. A wrong file adds no token. It may be half saved, so it revokes those that it
+   * lacks only once it has been wrong twice in a row.
+   */
   public void reload() {
     try {
       List<String> fresh = read(file);
@@ -53,8 +61,28 @@ public final class TokenFile {
     } catch (ConfigException e) {
       if (!trouble.equals(e.getMessage())) {
         trouble = String.valueOf(e.getMessage());
-        LOG.warn("Keeping the earlier tokens, because {}", trouble);
+        LOG.warn("Taking no new tokens, because {}", trouble);
+      } else {
+        revokeUnlisted();
       }
+    }
+  }
+
+  private void revokeUnlisted() {
+    String listed;
+    try {
+      // Tokens are ASCII, so this finds them in any encoding that an editor may have used.
+      listed = Files.readString(file, ISO_8859_1).replace("\0", "").replaceAll("#.*", "");
+    } catch (NoSuchFileException | AccessDeniedException e) {
+      listed = "";
+    } catch (IOException passing) {
+      return; // Such as a shortage of file descriptors.
+    }
+    List<String> words = TOKEN.matcher(listed).results().map(MatchResult::group).toList();
+    List<String> kept = tokens.stream().filter(words::contains).toList();
+    if (kept.size() < tokens.size()) {
+      LOG.warn("Revoked {} token(s) not found in {}", tokens.size() - kept.size(), file);
+      tokens = kept;
     }
   }
 

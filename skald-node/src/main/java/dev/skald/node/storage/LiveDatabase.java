@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -129,6 +130,20 @@ final class LiveDatabase {
       } catch (RocksDBException e) {
         outwait(e);
       }
+    }
+  }
+
+  /** The files of the tables in use, or none if they can't be listed now. */
+  synchronized List<Path> tables() {
+    try {
+      List<String> files = database == null ? List.of() : database.rocks.getLiveFiles(false).files;
+      return files.stream()
+          .filter(name -> name.endsWith(".sst"))
+          .map(name -> Path.of(folder.path + name))
+          .toList();
+    } catch (RocksDBException e) {
+      LOG.warn("{} can't list its tables: {}", folder.path, e.getMessage());
+      return List.of();
     }
   }
 

@@ -31,6 +31,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
   private final boolean onlyCopy;
   private final Map<Integer, RocksStore> stores = new ConcurrentHashMap<>();
   private final MapFile map;
+  final Scrubber scrubber;
   private final List<Integer> found;
   private boolean closed;
 
@@ -62,6 +63,8 @@ public final class NodeStorage implements Storage, AutoCloseable {
             new SecureRandom(),
             onlyCopy);
     settings = new RocksSettings(memoryBytes);
+    scrubber = new Scrubber(stores.values(), settings, threads);
+    scrubber.start();
   }
 
   /** Founds the replicas of a new cluster, in a folder that holds no data. */

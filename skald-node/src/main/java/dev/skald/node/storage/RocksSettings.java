@@ -1,5 +1,6 @@
 package dev.skald.node.storage;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.AbstractNativeReference;
@@ -18,6 +19,8 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 /**
  * The options and the cache that a node's stores share. journal/store-layout.md has the reasons.
@@ -97,6 +100,14 @@ final class RocksSettings implements AutoCloseable {
   /** A dropped store's filter makes room for the next. */
   synchronized void giveBack(KeyFilter filter) {
     filterMemoryLeft += filter.bytes();
+  }
+
+  /** Checks every block of a table's file. */
+  void verify(Path table) throws RocksDBException {
+    try (SstFileReader reader = new SstFileReader(rowFiles)) {
+      reader.open(table.toString());
+      reader.verifyChecksum();
+    }
   }
 
   @Override

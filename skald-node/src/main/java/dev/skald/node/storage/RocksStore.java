@@ -30,6 +30,7 @@ final class RocksStore implements Store {
   private final StorageThreads threads;
   private final Executor loop;
   private final Executor worker;
+  private final boolean onlyCopy;
   private final KeyFilter filter;
   private final LiveDatabase live;
   private final Checkpointer checkpointer;
@@ -53,6 +54,7 @@ final class RocksStore implements Store {
     this.settings = settings;
     this.threads = threads;
     this.loop = loop;
+    this.onlyCopy = onlyCopy;
     worker = threads.pool("store", 1);
     filter = settings.newKeyFilter();
     live = new LiveDatabase(folder, settings, filter);
@@ -148,6 +150,27 @@ final class RocksStore implements Store {
   @Override
   public @Nullable String trouble() {
     return trouble;
+  }
+
+  List<Path> tables() {
+    return live.tables();
+  }
+
+  /** Checks a table again on the store's own thread, where the contents can't be replaced. */
+  void suspect(Path table) {
+    worker.execute(
+        () -> {
+          try {
+            if (live.tables().contains(table)) {
+              settings.verify(table);
+            }
+          } catch (RocksDBException e) {
+            // An only copy can't be rebuilt, so it goes on serving the rows that are sound.
+            if (onlyCopy || !live.noteDamage(e)) {
+              LOG.error("{} may be damaged: {}", table, e.getMessage());
+            }
+          }
+        });
   }
 
   /** Closes the store and deletes its files. {@code done} runs on the store's own thread. */

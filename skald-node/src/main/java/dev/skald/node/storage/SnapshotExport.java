@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileReader;
 
 /** Hard links to a store's files. Each table is verified before any of it is given out. */
 final class SnapshotExport implements Store.Export {
@@ -96,7 +95,7 @@ final class SnapshotExport implements Store.Export {
     Path path = folder.resolve(part.name());
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
       if (part.name().endsWith(".sst") && !verified.get(number)) {
-        verify(path);
+        source.settings().verify(path);
         verified.set(number);
       }
       byte[] bytes = new byte[(int) Math.min(length, part.size() - offset)];
@@ -106,13 +105,6 @@ final class SnapshotExport implements Store.Export {
     } catch (IOException | RocksDBException e) {
       source.failed().accept(e);
       return null;
-    }
-  }
-
-  private void verify(Path table) throws RocksDBException {
-    try (SstFileReader reader = new SstFileReader(source.settings().rowFiles)) {
-      reader.open(table.toString());
-      reader.verifyChecksum();
     }
   }
 }

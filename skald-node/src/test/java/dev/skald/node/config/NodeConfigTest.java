@@ -83,6 +83,8 @@ class NodeConfigTest {
           "2GiB"               | 2048                     | memory must be from "768MiB"
           "2GiB"               | "999999999GiB"           | memory must be from
           "90m"                | "90 fortnights"          | ms, s, m, h or d
+          "90m"                | "6M"                     | retention could be minutes or months
+          limit = 5            | data = "/big/disk"       | app.data belongs at the top
           node = "b"           | node = "d"               | node must be the name of one
           name = "c"           | name = "a"               | nodes[3].name is the same
           localhost:9031       | localhost                | nodes[3].peer is wrong

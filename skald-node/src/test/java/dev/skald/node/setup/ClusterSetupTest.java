@@ -1,6 +1,7 @@
 package dev.skald.node.setup;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,5 +110,25 @@ class ClusterSetupTest {
     assertThatThrownBy(() -> new TokenFile(file))
         .hasMessageContaining("line 2")
         .hasMessageNotContaining("short");
+  }
+
+  @Test
+  void aDeletedTokenIsRevokedEvenIfTheFileIsLeftWrong() throws IOException {
+    String leaked = "0123456789abcdef-leaked";
+    String kept = "0123456789abcdef-kept";
+    Path file = dir.resolve("tokens");
+    IdentityHashMap<byte[], List<String>> edits = new IdentityHashMap<>();
+    edits.put(new byte[0], List.of());
+    edits.put(("# " + leaked + "\n" + kept + "\nshort").getBytes(US_ASCII), List.of(kept));
+    edits.put((kept + "\r\n").getBytes(UTF_16), List.of(kept));
+    for (var edit : edits.entrySet()) {
+      TokenFile tokens = new TokenFile(Files.writeString(file, leaked + "\n" + kept));
+      Files.write(file, edit.getKey());
+      tokens.reload();
+      tokens.reload();
+      assertThat(List.of(leaked, kept))
+          .filteredOn(token -> tokens.accepts(token.getBytes(US_ASCII)))
+          .isEqualTo(edit.getValue());
+    }
   }
 }

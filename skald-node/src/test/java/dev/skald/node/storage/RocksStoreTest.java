@@ -174,6 +174,20 @@ class RocksStoreTest extends StoreContract {
   }
 
   @Test
+  void scrubbingFindsDamageThatNothingReads() throws IOException {
+    fill();
+    storage.scrubber.pass();
+    save(store, new Rows(), 0);
+    assertThat(store.damaged()).isFalse();
+
+    damage();
+    assertThat(store.damaged()).isFalse();
+    storage.scrubber.pass();
+    loop.finish(done -> store.export(made -> done.run())); // It waits behind the second look.
+    assertThat(store.damaged()).isTrue();
+  }
+
+  @Test
   void everyRowIsFoundWhileTheKeyFilterIsRebuilt() {
     Rows rows = new Rows();
     for (int i = 0; i < 70_000; i++) {
