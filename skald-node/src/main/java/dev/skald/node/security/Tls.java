@@ -33,6 +33,11 @@ public final class Tls {
   /** Mutual TLS within one cluster, and when this node's certificate runs out. */
   public record Peers(NodeName self, SslContext dialing, SslContext accepting, Instant expires) {}
 
+  /**
+   * It exists only in memory. The default type would spend 0.2 s deriving keys from no password.
+   */
+  private static final String KEY_STORE = "JKS";
+
   private static final Pattern PKCS8 = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-");
 
   private Tls() {}
@@ -67,11 +72,13 @@ public final class Tls {
           NodeName.of(config),
           SslContextBuilder.forClient()
               .keyManager(key, own)
+              .keyStoreType(KEY_STORE)
               .trustManager(authority)
               .endpointIdentificationAlgorithm(null) // The link checks the NodeName instead.
               .protocols("TLSv1.3")
               .build(),
           SslContextBuilder.forServer(key, own)
+              .keyStoreType(KEY_STORE)
               .trustManager(authority)
               .clientAuth(ClientAuth.REQUIRE)
               .protocols("TLSv1.3")
@@ -86,6 +93,7 @@ public final class Tls {
   public static SslContext clients(Identity identity) {
     try {
       return SslContextBuilder.forServer(pem(identity.certificate()), pem(identity.key()))
+          .keyStoreType(KEY_STORE)
           .protocols("TLSv1.3", "TLSv1.2")
           .applicationProtocolConfig(
               new ApplicationProtocolConfig(
