@@ -11,6 +11,9 @@ import dev.skald.core.port.Observer;
 import dev.skald.core.port.Settings;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
+import dev.skald.core.relay.Courier;
+import dev.skald.core.relay.CourierLoop;
+import dev.skald.core.relay.Grid;
 import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
@@ -23,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,7 @@ public final class Host {
   private final Environment env;
   private final Agent agent;
   private final List<Worker> workers = new ArrayList<>();
+  private volatile Grid grid;
 
   /** Throws IllegalArgumentException if the application is not well formed. */
   public Host(
@@ -52,18 +57,22 @@ public final class Host {
             loops.getFirst(),
             () -> onEachLoop(worker -> worker.replicas().follow()));
     agent = new Agent(env, loops.getFirst(), new AgentsOwner());
+    grid = new Grid(atlas.nodes(), node, settings.directNodes());
+    atlas.onChange(this::redrawGrid);
     for (int i = 0; i < loops.size(); i++) {
       int loop = i;
+      Courier courier =
+          new Courier(loops.get(i), i, loops.size(), node, atlas, new CouriersOwner(i));
+      Loop routed = new CourierLoop(loops.get(i), courier);
       Replicas replicas =
           new Replicas(
-              env,
-              loops.get(i),
-              storage,
-              slot -> slot % loops.size() == loop,
-              map::saved,
-              this::deliver);
-      workers.add(new Worker(env, loops.get(i), i, replicas, i == 0 ? agent : null));
+              env, routed, storage, slot -> slot % loops.size() == loop, map::saved, this::deliver);
+      workers.add(new Worker(env, routed, i, courier, replicas, i == 0 ? agent : null));
     }
+  }
+
+  private synchronized void redrawGrid() {
+    grid = new Grid(env.atlas().nodes(), env.node(), env.settings().directNodes());
   }
 
   /** What this node knows of the cluster's nodes and shards. */
@@ -78,7 +87,7 @@ public final class Host {
   /** The loop whose worker takes this frame. Throws MalformedException if it has no header. */
   public int workerFor(byte[] frame) {
     Input in = new Input(frame);
-    boolean forLoop = Frames.kind(in) == Frames.Kind.RESPONSE;
+    boolean forLoop = Frames.kind(in).forLoop();
     int target = in.i32();
     return Math.floorMod(forLoop ? target : env.topology().shardOf(target).slot(), workers.size());
   }
@@ -156,6 +165,34 @@ public final class Host {
 
   private void onEachLoop(Consumer<Worker> task) {
     workers.forEach(worker -> worker.execute(() -> task.accept(worker)));
+  }
+
+  private final class CouriersOwner implements Courier.Owner {
+    private final int loop;
+
+    CouriersOwner(int loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public Grid grid() {
+      return grid;
+    }
+
+    @Override
+    public int loopFor(byte[] frame) {
+      return workerFor(frame);
+    }
+
+    @Override
+    public void deliver(int origin, byte[] frame) {
+      workers.get(loop).receive(origin, frame);
+    }
+
+    @Override
+    public void cutOff(IntPredicate nodes) {
+      onEachLoop(worker -> worker.cutOff(nodes));
+    }
   }
 
   private final class AgentsOwner implements Agent.Owner {

@@ -5,6 +5,7 @@ import dev.skald.core.directory.Agent;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.directory.Order;
 import dev.skald.core.port.Loop;
+import dev.skald.core.relay.Courier;
 import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Gateway;
@@ -18,6 +19,7 @@ import dev.skald.core.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,7 @@ public final class Worker {
   private final Environment env;
   private final Loop loop;
   private final int index;
+  private final Courier courier;
   private final Replicas replicas;
 
   /** Only the first loop has it, and the directory's frames come there. */
@@ -45,11 +48,18 @@ public final class Worker {
   private volatile List<ShardSpec> sound = List.of();
   private volatile List<Integer> takingOrders = List.of();
 
-  Worker(Environment env, Loop loop, int index, Replicas replicas, @Nullable Agent agent) {
+  Worker(
+      Environment env,
+      Loop loop,
+      int index,
+      Courier courier,
+      Replicas replicas,
+      @Nullable Agent agent) {
     this.agent = agent;
     this.env = env;
     this.loop = loop;
     this.index = index;
+    this.courier = courier;
     this.replicas = replicas;
   }
 
@@ -70,6 +80,8 @@ public final class Worker {
       int target = in.i32();
       switch (kind) {
         case RESPONSE -> gateway().receive(in);
+        case BUNDLE -> courier.receiveBundle(node, target, in);
+        case PONG -> courier.receivePong(node, in);
         case HELLO, BULLETIN -> forDirectory(node, kind, in);
         case NEWS -> hear(node, News.read(in));
         case INVITATION -> {
@@ -157,6 +169,7 @@ public final class Worker {
     for (ShardSlot slot : replicas.all()) {
       more |= slot.test(Shard::work);
     }
+    courier.flush();
     return more;
   }
 
@@ -169,6 +182,7 @@ public final class Worker {
 
   private void tick() {
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
+    courier.tick();
     gateway().tick();
     replicas.newborns().tick();
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
@@ -235,7 +249,12 @@ public final class Worker {
     loop.execute(task);
   }
 
+  void cutOff(IntPredicate nodes) {
+    gateway().cutOff(nodes);
+  }
+
   void suspect(int node) {
+    courier.suspect(node);
     gateway().suspect(node);
     replicas.all().forEach(slot -> slot.with(shard -> shard.replica().suspect(node)));
   }
@@ -246,6 +265,7 @@ public final class Worker {
 
   void retire() {
     retiring = true;
+    courier.retire();
   }
 
   List<ShardStatus> status() {

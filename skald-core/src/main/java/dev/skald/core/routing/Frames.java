@@ -41,7 +41,25 @@ public final class Frames {
     /** A replica asks a member of its shard's next group how it stands, or to announce it. */
     ROLL_CALL,
     /** The answer. */
-    PRESENT
+    PRESENT,
+    /** Frames of the relayed kinds, for a loop to take or to pass on. */
+    BUNDLE,
+    /** The answer to a bundle that asked for one, for the loop that asked. */
+    PONG;
+
+    /** Whether any node may have these for any other, so that they may go through a third. */
+    public boolean relayed() {
+      return switch (this) {
+        case REPLICATION, INVITATION, HELLO, BULLETIN, SPLIT_NOTICE, BUNDLE, PONG -> false;
+        case ROLL_CALL, PRESENT -> false;
+        default -> true;
+      };
+    }
+
+    /** Whether the target is a loop, rather than a shard. */
+    public boolean forLoop() {
+      return this == RESPONSE || this == BUNDLE || this == PONG;
+    }
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -63,9 +81,11 @@ public final class Frames {
   }
 
   /**
-   * Whether the network may deliver this frame twice. A request, as on TCP, arrives at most once.
+   * Whether the network may deliver this frame twice. A request, as on TCP, arrives at most once,
+   * and a bundle may hold one.
    */
   public static boolean mayRepeat(byte[] frame) {
-    return kind(new Input(frame)) != Kind.REQUEST;
+    Kind kind = kind(new Input(frame));
+    return kind != Kind.REQUEST && kind != Kind.BUNDLE;
   }
 }

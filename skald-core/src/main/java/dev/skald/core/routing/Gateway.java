@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -222,6 +223,11 @@ public final class Gateway {
   /** Whatever was sent to {@code node} is probably lost. */
   public void suspect(int node) {
     takeSent(group -> group.target == node).forEach(this::lost);
+  }
+
+  /** The way to these nodes has failed, though they may be well. */
+  public void cutOff(IntPredicate nodes) {
+    takeSent(group -> group.repeatable && nodes.test(group.target)).forEach(this::lost);
   }
 
   public void tick() {

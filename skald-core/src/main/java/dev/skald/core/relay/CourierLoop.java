@@ -1,0 +1,60 @@
+package dev.skald.core.relay;
+
+import dev.skald.api.Http;
+import dev.skald.core.port.Loop;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionStage;
+import java.util.random.RandomGenerator;
+
+/** A loop whose frames go by way of its courier. */
+public record CourierLoop(Loop loop, Courier courier) implements Loop {
+  @Override
+  public void send(int node, byte[] frame) {
+    courier.send(node, frame);
+  }
+
+  @Override
+  public long nanos() {
+    return loop.nanos();
+  }
+
+  @Override
+  public long wallMillis() {
+    return loop.wallMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return loop.random();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    loop.schedule(delayMillis, task);
+  }
+
+  @Override
+  public void enterUserCode() {
+    loop.enterUserCode();
+  }
+
+  @Override
+  public void exitUserCode() {
+    loop.exitUserCode();
+  }
+
+  @Override
+  public CompletionStage<Http.Response> http(Http.Request request, long timeoutMillis) {
+    return loop.http(request, timeoutMillis);
+  }
+
+  @Override
+  public <T> CompletionStage<T> blocking(Callable<T> work, long timeoutMillis) {
+    return loop.blocking(work, timeoutMillis);
+  }
+}
