@@ -35,14 +35,23 @@ public final class Timeline implements Audit.Listener {
     return gaps;
   }
 
-  /** The longest probe write that was under way at some time in a stretch of one client's run. */
+  /**
+   * The longest probe write in a stretch of one client's run. One that crosses an edge counts in
+   * full where its middle lies, and elsewhere only for its part.
+   */
   public double longestGapMillis(long fromMicros, long toMicros) {
     return gaps.values().stream()
-        .flatMap(List::stream)
-        .filter(write -> write.ended() >= fromMicros && write.began() < toMicros)
-        .mapToDouble(write -> (write.ended() - write.began()) / 1000.0)
-        .max()
-        .orElse(SHORTEST_GAP_MICROS / 1000.0);
+            .flatMap(List::stream)
+            .mapToLong(write -> share(write, fromMicros, toMicros))
+            .reduce(SHORTEST_GAP_MICROS, Math::max)
+        / 1000.0;
+  }
+
+  private static long share(ProbeWrite write, long from, long to) {
+    long middle = (write.began() + write.ended()) / 2;
+    return middle >= from && middle < to
+        ? write.ended() - write.began()
+        : Math.min(write.ended(), to) - Math.max(write.began(), from);
   }
 
   @Override
