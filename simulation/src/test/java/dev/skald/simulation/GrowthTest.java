@@ -207,6 +207,23 @@ class GrowthTest {
   }
 
   @Test
+  void anAdditionMayBeRepeatedAfterItsNodeHasJoined() {
+    play(
+        3,
+        1,
+        0,
+        (stage, operator) -> {
+          operator.add();
+          stage.await(() -> stage.cluster.nodes().size() == 4 && stage.cluster.healthy());
+          String same = "{\"peer\":\"n3:2\",\"http\":\"http://n3:1\",\"machine\":\"n3\"}";
+
+          assertThat(ask(stage, "add", "n3", same)).isEqualTo(200);
+          assertThat(operator.look().orElseThrow().nodes().getLast().state()).isEqualTo("active");
+          assertThat(ask(stage, "add", "n3", same.replace("n3:2", "n3:3"))).isEqualTo(409);
+        });
+  }
+
+  @Test
   void anIdleNodeSendsNoMoreInALargerCluster() {
     Scale.Traffic small = new Scale(15).measure();
     Scale.Traffic large = new Scale(60).measure();

@@ -59,9 +59,12 @@ final class Roster {
     String zone = json.has("zone") ? field(json, "zone", LABEL, "a name such as a host's") : "";
     NodeSpec same = named(name).orElse(null);
     int id = same == null ? register.nodes().size() : same.id();
-    int revision = same == null ? 1 : same.revision();
-    NodeSpec added = new NodeSpec(id, name, peer, http, machine, zone, State.JOINING, revision);
-    if (added.equals(same)) {
+    NodeSpec added = new NodeSpec(id, name, peer, http, machine, zone, State.JOINING, 1);
+    // The node may have joined before a lost answer's repeat arrives.
+    if (same != null
+        && same.state() != State.REMOVED
+        && same.equals(
+            new NodeSpec(id, name, peer, http, machine, zone, same.state(), same.revision()))) {
       return;
     }
     if (same != null) {
