@@ -135,7 +135,10 @@ final class Dispatcher implements Calls.Listener {
     }
     int limit = pageSize(request);
     List<Key> keys = context.rows.keys(Key.of(from), Key.of(table.key()).endOfPrefix(), limit + 1);
-    byte[] next = keys.size() > limit ? keys.getLast().from(1).copyRest().toBytes() : null;
+    byte[] next =
+        keys.size() > limit
+            ? keys.getLast().from(1).copyRest().toBytes()
+            : Cursors.before(context.shard.end());
     return Response.ok(Cursors.page(name, keys.stream().limit(limit).map(describe).toList(), next));
   }
 

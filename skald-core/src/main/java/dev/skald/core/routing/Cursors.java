@@ -2,6 +2,7 @@ package dev.skald.core.routing;
 
 import dev.skald.core.json.Json;
 import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,17 @@ public final class Cursors {
 
   /** A page, whose {@code next} is null if it is the last. */
   public static byte[] page(String name, List<JsonObject> items, byte @Nullable [] next) {
-    String cursor =
-        next == null ? null : Base64.getUrlEncoder().withoutPadding().encodeToString(next);
+    String cursor = next == null ? null : encode(next);
     return new JsonObject().array(name, items).json("next", Json.write(cursor)).toBytes();
+  }
+
+  /** In a list that is in order of hash, the place before all rows from {@code hash} on. */
+  public static byte @Nullable [] before(int hash) {
+    return hash == Topology.HASHES ? null : new Output(Integer.BYTES).i32(hash).toBytes();
+  }
+
+  public static String encode(byte[] place) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(place);
   }
 
   public static byte[] decode(String cursor) {

@@ -59,8 +59,9 @@ public record Request(
     RESOLVE,
     /**
      * Gives {@code {"sagas": [{"type", "id", "version", "status", "startedAt", "step"?,
-     * "stalled"?}], "next"}}: {@code number} running sagas of the shard {@code key}, from the
-     * cursor {@code name}.
+     * "stalled"?}], "next"}}: {@code number} running sagas of the shard that holds the hash {@code
+     * key}, from the cursor {@code name}. After a shard's last row, {@code next} leads into the
+     * shard above.
      */
     RUNNING,
     /**
@@ -121,7 +122,7 @@ public record Request(
     return new Address(type, key);
   }
 
-  /** Whether {@code key} is a shard's id. */
+  /** Whether {@code key} is a hash, which stands for its shard. */
   public boolean forWholeShard() {
     return op == Op.RUNNING || op == Op.STALLED || op == Op.CLUSTER;
   }

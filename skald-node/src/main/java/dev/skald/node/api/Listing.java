@@ -1,11 +1,14 @@
 package dev.skald.node.api;
 
 import dev.skald.core.json.Json;
+import dev.skald.core.routing.Cursors;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.routing.Topology;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import java.util.ArrayList;
@@ -15,8 +18,9 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * One page of a list that spans all shards. A cursor is a shard's place, a dot, and that shard's
- * own cursor. Several shards are asked at once, and whole answers are taken while they fit.
+ * One page of a list that spans all shards. Rows are in order of hash and a cursor is a place in
+ * that order, so a split changes nothing. Several shards are asked at once, and whole answers are
+ * taken while they fit and each begins where the last one ended.
  */
 final class Listing {
   private static final int SHARDS_A_PAGE = 32;
@@ -25,24 +29,19 @@ final class Listing {
 
   private final List<ShardSpec> shards;
   private final String field;
-  private final int first;
   private final int limit;
 
   Listing(Topology topology, Request.Op op, String field, String cursor, int limit)
       throws Rejection {
     this.field = field;
     this.limit = limit;
-    shards = topology.shards();
-    int dot = cursor.indexOf('.');
-    first =
-        cursor.isEmpty() ? 0 : (int) Incoming.wholeNumber(cursor.substring(0, Math.max(dot, 0)));
-    if (first < 0 || first >= shards.size()) {
-      throw new Rejection(400, "The cursor must be the \"next\" of an earlier page");
-    }
-    for (int i = first; i < Math.min(shards.size(), first + SHARDS_A_PAGE); i++) {
+    int from = hashOf(cursor);
+    shards =
+        topology.shards().stream().skip(topology.ordinalOf(from)).limit(SHARDS_A_PAGE).toList();
+    for (ShardSpec shard : shards) {
       requests.add(
-          Request.of(op, "", Integer.toString(shards.get(i).id()))
-              .with(i == first ? cursor.substring(dot + 1) : "", Bytes.EMPTY, limit));
+          Request.of(op, "", Integer.toString(Math.max(from, shard.id())))
+              .with(requests.isEmpty() ? cursor : cursorBefore(shard.id()), Bytes.EMPTY, limit));
     }
   }
 
@@ -50,26 +49,42 @@ final class Listing {
     ObjectNode page = Json.mapper().createObjectNode();
     ArrayNode rows = page.putArray(field);
     ArrayNode unavailable = page.putArray("unavailable");
-    int place = first;
-    String within = "";
-    for (Response response : responses) {
+    String next = requests.getFirst().name();
+    for (int i = 0; i < responses.size() && requests.get(i).name().equals(next); i++) {
+      Response response = responses.get(i);
       if (response.status() == 200) {
         JsonNode part = Json.tree(response.body());
         if (!rows.isEmpty() && rows.size() + part.path(field).size() > limit) {
           break;
         }
         part.path(field).forEach(rows::add);
-        within = part.hasNonNull("next") ? part.get("next").asString() : "";
-        if (!within.isEmpty()) {
-          break;
-        }
+        next = part.hasNonNull("next") ? part.get("next").asString() : "";
       } else if (response.status() == 400) {
         return Answer.of(response);
       } else {
-        unavailable.add(shards.get(place).id());
+        unavailable.add(shards.get(i).id());
+        next = cursorBefore(shards.get(i).end());
       }
-      place++;
     }
-    return Answer.json(page.put("next", place == shards.size() ? null : place + "." + within));
+    return Answer.json(page.put("next", next.isEmpty() ? null : next));
+  }
+
+  /** Empty at the end of all hashes. */
+  private static String cursorBefore(int hash) {
+    byte[] place = Cursors.before(hash);
+    return place == null ? "" : Cursors.encode(place);
+  }
+
+  private static int hashOf(String cursor) throws Rejection {
+    int hash;
+    try {
+      hash = cursor.isEmpty() ? 0 : new Input(Cursors.decode(cursor)).i32();
+    } catch (MalformedException notOurs) {
+      hash = -1;
+    }
+    if (hash < 0 || hash >= Topology.HASHES) {
+      throw new Rejection(400, "The cursor must be the \"next\" of an earlier page");
+    }
+    return hash;
   }
 }

@@ -4,13 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.json.Json;
+import dev.skald.core.routing.Cursors;
+import dev.skald.core.routing.JsonObject;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.routing.Topology;
 import dev.skald.node.http.HttpServer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,29 +172,42 @@ class RoutesTest extends ApiFixture {
 
   @Test
   void listsWalkEveryShardOnceAndNameThoseThatDoNotAnswer() throws IOException {
+    Topology topology = Topology.even(1, 40);
     core =
-        r ->
-            r.key().equals("0")
-                ? Response.problem(503, "no leader")
-                : r.name().isEmpty() && r.key().endsWith("2")
-                    ? ok("{\"sagas\":[\"%s a\",\"%<s b\"],\"next\":\"x.y\"}".formatted(r.key()))
-                    : ok("{\"sagas\":[\"%s c%s\"]}".formatted(r.key(), r.name()));
+        r -> {
+          // Shards whose id ends in 2 have a second page, from the next hash on.
+          int from = Integer.parseInt(r.key());
+          ShardSpec shard = topology.shardOf(from);
+          boolean more = from == shard.id() && from % 10 == 2;
+          List<JsonObject> rows =
+              Stream.of(
+                      more
+                          ? new String[] {"a", "b"}
+                          : new String[] {from == shard.id() ? "c" : "d"})
+                  .map(row -> new JsonObject().text("id", shard.id() + row))
+                  .toList();
+          return from == 0
+              ? Response.problem(503, "no leader")
+              : Response.ok(
+                  Cursors.page("sagas", rows, Cursors.before(more ? from + 1 : shard.end())));
+        };
     List<String> rows = new ArrayList<>();
     List<Integer> unavailable = new ArrayList<>();
     String cursor = "";
     while (cursor != null) {
       JsonNode page = json(ask("GET /v1/admin/running?limit=3&cursor=" + cursor, ADMIN, ""));
       assertThat(page.get("sagas")).hasSizeLessThanOrEqualTo(3);
-      page.get("sagas").forEach(row -> rows.add(row.asString()));
+      page.get("sagas").forEach(row -> rows.add(row.get("id").asString()));
       page.get("unavailable").forEach(shard -> unavailable.add(shard.intValue()));
       cursor = page.get("next").stringValue(null);
     }
 
-    long paged = rows.stream().filter(row -> row.endsWith("2 cx.y")).count();
+    long paged = rows.stream().filter(row -> row.endsWith("2d")).count();
     assertThat(paged).isPositive();
     assertThat(rows).doesNotHaveDuplicates().hasSize(39 + 2 * (int) paged);
     assertThat(unavailable).containsExactly(0);
     assertThat(ask("GET /v1/admin/stalled?cursor=40.", ADMIN, "").status()).isEqualTo(400);
+    assertThat(ask("GET /v1/admin/stalled?cursor=QAAAAA", ADMIN, "").status()).isEqualTo(400);
   }
 
   private Wire.Reply batch(int calls, String body) throws IOException {
