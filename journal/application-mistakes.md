@@ -17,6 +17,7 @@ happens to an application's values outside `UserCode`, and for what a row's weig
 | A handler that the watchdog has abandoned goes on reading | A read builds indexes, so two threads changed one shard. | Its reads throw. |
 | A continuation of `attempt.http` never returns | It ran in the socket's callback, unseen by the watchdog, and held its loop for good. | It runs in a turn. |
 | 96 clients wait for running sagas on an idle shard | They used up the batch's quota and changed nothing, so no new batch came, and starts got 429. | A spent quota forces a commit. |
+| 100 clients wait for a saga whose result has 900 KB | Each got its own copy, all in one commit. | They share one, and a commit answers 16 MiB of them. |
 | 1,500 requests, each with a new field name of 49 KB | Jackson's table of names kept them: 165 MB, and 12 ms a request. | Names have 1,024 bytes. |
 
 `MistakesTest` and `SkaldTest` have a test for each.
@@ -41,5 +42,4 @@ being stored. None of 576 odd cron expressions that was accepted threw at any of
 ## Still open
 
 - A handler that exhausts the heap stops each node that runs it.
-- When a saga ends, each waiting client gets its own copy of the result at once.
 - A schedule whose time zone a node's JDK lacks stops that node when it reads the row.

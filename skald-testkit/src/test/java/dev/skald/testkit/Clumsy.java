@@ -32,6 +32,11 @@ record Clumsy(Map<String, Integer> tags) {
     return App.named("clumsy")
         .object("clumsy", new Clumsy(Map.of()))
         .saga(WAIT)
+        .saga(
+            Saga.of(
+                "echo",
+                String.class,
+                plan -> plan.awaitSignal("say", String.class, Duration.ofDays(1))))
         .service(Service.of("flaky", Flaky.class, flaky));
   }
 

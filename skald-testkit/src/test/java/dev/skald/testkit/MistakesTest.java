@@ -145,6 +145,29 @@ class MistakesTest {
         .isGreaterThanOrEqualTo(6);
   }
 
+  @Test
+  void norDoesALargeResultForEveryClientThatWaitsForIt() {
+    assertThat(ask(Request.start("echo", "e", Json.write(""), 0)).status()).isEqualTo(202);
+    List<Integer> sizes = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      cluster
+          .node(0)
+          .submit(
+              List.of(Request.start("echo", "e", Json.write(""), 60_000)),
+              answers -> sizes.add(answers.getFirst().body().length));
+    }
+    cluster.time().runFor(1000);
+    long before = commits();
+
+    ask(Request.of(Request.Op.SIGNAL, "echo", "e").with("say", Json.write("x".repeat(900_000)), 0));
+    cluster.time().runFor(1000);
+
+    assertThat(sizes).hasSize(100).allMatch(size -> size > 900_000);
+    assertThat(commits() - before)
+        .as("commits for 90 MB, at 16 MiB each")
+        .isGreaterThanOrEqualTo(6);
+  }
+
   private long commits() {
     return cluster.status(cluster.node(0)).getFirst().applied();
   }

@@ -52,7 +52,7 @@ public final class SagaEngine {
     this.calls = calls;
     store = new SagaStore(context, journal);
     planner = new Planner(context, store);
-    waiters = new Waiters(context.loop);
+    waiters = new Waiters(context, this::describe);
     machine = new SagaMachine(context, store, planner, outbox, calls, waiters::ended);
     wakes = new BatchQuota(context, WAKES_PER_BATCH);
   }
@@ -117,8 +117,7 @@ public final class SagaEngine {
     if (saga.ended() || waitMillis == 0) {
       answer.accept(describe(saga, statusIfRunning));
     } else {
-      waiters.add(
-          saga.address, waitMillis, latest -> answer.accept(describe(latest, statusIfRunning)));
+      waiters.add(saga.address, waitMillis, statusIfRunning, answer);
     }
   }
 
@@ -268,7 +267,7 @@ public final class SagaEngine {
   }
 
   public void tick() {
-    waiters.expire(this::running);
+    waiters.tick(this::running);
   }
 
   private SagaRow running(Address address) {

@@ -1,7 +1,9 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.port.Loop;
+import dev.skald.core.context.Context;
 import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Response;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -16,33 +18,73 @@ import java.util.function.Function;
 final class Waiters {
   private static final long SWEEP_MILLIS = 100;
 
-  private record Waiter(long until, Consumer<SagaRow> answer) {}
+  /** Each answer is copied into a frame at its commit, so one batch takes only so much. */
+  private static final int ANSWER_BYTES_PER_BATCH = 16 << 20;
 
-  private final Loop loop;
-  private final Map<Address, List<Waiter>> waiting = new HashMap<>();
-  private long nextSweep;
+  private record Waiter(long until, int statusIfRunning, Consumer<Response> answer) {}
 
-  Waiters(Loop loop) {
-    this.loop = loop;
-    nextSweep = loop.millis();
+  private record Owed(Waiter waiter, Response response) {}
+
+  /** Says how a saga stands. */
+  interface Reporter {
+    Response describe(SagaRow saga, int statusIfRunning);
   }
 
-  void add(Address saga, int waitMillis, Consumer<SagaRow> answer) {
+  private final Context context;
+  private final Reporter reporter;
+  private final Map<Address, List<Waiter>> waiting = new HashMap<>();
+  private final ArrayDeque<Owed> owed = new ArrayDeque<>();
+  private long batch;
+  private long answerBytes;
+  private long nextSweep;
+
+  Waiters(Context context, Reporter reporter) {
+    this.context = context;
+    this.reporter = reporter;
+    nextSweep = context.loop.millis();
+  }
+
+  void add(Address saga, int waitMillis, int statusIfRunning, Consumer<Response> answer) {
     waiting
         .computeIfAbsent(saga, any -> new ArrayList<>(1))
-        .add(new Waiter(loop.millis() + waitMillis, answer));
+        .add(new Waiter(context.loop.millis() + waitMillis, statusIfRunning, answer));
   }
 
   void ended(SagaRow saga) {
     List<Waiter> waiters = waiting.remove(saga.address);
     if (waiters != null) {
-      waiters.forEach(waiter -> waiter.answer().accept(saga));
+      Response outcome = reporter.describe(saga, 200);
+      for (Waiter waiter : waiters) {
+        if (hasRoom()) {
+          answer(waiter, outcome);
+        } else {
+          owed.add(new Owed(waiter, outcome));
+        }
+      }
     }
   }
 
-  /** Answers those whose time is up with the saga as it stands. */
-  void expire(Function<Address, SagaRow> running) {
-    long now = loop.millis();
+  private boolean hasRoom() {
+    if (batch != context.rows.batch()) {
+      batch = context.rows.batch();
+      answerBytes = 0;
+    }
+    return answerBytes < ANSWER_BYTES_PER_BATCH;
+  }
+
+  private void answer(Waiter waiter, Response response) {
+    answerBytes += response.body().length;
+    waiter.answer().accept(response);
+    context.hurry();
+  }
+
+  /** Answers those that earlier batches had no room for, and those whose time is up. */
+  void tick(Function<Address, SagaRow> running) {
+    while (!owed.isEmpty() && hasRoom()) {
+      Owed next = owed.remove();
+      answer(next.waiter(), next.response());
+    }
+    long now = context.loop.millis();
     if (now < nextSweep) {
       return;
     }
@@ -53,7 +95,7 @@ final class Waiters {
             Waiter waiter = each.next();
             if (waiter.until() <= now) {
               each.remove();
-              waiter.answer().accept(running.apply(saga));
+              answer(waiter, reporter.describe(running.apply(saga), waiter.statusIfRunning()));
             }
           }
         });
