@@ -47,11 +47,6 @@ final class Paging {
     return joined.put("next", next.isEmpty() ? null : next);
   }
 
-  /** A listing that misses a shard must not pass for a whole one. */
-  static int exitCode(JsonNode listing) {
-    return listing.has("unavailable") ? ClusterCommand.FAILED : ClusterCommand.OK;
-  }
-
   static void show(
       JsonNode listing, String field, String ifEmpty, Screen screen, Screen.Column... columns) {
     List<JsonNode> rows = listing.path(field).valueStream().toList();

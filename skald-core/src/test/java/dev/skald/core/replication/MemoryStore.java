@@ -2,8 +2,8 @@ package dev.skald.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.port.PartialStore;
 import dev.skald.core.port.Position;
-import dev.skald.core.port.Store;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A store that holds only a position and a hash of the entries up to it. */
-final class MemoryStore implements Store {
+final class MemoryStore extends PartialStore {
   /** What a store holds. */
   record Contents(Position position, long hash) {
     static final Contents EMPTY = new Contents(Position.NONE, 0);
@@ -59,41 +59,6 @@ final class MemoryStore implements Store {
   @Override
   public Import beginImport(List<Part> parts) {
     return new Arrival(parts);
-  }
-
-  @Override
-  public byte[] get(byte[] key) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void scan(byte[] from, byte[] to, RowVisitor visitor) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void checkpoint(Changes changes, Position position, long time, Runnable done) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void adopt(Export copy, Consumer<Boolean> done) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void discard(Runnable done) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public boolean damaged() {
-    return false;
-  }
-
-  @Override
-  public String trouble() {
-    return null;
   }
 
   private final class Files implements Export {

@@ -2,17 +2,16 @@ package dev.skald.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.port.PartialStore;
 import dev.skald.core.port.Position;
-import dev.skald.core.port.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /** A store in a map, whose checkpoints finish when the test says. */
-final class MapStore implements Store {
+final class MapStore extends PartialStore {
   final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   int deletesSeen;
   private Position position = Position.NONE;
@@ -63,35 +62,5 @@ final class MapStore implements Store {
           position = at;
           done.run();
         };
-  }
-
-  @Override
-  public void export(Consumer<Export> done) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public Import beginImport(List<Part> parts) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void adopt(Export copy, Consumer<Boolean> done) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void discard(Runnable done) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public boolean damaged() {
-    return false;
-  }
-
-  @Override
-  public String trouble() {
-    return null;
   }
 }
