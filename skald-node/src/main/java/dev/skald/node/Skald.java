@@ -1,6 +1,7 @@
 package dev.skald.node;
 
 import dev.skald.api.App;
+import dev.skald.core.port.BeyondRepairException;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Memory;
 import dev.skald.node.config.NodeConfig;
@@ -59,7 +60,7 @@ public final class Skald implements AutoCloseable {
       Skald skald = start(config, app.apply(config));
       Runtime.getRuntime().addShutdownHook(new Thread(skald::close, "skald-stop"));
       skald.awaitClose();
-    } catch (IllegalArgumentException | StorageException e) {
+    } catch (IllegalArgumentException | StorageException | BeyondRepairException e) {
       System.err.println("The node can't start. " + e.getMessage());
       exit();
     }

@@ -2,6 +2,7 @@ package dev.skald.core.host;
 
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
+import dev.skald.core.port.BeyondRepairException;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
@@ -156,11 +157,7 @@ final class ShardSlot {
 
   private void rebuild(DamagedException damage) {
     if (spec.nodes().size() == 1) {
-      throw new IllegalStateException(
-          "The only copy of shard "
-              + spec.id()
-              + " is damaged. Restore the data folder from a backup.",
-          damage);
+      throw new BeyondRepairException(spec.id(), "is damaged", damage);
     }
     LOG.warn(
         "Shard {} is damaged here, and will be rebuilt from its peers. Check this disk. Cause: {}",

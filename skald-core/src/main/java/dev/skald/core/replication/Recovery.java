@@ -1,5 +1,6 @@
 package dev.skald.core.replication;
 
+import dev.skald.core.port.BeyondRepairException;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import java.util.ArrayList;
@@ -69,10 +70,8 @@ final class Recovery {
         || (log.lastIndex() > 0 && log.lastIndex() < stored.index());
   }
 
-  private IllegalStateException beyondRepair(String found) {
-    return new IllegalStateException(
-        "The only copy of shard %d has %s. Restore the data folder from a backup."
-            .formatted(seat.spec.id(), found));
+  private BeyondRepairException beyondRepair(String found) {
+    return new BeyondRepairException(seat.spec.id(), "has " + found, null);
   }
 
   /** A checkpoint can outrun the log, which may then end in entries that were being replaced. */
