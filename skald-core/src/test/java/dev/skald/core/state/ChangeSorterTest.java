@@ -1,0 +1,38 @@
+package dev.skald.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeSet;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class ChangeSorterTest {
+  @Property(tries = 200)
+  void keysWithLongCommonStartsAndTrailingZerosSortAsUnsignedBytes(@ForAll long seed) {
+    Random random = new Random(seed);
+    byte[] alphabet = {0, 0, 1, (byte) 0x80, (byte) 0xFF};
+    TreeSet<Key> keys = new TreeSet<>();
+    for (int i = 0; i < 500; i++) {
+      byte[] key = new byte[1 + random.nextInt(90)];
+      for (int at = random.nextInt(90); at < key.length; at++) {
+        key[at] = alphabet[random.nextInt(alphabet.length)];
+      }
+      keys.add(new Key(key));
+    }
+    List<Key> shuffled = new ArrayList<>(keys);
+    Collections.shuffle(shuffled, random);
+    ChangeIndex.Change[] changes =
+        shuffled.stream()
+            .map(key -> new ChangeIndex.Change(key.bytes(), 0, key.bytes().length, 0, -1))
+            .toArray(ChangeIndex.Change[]::new);
+
+    ChangeSorter.sort(changes);
+
+    assertThat(Arrays.stream(changes).map(ChangeIndex.Change::key)).containsExactlyElementsOf(keys);
+  }
+}
