@@ -34,6 +34,33 @@ around each read costs little while nobody contends, and the new thread takes it
 **A repeated signal.** It used to get 409 if it had made its saga undo. But a gateway repeats a signal whose answer is lost, so
 one attempt could undo a saga and be told 409, against promise 7. A saga now keeps each signal's fingerprint until it expires.
 
+## Poison messages
+
+A stored message is met by every leader in turn. With a 2 s time-out and an election after 0.8 s, a hang took a thread on all three
+replicas before any could save the quarantine. With `-XX:+ExitOnOutOfMemoryError`, one `new long[1 << 30]` ended the processes one by
+one, and `PoisonTest`'s cluster never answered again. The verdict has to be committed *before* anyone else takes over.
+
+| Option | Verdict |
+| --- | --- |
+| Tell the peers after the time-out | By then the second replica has hung. |
+| Warn the peers early, and let the next leader quarantine | The stuck loop owns the sockets. And the effective limit is the election's anyway, with an election on top. |
+| Note the running object in a mapped file, and read it at the next start | It covers any crash, but all three nodes are dead before one restarts, and a `kill -9` would accuse the innocent. |
+| A time-out below the election's | Chosen: 500 ms. The leader keeps its term, and so do the loop's other shards. |
+
+Only the last was built. A tighter limit risks false verdicts, so three things soften it. A wait inside RocksDB is charged as processor
+time. A period in which classes load counts a quarter. And a turn that returns by itself within the old 2 s is retried without an
+operator, once.
+
+**Memory.** An `OutOfMemoryError` in a handler now quarantines its object, and anywhere else halts the node, as the flag did. A
+handler that fills the heap bit by bit may make another thread fail first, so the watchdog abandons a turn that has allocated a
+quarter of the heap, which leaves time to commit. It can't stop that thread, so one node may still halt. MicroRaft catches every
+`Throwable`, and would carry on with its state half changed. A soft reference, which the JVM must clear before it throws, tells us.
+No test arranges that case.
+
+**What the real processes showed.** A handler that was always slow ran seven times where we expected two. A retry ran the code in
+the retry's own batch, the hang dropped that batch with its answer, and the gateway sent the retry again. An operator's retry of a
+spinning handler would have cost as many cores. The code now waits until the retry has committed.
+
 ## Wrong guesses
 
 Durations can't overflow: the API caps them at 100 years. Half a surrogate pair in a value, as opposed to a name, survives
@@ -41,5 +68,6 @@ being stored. None of 576 odd cron expressions that was accepted threw at any of
 
 ## Still open
 
-- A handler that exhausts the heap stops each node that runs it.
+- Memory that the application keeps across turns, or takes on an action's own thread, is charged to nobody.
+- A handler that calls `System.exit`, or crashes native code, stops each node that runs it.
 - A schedule whose time zone a node's JDK lacks stops that node when it reads the row.

@@ -48,9 +48,8 @@ made again when its lines change.
 
 Each has a scripted test that was seen to fail without its fix. Seed numbers are those of the code of the day.
 
-One weakness is known and not fixed. A handler that never returns outlasts the election time-out, so it can hang on each
-of the three replicas in turn before its quarantine commits. Each of them loses a thread, and a loop for one handler
-time-out.
+It also showed that a handler that never returns could hang on each of the three replicas in turn. See
+[poison messages](application-mistakes.md#poison-messages).
 
 Random seeds found no broken promise in the core, and the two worst bugs came from scripts. Seeds never keep a call
 unknown for a day, and need two restarts of one node around the right flipped bit to meet the other.

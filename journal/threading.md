@@ -31,8 +31,8 @@ turn one period at most, which covers pauses. That does not cover starvation, be
 over a busy loop. So a thread that is runnable in Java code is charged its processor time. A thread in a blocking socket read
 also reports RUNNABLE, and is told apart by being in native code. `ProcessTest` checks the SIGSTOP case; starvation has no test.
 
-A spinning thread keeps its core until the process restarts. The time-out (2 s) is also longer than an election, so the
-simulation shows one hung handler costing a thread on each of the three replicas before its quarantine commits.
+A spinning thread keeps its core until the process restarts. [Poison messages](application-mistakes.md#poison-messages) says how
+that is kept to one thread.
 
 ## Where the time goes
 

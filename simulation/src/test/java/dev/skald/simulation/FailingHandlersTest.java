@@ -3,6 +3,7 @@ package dev.skald.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.port.Settings;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.simulation.lab.Alarm;
@@ -11,6 +12,7 @@ import dev.skald.simulation.lab.Lab;
 import dev.skald.simulation.lab.Relay;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.lab.Trip;
+import dev.skald.testkit.cluster.Layout;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -93,7 +95,7 @@ class FailingHandlersTest {
           stage.call("relay", "ann", new Relay.Emit("hub", 3, Flaw.hanging("loop", ALWAYS), 0));
           stage.await(() -> stage.stalled().contains("did not return"));
           int hangs = Lab.runs("loop");
-          assertThat(hangs).as("hangs, of which each replica may have one").isBetween(1, 3);
+          assertThat(hangs).isEqualTo(1);
           stage.append("t", 1, 3);
           stage.blackout();
           stage.time.runFor(20_000);
@@ -110,9 +112,27 @@ class FailingHandlersTest {
   }
 
   @Test
-  void aRetriedObjectIsNotQuarantinedAgainByAReplicaThatSawItHang() {
+  void oneRetryOfAHandlerThatStillHangsCostsOneThread() {
     Stage.play(
         1,
+        stage -> {
+          stage.call("relay", "ann", new Relay.Emit("hub", 1, Flaw.hanging("loop", ALWAYS), 0));
+          stage.await(() -> stage.stalled().contains("did not return"));
+
+          Request retry = Request.of(Request.Op.RETRY, "relay", "hub");
+          assertThat(stage.cluster.ask(stage.leader(0), retry).status()).isEqualTo(200);
+          stage.time.runFor(5000);
+
+          assertThat(Lab.runs("loop")).isEqualTo(2);
+          assertThat(stage.stalled()).contains("did not return");
+        });
+  }
+
+  @Test
+  void aRetriedObjectIsNotQuarantinedAgainByAReplicaThatSawItHang() {
+    // With slow handlers the watchdog is late, so that several replicas see it.
+    Stage.play(
+        new Layout(3, 2, 1, new Settings(Stage.RETENTION, 4 << 10, 8), true),
         stage -> {
           stage.call("relay", "ann", new Relay.Emit("hub", 1, Flaw.hanging("loop", ALWAYS), 0));
           stage.await(() -> stage.stalled().contains("did not return"));

@@ -206,8 +206,8 @@ final class Node {
     ScheduledExecutorService chores =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("skald-chores").daemon(false).factory());
-    chores.scheduleWithFixedDelay(guard.clients()::reload, 1, 1, TimeUnit.SECONDS);
-    chores.scheduleWithFixedDelay(guard.admins()::reload, 1, 1, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(chore(guard.clients()::reload), 1, 1, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(chore(guard.admins()::reload), 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
         () -> {
           if (Duration.between(Instant.now(), certificateEnd).toDays() < 90) {
@@ -249,6 +249,25 @@ final class Node {
   private void stopLoops() {
     reactors.forEach(Reactor::shutdownGracefully);
     reactors.forEach(reactor -> reactor.terminationFuture().awaitUninterruptibly());
+  }
+
+  /** Whichever thread it strikes may leave its work half done, unless that is a handler's turn. */
+  static void haltIfOutOfMemory(Thread thread, Throwable cause) {
+    if (cause instanceof OutOfMemoryError) {
+      halt(cause);
+    }
+    LOG.error("The thread {} failed", thread.getName(), cause);
+  }
+
+  /** An executor would swallow the error, and never run the chore again. */
+  private static Runnable chore(Runnable work) {
+    return () -> {
+      try {
+        work.run();
+      } catch (OutOfMemoryError exhausted) {
+        halt(exhausted);
+      }
+    };
   }
 
   /** After a failure that nobody expected, memory can't be trusted, but the disk can. */

@@ -41,8 +41,8 @@ final class NodeLoop implements Loop {
           }
 
           @Override
-          public void abandonTurn() {
-            worker.abandonTurn();
+          public Runnable abandonTurn() {
+            return worker.abandonTurn();
           }
         });
   }

@@ -56,6 +56,9 @@ public final class Skald implements AutoCloseable {
       }
       NodeConfig config = NodeConfig.load(Path.of(args[0]));
       warnOfLargeHeap(config.memory());
+      if (Thread.getDefaultUncaughtExceptionHandler() == null) {
+        Thread.setDefaultUncaughtExceptionHandler(Node::haltIfOutOfMemory);
+      }
       FileTable.growSoon();
       Skald skald = start(config, app.apply(config));
       Runtime.getRuntime().addShutdownHook(new Thread(skald::close, "skald-stop"));

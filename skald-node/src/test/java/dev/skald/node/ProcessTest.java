@@ -59,7 +59,8 @@ public class ProcessTest {
 
   @Test
   void aPauseDoesNotFoolTheWatchdogAndSigtermLetsTheRequestFinish() throws Exception {
-    var cluster = ClusterSetup.onLoopback(1, TestLoops.freePorts()).write(dir);
+    var cluster =
+        ClusterSetup.onLoopback(1, TestLoops.freePorts()).set("handlerTimeout", "2s").write(dir);
     var node = cluster.nodes().getFirst();
     start(node.config());
     try (HttpClient client = HttpClient.newHttpClient()) {
@@ -92,17 +93,21 @@ public class ProcessTest {
   }
 
   private void start(Path config) throws IOException {
-    process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:TieredStopAtLevel=1",
-                "-cp",
-                System.getProperty("java.class.path"),
-                ProcessTest.class.getName(),
-                config.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(dir.resolve("log").toFile())
-            .start();
+    process = launch(ProcessTest.class, config, dir.resolve("log"), "-Xmx512m");
+  }
+
+  static Process launch(Class<?> main, Path config, Path log, String heap) throws IOException {
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:TieredStopAtLevel=1",
+            heap,
+            "-cp",
+            System.getProperty("java.class.path"),
+            main.getName(),
+            config.toString())
+        .redirectErrorStream(true)
+        .redirectOutput(log.toFile())
+        .start();
   }
 
   private void signal(String name) throws Exception {

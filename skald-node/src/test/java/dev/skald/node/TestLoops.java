@@ -50,7 +50,9 @@ public final class TestLoops implements AutoCloseable {
             }
 
             @Override
-            public void abandonTurn() {}
+            public Runnable abandonTurn() {
+              return () -> {};
+            }
           });
     }
     return this;

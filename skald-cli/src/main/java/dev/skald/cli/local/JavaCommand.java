@@ -42,7 +42,8 @@ final class JavaCommand {
 
   static List<String> provider(String classpath, String mainClass, int port) {
     List<String> command = java();
-    command.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+    command.addAll(
+        List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:+ExitOnOutOfMemoryError"));
     command.addAll(List.of(CLASSPATH, classpath, mainClass, "--port", String.valueOf(port)));
     return command;
   }
@@ -85,7 +86,7 @@ final class JavaCommand {
   private static List<String> java() {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-XX:+ExitOnOutOfMemoryError"));
+    command.add("--enable-native-access=ALL-UNNAMED");
     if (Runtime.version().feature() >= 23) {
       command.add("--sun-misc-unsafe-memory-access=allow");
     }

@@ -20,11 +20,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The one way into the application's code. It contains code that throws, hangs or is slow. */
+/**
+ * The one way into the application's code. It contains code that throws, hangs, is slow or runs out
+ * of memory.
+ */
 public final class UserCode {
   private static final Logger LOG = LoggerFactory.getLogger(UserCode.class);
   private static final String HUNG =
-      "its code did not return; it is not run again until an operator retries it";
+      "its code did not return, or took too much memory; it is not run again until an operator retries it";
   private static final long SLOW_NANOS = 10_000_000;
   private static final long SECOND_NANOS = 1_000_000_000;
 
@@ -44,6 +47,10 @@ public final class UserCode {
   private final Map<Address, Long> restsUntil = new HashMap<>();
   private final Object shardInUse = new Object();
   private volatile boolean closed;
+
+  /** Set if memory ran out while the shard was being read, which may leave an index half built. */
+  private @Nullable OutOfMemoryError brokeShard;
+
   private @Nullable Address running;
   private long lastReturn;
   private long quietUntil;
@@ -68,8 +75,10 @@ public final class UserCode {
     loop.enterUserCode();
     try {
       return code.run();
-    } catch (Refusal | Failure | DamagedException | OutOfMemoryError passedOn) {
+    } catch (Refusal | Failure | DamagedException passedOn) {
       throw passedOn;
+    } catch (OutOfMemoryError exhausted) {
+      counters.add(Counters.Count.HANDLER_FAILURES, 1);
     } catch (Throwable thrown) {
       counters.add(Counters.Count.HANDLER_FAILURES, 1);
       if (began - quietUntil >= 0) {
@@ -79,12 +88,17 @@ public final class UserCode {
       throw new Failure(500, Failure.describe(thrown));
     } finally {
       loop.exitUserCode();
+      requireSoundShard();
       running = null;
       lastReturn = loop.nanos();
       if (lastReturn - began > SLOW_NANOS) {
         noteSlow(owner, lastReturn - began);
       }
     }
+    // Only now is it certain that this thread still has the loop.
+    LOG.error("The application's code ran out of memory for an instance of {}.", owner.type());
+    quarantine(owner);
+    throw new Failure(500, HUNG);
   }
 
   /**
@@ -96,7 +110,12 @@ public final class UserCode {
       if (closed) {
         throw new IllegalStateException("The turn is over: it took too long, and was given up");
       }
-      return use.get();
+      try {
+        return use.get();
+      } catch (OutOfMemoryError exhausted) {
+        brokeShard = exhausted;
+        throw exhausted;
+      }
     }
   }
 
@@ -105,6 +124,13 @@ public final class UserCode {
     closed = true;
     synchronized (shardInUse) {
       running = null;
+      requireSoundShard();
+    }
+  }
+
+  private void requireSoundShard() {
+    if (brokeShard != null) {
+      throw brokeShard;
     }
   }
 
@@ -175,9 +201,13 @@ public final class UserCode {
     troubles.report(owner, Troubles.Kind.HANDLER, "", HUNG, 1, Bytes.EMPTY);
   }
 
+  /** Ends a quarantine in the open batch. The code does not run until {@link #resume}. */
   public void lift(Address owner) {
-    quarantined.remove(owner);
     rows.delete(Key.of(Table.QUARANTINE.key(owner)));
     troubles.clear(owner, Troubles.Kind.HANDLER, "");
+  }
+
+  public void resume(Address owner) {
+    quarantined.remove(owner);
   }
 }

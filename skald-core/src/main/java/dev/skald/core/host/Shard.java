@@ -387,9 +387,9 @@ final class Shard implements Replica.Owner {
 
   /**
    * If the abandoned thread was in this shard, drops the open batch and starts over without the
-   * culprit.
+   * culprit, which it returns.
    */
-  void abandonTurn() {
+  @Nullable Address abandonTurn() {
     Address culprit = leader == null ? null : leader.running();
     if (culprit != null) {
       hung.put(culprit, loop.millis());
@@ -398,6 +398,11 @@ final class Shard implements Replica.Owner {
         openLeader();
       }
     }
+    return culprit;
+  }
+
+  void forgetHang(Address owner) {
+    hung.remove(owner);
   }
 
   @Override

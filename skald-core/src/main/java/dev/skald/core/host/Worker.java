@@ -6,6 +6,7 @@ import dev.skald.core.directory.Directory;
 import dev.skald.core.directory.Order;
 import dev.skald.core.port.Loop;
 import dev.skald.core.relay.Courier;
+import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Gateway;
@@ -17,7 +18,10 @@ import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +32,14 @@ import org.slf4j.LoggerFactory;
 public final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
   private static final int TICKS_PER_SECOND = 1000 / Leaders.TICK_MILLIS;
+  private static final long PARDON_GAP_MILLIS = 600_000;
 
   private final Environment env;
   private final Loop loop;
   private final int index;
   private final Courier courier;
   private final Replicas replicas;
+  private final Map<Address, Long> pardonedAt = new HashMap<>();
 
   /** Only the first loop has it, and the directory's frames come there. */
   private final @Nullable Agent agent;
@@ -175,9 +181,25 @@ public final class Worker {
 
   /**
    * The thread in {@link #work} was abandoned in the application's code, and this is its successor.
+   * Returns what to run on this loop if that code turns out to have been merely slow.
    */
-  public void abandonTurn() {
-    replicas.all().forEach(slot -> slot.with(Shard::abandonTurn));
+  public Runnable abandonTurn() {
+    List<Address> culprits = new ArrayList<>();
+    for (ShardSlot slot : replicas.all()) {
+      slot.with(shard -> Optional.ofNullable(shard.abandonTurn()).ifPresent(culprits::add));
+    }
+    return () -> culprits.forEach(this::pardon);
+  }
+
+  /** Does as an operator would, but not twice running, since each try costs a thread. */
+  private void pardon(Address owner) {
+    long now = loop.millis();
+    pardonedAt.values().removeIf(at -> now - at > PARDON_GAP_MILLIS);
+    if (pardonedAt.putIfAbsent(owner, now) == null) {
+      LOG.warn("The code for an instance of {} returned late, and is tried again.", owner.type());
+      replicas.all().forEach(slot -> slot.with(shard -> shard.forgetHang(owner)));
+      submit(List.of(Request.of(Request.Op.RETRY, owner.type(), owner.key())), answers -> {});
+    }
   }
 
   private void tick() {

@@ -114,7 +114,7 @@ final class Dispatcher implements Calls.Listener {
       }
       retried++;
       switch (trouble.kind()) {
-        case HANDLER -> context.user.lift(address);
+        case HANDLER -> lift(address);
         case SCHEDULE -> objects.retrySchedule(trouble);
         case EVENTS -> objects.retryEvents(trouble);
         case CALL -> calls.retry(trouble);
@@ -122,6 +122,19 @@ final class Dispatcher implements Calls.Listener {
       }
     }
     return Response.ok(new JsonObject().number("retried", retried).toBytes());
+  }
+
+  /**
+   * The code waits for the commit. If it hung again first, the retry's answer would be lost with
+   * its batch, and every repeat of the request would cost another thread.
+   */
+  private void lift(Address address) {
+    context.user.lift(address);
+    context.afterCommit(
+        () -> {
+          context.user.resume(address);
+          retry(address);
+        });
   }
 
   private Response list(

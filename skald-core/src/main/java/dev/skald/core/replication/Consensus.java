@@ -26,6 +26,7 @@ import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.NopRaftStore;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
+import java.lang.ref.SoftReference;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -213,10 +214,19 @@ final class Consensus {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private @Nullable RaftMessage sent;
 
+    /** MicroRaft swallows an OutOfMemoryError, but the JVM clears this before it throws one. */
+    private SoftReference<Object> canary = new SoftReference<>(null);
+
     /** Returns the first message sent. Any others are copies for other peers, or appends. */
     @Nullable RaftMessage run() {
+      if (canary.get() == null) {
+        canary = new SoftReference<>(new Object());
+      }
       while (!tasks.isEmpty()) {
         tasks.remove().run();
+      }
+      if (canary.refersTo(null)) {
+        throw new OutOfMemoryError("The heap ran out while Raft's state was changing");
       }
       RaftMessage first = sent;
       sent = null;

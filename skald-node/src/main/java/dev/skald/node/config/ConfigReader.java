@@ -88,7 +88,7 @@ final class ConfigReader {
         new Memory(
             root.size("memory", Memory.aroundThisHeap().total(), (Memory.LEAST >> 20) + "MiB")),
         root.duration("retention", Settings.DEFAULT.retention(), "1s"),
-        root.duration("handlerTimeout", Duration.ofSeconds(2), "100ms"),
+        root.duration("handlerTimeout", Duration.ofMillis(500), "100ms"),
         root.size("retainedLog", 2L << 30, "1MiB"),
         root.duration("rebuildAfter", Growth.DEFAULT_REBUILD_AFTER, "5s"),
         root.has("shardsPerNode") ? root.number("shardsPerNode", 0, 64) : shards / founders,

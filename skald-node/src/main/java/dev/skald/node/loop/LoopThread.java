@@ -13,6 +13,12 @@ public final class LoopThread extends FastThreadLocalThread {
   /** Counts entries and exits, so it is odd exactly while the application's code has the thread. */
   private final AtomicLong turn = new AtomicLong();
 
+  /** Once abandoned: whether the application's code has returned after all. */
+  volatile boolean returned;
+
+  /** Once abandoned: what its loop should then run. Only that loop uses it. */
+  Runnable pardon = () -> {};
+
   LoopThread(Reactor reactor, Runnable body, String name) {
     super(body, name);
     this.reactor = reactor;
@@ -29,6 +35,7 @@ public final class LoopThread extends FastThreadLocalThread {
     AtomicLong turn = ((LoopThread) currentThread()).turn;
     long entered = turn.get();
     if (entered == ABANDONED || !turn.compareAndSet(entered, entered + 1)) {
+      ((LoopThread) currentThread()).returned = true;
       // Throwing would run the core's catch and finally blocks beside the successor.
       while (true) {
         Thread.interrupted();

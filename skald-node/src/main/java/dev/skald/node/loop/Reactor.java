@@ -41,8 +41,11 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     /** Sends what the round has produced. */
     void flush();
 
-    /** The first call on a thread whose predecessor was abandoned in {@link #work}. */
-    void abandonTurn();
+    /**
+     * The first call on a thread whose predecessor was abandoned in {@link #work}. Returns what to
+     * run if the predecessor turns out to have been merely slow.
+     */
+    Runnable abandonTurn();
   }
 
   /** Tasks that keep adding tasks give way to sockets after this many. */
@@ -138,14 +141,14 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
 
   /** Carries on with a new thread, unless the stuck turn has just ended. */
   boolean replace(LoopThread stuck, long turn) {
-    if (job == null || !stuck.abandon(turn)) {
+    Job current = job;
+    if (current == null || !stuck.abandon(turn)) {
       return false;
     }
     abandoned.incrementAndGet();
     stuck.setName(stuck.getName() + "-abandoned");
-    stuck.interrupt();
     moreWork = true;
-    launch(job, job::abandonTurn);
+    launch(current, () -> stuck.pardon = current.abandonTurn());
     return true;
   }
 

@@ -1,9 +1,11 @@
 package dev.skald.node.loop;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ClassLoadingMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -11,16 +13,30 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a loop a new thread when the application's code keeps the old one too long.
+ * Gives a loop a new thread when the application's code keeps the old one too long, or allocates so
+ * much that the heap is in danger. That lets the quarantine commit before another replica takes
+ * over and runs the same code.
  *
  * <p>A turn is charged only for time that is its own fault. Each look adds one period at most, so a
- * pause of the whole process costs it little. A thread that could run is charged the processor time
- * that it got, so starvation costs it little too.
+ * pause of the whole process costs it little. A thread that could run, or that waits for the store,
+ * is charged the processor time that it got, so starvation and a slow disk cost it little too.
  */
 public final class Watchdog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
 
-  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  /** An abandoned turn that ends within this many more time-outs was slow, and not stuck. */
+  private static final int GRACE_TIMEOUTS = 3;
+
+  /** Code runs this many times slower the first time, while its classes are being loaded. */
+  private static final int COLD_FACTOR = 4;
+
+  /** The classes loaded in one period that show such a first time. */
+  private static final int COLD_CLASSES = 8;
+
+  private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+  private final ClassLoadingMXBean classes = ManagementFactory.getClassLoadingMXBean();
+  private final long mostBytes = Runtime.getRuntime().maxMemory() / 4;
+  private final List<Straggler> stragglers = new ArrayList<>();
   private final Duration timeout;
   private final Duration period;
   private final Thread thread;
@@ -37,6 +53,7 @@ public final class Watchdog implements AutoCloseable {
       while (true) {
         Thread.sleep(period);
         watches.forEach(watch -> watch.loop.guarded(watch::look));
+        stragglers.removeIf(Straggler::settle);
       }
     } catch (InterruptedException closed) {
       LOG.debug("The watchdog has stopped");
@@ -48,11 +65,41 @@ public final class Watchdog implements AutoCloseable {
     thread.interrupt();
   }
 
+  private boolean isGreedy(LoopThread running, long allocatedBefore) {
+    return threads.getThreadAllocatedBytes(running.threadId()) - allocatedBefore > mostBytes;
+  }
+
+  /** An abandoned thread, until it has returned or is given up on. */
+  private final class Straggler {
+    final LoopThread abandoned;
+    final long allocated;
+    long looksLeft = GRACE_TIMEOUTS * timeout.dividedBy(period);
+
+    Straggler(LoopThread abandoned, long allocated) {
+      this.abandoned = abandoned;
+      this.allocated = allocated;
+    }
+
+    /** Returns whether its case is now closed. */
+    boolean settle() {
+      if (isGreedy(abandoned, allocated) || looksLeft-- == 0) {
+        abandoned.interrupt();
+      } else if (abandoned.returned) {
+        abandoned.reactor.execute(() -> abandoned.pardon.run());
+      } else {
+        return false;
+      }
+      return true;
+    }
+  }
+
   private final class Watch {
     final Reactor loop;
     long turn;
     long charged;
     long cpu;
+    long loaded;
+    long allocated;
 
     Watch(Reactor loop) {
       this.loop = loop;
@@ -67,34 +114,46 @@ public final class Watchdog implements AutoCloseable {
         turn = now;
         charged = 0;
         cpu = threads.getThreadCpuTime(running.threadId());
+        loaded = classes.getTotalLoadedClassCount();
+        allocated = threads.getThreadAllocatedBytes(running.threadId());
+      } else if (isGreedy(running, allocated)) {
+        abandon(running, "has allocated over " + (mostBytes >> 20) + " MiB in one turn");
       } else if ((charged += charge(running)) >= timeout.toNanos()) {
-        abandon(running);
+        abandon(running, "has run for over " + timeout.toMillis() + " ms");
       }
     }
 
     private long charge(LoopThread running) {
       long before = cpu;
       cpu = threads.getThreadCpuTime(running.threadId());
-      ThreadInfo info = threads.getThreadInfo(running.threadId());
+      ThreadInfo info = threads.getThreadInfo(running.threadId(), 1);
       boolean computing =
           cpu >= 0
               && info != null
               && info.getThreadState() == Thread.State.RUNNABLE
-              && !info.isInNative();
+              && (!info.isInNative() || readsTheStore(info));
       // The floor catches waits that the JVM reports as running, such as a class-loading deadlock.
       long whole = period.toNanos();
-      return computing ? Math.clamp(cpu - before, whole / 20, whole) : whole;
+      long time = computing ? Math.clamp(cpu - before, whole / 20, whole) : whole;
+      long loadedBefore = loaded;
+      loaded = classes.getTotalLoadedClassCount();
+      return loaded - loadedBefore >= COLD_CLASSES ? time / COLD_FACTOR : time;
     }
 
-    private void abandon(LoopThread running) {
+    private static boolean readsTheStore(ThreadInfo info) {
+      return Arrays.stream(info.getStackTrace())
+          .anyMatch(top -> top.getClassName().startsWith("org.rocksdb."));
+    }
+
+    private void abandon(LoopThread running, String offence) {
       StackTraceElement[] stack = running.getStackTrace();
       if (loop.replace(running, turn)) {
+        stragglers.add(new Straggler(running, allocated));
         LOG.error(
-            "The application's code has held loop {} for over {} ms, so its thread is abandoned and"
-                + " its work is stalled until an operator retries it. If it is spinning, it uses a"
-                + " core until this node restarts. It is at {}",
+            "The application's code on loop {} {}, so its thread is abandoned and its work is"
+                + " stalled. If it is spinning, it uses a core until this node restarts. It is at {}",
             loop.index(),
-            timeout.toMillis(),
+            offence,
             Arrays.stream(stack).limit(40).map(String::valueOf).collect(Collectors.joining(" < ")));
       }
       turn = 0;

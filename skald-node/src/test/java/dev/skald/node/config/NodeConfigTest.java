@@ -51,7 +51,7 @@ class NodeConfigTest {
     assertThat(config.data()).isEqualTo(dir.resolve("data"));
     assertThat(config.http().listen()).isEqualTo(new Endpoint("127.0.0.1", 9020));
     assertThat(config.peer().listen()).isEqualTo(new Endpoint("127.0.0.1", 9021));
-    assertThat(config.handlerTimeout()).isEqualTo(Duration.ofSeconds(2));
+    assertThat(config.handlerTimeout()).isEqualTo(Duration.ofMillis(500));
     assertThat(config.settings().retention()).isEqualTo(Duration.ofMinutes(90));
     assertThat(3L * 12 * config.settings().checkpointBytes()).isBetween(256L << 20, 512L << 20);
     assertThat(config.app()).isEqualTo(Map.of("greeting", "héllo", "limit", "5"));

@@ -31,6 +31,8 @@ class ReactorTest {
   private final Queue<Runnable> handlers = new ConcurrentLinkedQueue<>();
   private final List<String> events = new CopyOnWriteArrayList<>();
 
+  private final AtomicInteger pardons = new AtomicInteger();
+
   @BeforeEach
   void start() {
     loop.start(
@@ -54,8 +56,9 @@ class ReactorTest {
           public void flush() {}
 
           @Override
-          public void abandonTurn() {
+          public Runnable abandonTurn() {
             events.add("abandoned");
+            return pardons::incrementAndGet;
           }
         });
   }
@@ -122,6 +125,7 @@ class ReactorTest {
     eventually(() -> assertThat(interrupted).hasValue(2));
     eventually(() -> assertThat(events).containsExactly("abandoned", "abandoned", "returned"));
     assertThat(loop.abandonedThreads()).isEqualTo(2);
+    assertThat(pardons).hasValue(0);
   }
 
   @Test

@@ -16,7 +16,11 @@ final class SimLoop implements Loop {
   /** What a round costs when the worker asks for another, so that time moves while it spins. */
   private static final long BUSY_MICROS = 50;
 
-  private static final long WATCHDOG_MILLIS = 1000;
+  /** The default time-out and two of the watchdog's looks, which is less than an election takes. */
+  private static final long WATCHDOG_MILLIS = 600;
+
+  /** On a starved machine it takes longer, and another replica meets the same handler. */
+  private static final long SLOW_WATCHDOG_MILLIS = 1000;
 
   private final Cluster cluster;
   private final Node node;
@@ -103,10 +107,11 @@ final class SimLoop implements Loop {
       return current.work();
     } catch (Hang e) {
       hung = true;
-      node.noteStandstill(WATCHDOG_MILLIS);
+      long millis = handlerMicros > 0 ? SLOW_WATCHDOG_MILLIS : WATCHDOG_MILLIS;
+      node.noteStandstill(millis);
       cluster.trace().note(() -> node + " hangs in a handler");
       time.afterMillis(
-          WATCHDOG_MILLIS,
+          millis,
           () -> {
             hung = false;
             if (worker != null) {

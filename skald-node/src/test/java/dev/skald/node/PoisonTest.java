@@ -1,0 +1,205 @@
+package dev.skald.node;
+
+import static dev.skald.node.TestLoops.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Turn;
+import dev.skald.core.json.Json;
+import dev.skald.node.setup.ClusterSetup;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A stored event whose handler misbehaves on whichever of three real processes runs it. */
+@Timeout(300)
+public class PoisonTest {
+  public enum Poison {
+    NONE,
+    HANGS,
+    IS_SLOW_ONCE,
+    IS_ALWAYS_SLOW,
+    ASKS_FOR_TOO_MUCH,
+    FILLS_THE_HEAP
+  }
+
+  public record Taster(int tastes) {
+    private static final AtomicInteger SLOW_RUNS = new AtomicInteger();
+
+    /** Commits the event before anything runs it. */
+    @Exposed
+    public record Serve(Poison poison) implements Event<Taster> {
+      @Override
+      public Taster apply(Taster taster, Turn<Taster> turn) {
+        turn.send(new Taste(poison), poison.name());
+        return taster;
+      }
+    }
+
+    public record Taste(Poison poison) implements Event<Taster> {
+      @Override
+      public Taster apply(Taster taster, Turn<Taster> turn) {
+        System.out.println("tasting " + poison);
+        List<long[]> held = new ArrayList<>();
+        switch (poison) {
+          case NONE -> {}
+          case HANGS -> sleep(Long.MAX_VALUE / 2);
+          case IS_SLOW_ONCE -> sleep(SLOW_RUNS.getAndIncrement() == 0 ? 1_200_000_000 : 0);
+          case IS_ALWAYS_SLOW -> sleep(1_200_000_000);
+          case ASKS_FOR_TOO_MUCH -> held.add(new long[1 << 30]);
+          case FILLS_THE_HEAP -> {
+            while (held.size() < Integer.MAX_VALUE) {
+              held.add(new long[1000]);
+            }
+          }
+        }
+        return new Taster(taster.tastes + 1 + held.size());
+      }
+
+      private static void sleep(long nanos) {
+        for (long end = System.nanoTime() + nanos; end - System.nanoTime() > 0; ) {
+          Thread.interrupted();
+          LockSupport.parkNanos(10_000_000);
+        }
+      }
+    }
+  }
+
+  public static void main(String[] args) {
+    Skald.run(args, config -> App.named("poison").object("taster", new Taster(0)));
+  }
+
+  @TempDir Path dir;
+  private final HttpClient client = HttpClient.newHttpClient();
+  private final List<Process> processes = new ArrayList<>();
+  private List<ClusterSetup.Node> nodes;
+  private String token;
+
+  @BeforeEach
+  void start() throws Exception {
+    var cluster =
+        ClusterSetup.onLoopback(3, TestLoops.freePorts())
+            .shards(1)
+            .set("loops", "1")
+            .set("memory", "768MiB")
+            .write(dir);
+    nodes = cluster.nodes();
+    token = cluster.adminToken();
+    for (var node : nodes) {
+      processes.add(
+          ProcessTest.launch(PoisonTest.class, node.config(), log(processes.size()), "-Xmx256m"));
+    }
+    for (int node = 0; node < 3; node++) {
+      int each = node;
+      eventually(() -> assertThat(send(each, "GET", "/health", "").statusCode()).isEqualTo(200));
+    }
+    serve(Poison.NONE);
+    eventually(() -> assertThat(tastes(Poison.NONE)).isEqualTo(1));
+  }
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    client.close();
+    for (Process process : processes) {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void badHandlersAreQuarantinedWhereTheyFirstRunAndStopNoNode() throws Exception {
+    serve(Poison.IS_SLOW_ONCE);
+    eventually(() -> assertThat(tastes(Poison.IS_SLOW_ONCE)).isEqualTo(1));
+    for (Poison poison : List.of(Poison.HANGS, Poison.ASKS_FOR_TOO_MUCH, Poison.IS_ALWAYS_SLOW)) {
+      serve(poison);
+      eventually(() -> assertThat(quarantined()).contains(poison.name()));
+    }
+    eventually(() -> assertThat(runs(Poison.IS_ALWAYS_SLOW)).isEqualTo(2));
+    Thread.sleep(3000); // Time for a second pardon, which must not come.
+
+    assertThat(quarantined()).containsOnly("HANGS", "ASKS_FOR_TOO_MUCH", "IS_ALWAYS_SLOW");
+    assertThat(runs(Poison.HANGS)).isEqualTo(1);
+    assertThat(runs(Poison.ASKS_FOR_TOO_MUCH)).isEqualTo(1);
+    assertThat(runs(Poison.IS_ALWAYS_SLOW)).isEqualTo(2);
+    assertThat(processes).allMatch(Process::isAlive);
+  }
+
+  @Test
+  void aHandlerThatFillsTheHeapCostsOneNodeAtMost() throws Exception {
+    serve(Poison.FILLS_THE_HEAP);
+    eventually(() -> assertThat(quarantined()).containsOnly("FILLS_THE_HEAP"));
+    serve(Poison.NONE);
+    eventually(() -> assertThat(tastes(Poison.NONE)).isEqualTo(2));
+
+    assertThat(processes).filteredOn(Process::isAlive).hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  private void serve(Poison poison) {
+    String key = "k" + System.nanoTime();
+    String body = "{\"poison\":\"" + poison + "\"}";
+    eventually(() -> ask("POST", "/v1/objects/taster/cook/serve", body, "Idempotency-Key", key));
+  }
+
+  private int tastes(Poison poison) throws Exception {
+    return ask("GET", "/v1/objects/taster/" + poison, "").at("/state/tastes").intValue();
+  }
+
+  private List<String> quarantined() throws Exception {
+    return ask("GET", "/v1/admin/stalled", "")
+        .path("stalled")
+        .valueStream()
+        .filter(row -> row.path("what").asString().equals("handler"))
+        .map(row -> row.path("key").asString())
+        .toList();
+  }
+
+  private long runs(Poison poison) throws IOException {
+    long runs = 0;
+    for (int node = 0; node < 3; node++) {
+      runs += Files.readAllLines(log(node)).stream().filter(("tasting " + poison)::equals).count();
+    }
+    return runs;
+  }
+
+  private JsonNode ask(String method, String path, String body, String... headers)
+      throws Exception {
+    HttpResponse<byte[]> answer =
+        send(processes.get(2).isAlive() ? 2 : 1, method, path, body, headers);
+    assertThat(answer.statusCode()).isEqualTo(200);
+    return Json.tree(answer.body());
+  }
+
+  private HttpResponse<byte[]> send(
+      int node, String method, String path, String body, String... headers)
+      throws InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(nodes.get(node).http().resolve(path))
+            .header("Authorization", "Bearer " + token)
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    try {
+      return client.send(
+          (headers.length == 0 ? request : request.headers(headers)).build(),
+          HttpResponse.BodyHandlers.ofByteArray());
+    } catch (IOException e) {
+      throw new AssertionError("Node " + (node + 1) + " does not answer", e);
+    }
+  }
+
+  private Path log(int node) {
+    return dir.resolve("log" + node);
+  }
+}
