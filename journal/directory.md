@@ -43,9 +43,8 @@ zones. It now looks at a few specimens of each zone first.
 ## Cost against size
 
 The figures are in [the manual](../docs/cluster.md#cost-against-size). Idle cost is flat, except at the directory's leader,
-which gets one report a second from each node. Under load a node's frames stay flat too, but its peers do not: a saga's
-steps go straight to their shards, so every node comes to dial every other. The transport's budget of connections, not
-placement, is what bounds that.
+which gets one report a second from each node. Under load every node once came to dial every other. It now dials its row and
+column of the [grid](relaying.md).
 
 ## Health needs a whole map
 

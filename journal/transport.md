@@ -18,7 +18,8 @@ These were weighed from the wake-up figure, and only the last was built. With it
 and there were 1.3 to 1.8 writes a checkout at 15,000 a second, and 1.1 at 20,000. A write costs about 35 µs at the sender alone,
 three fifths of it in the kernel and an eighth in BoringSSL. So the lever is fewer writes, and not a cheaper cipher.
 
-When nodes times loops passes 1,024, loops share connections, down to one for each peer. Unused ones close after a minute.
+Unused connections close after a minute. Loops once shared them beyond 1,024, which sent replication across threads; the
+[grid](relaying.md) bounds their number instead.
 
 The listener must know a connection's loop before TLS has state tied to one. So the dialer first sends eight plain bytes: a magic
 word, the version of the frames, and its loop. Someone on the path could alter them, which can misplace or break a connection but

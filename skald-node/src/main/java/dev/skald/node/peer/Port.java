@@ -47,13 +47,8 @@ public final class Port {
     }
     if (node == transport.config.node()) {
       handOff(transport.sink.loopFor(frame)).add(node, frame);
-      return;
-    }
-    int carrier = transport.carrier(loop.index(), node);
-    if (carrier == loop.index()) {
-      enqueue(node, frame);
     } else {
-      handOff(carrier).add(~node, frame);
+      enqueue(node, frame);
     }
   }
 
@@ -116,7 +111,7 @@ public final class Port {
     List.copyOf(inbound).forEach(Inbound::tick);
   }
 
-  /** A round's frames for one loop: from a node, or (as its complement) on their way to one. */
+  /** A round's frames for one loop, with their senders. */
   private static final class HandOff implements Runnable {
     private final Port target;
     private final List<byte[]> frames = new ArrayList<>();
@@ -149,11 +144,7 @@ public final class Port {
     public void run() {
       target.backlog.addAndGet(-bytes);
       for (int i = 0; i < frames.size(); i++) {
-        if (nodes[i] >= 0) {
-          target.transport.sink.receive(target.loop.index(), nodes[i], frames.get(i));
-        } else {
-          target.enqueue(~nodes[i], frames.get(i));
-        }
+        target.transport.sink.receive(target.loop.index(), nodes[i], frames.get(i));
       }
     }
   }

@@ -29,9 +29,6 @@ public final class Transport {
 
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
-  /** Beyond this many outgoing connections, loops share them. */
-  private static final int CONNECTION_BUDGET = 1024;
-
   final NodeConfig config;
   final Tls.Peers tls;
   final FrameSink sink;
@@ -40,26 +37,14 @@ public final class Transport {
       new Counters(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
 
   private final Atlas atlas;
-  private final int lanes;
   private final Map<Integer, Long> lastWarning = new ConcurrentHashMap<>();
 
   public Transport(
       NodeConfig config, Atlas atlas, Tls.Peers tls, List<Reactor> loops, FrameSink sink) {
-    this(config, atlas, tls, loops, sink, CONNECTION_BUDGET);
-  }
-
-  Transport(
-      NodeConfig config,
-      Atlas atlas,
-      Tls.Peers tls,
-      List<Reactor> loops,
-      FrameSink sink,
-      int budget) {
     this.config = config;
     this.atlas = atlas;
     this.tls = tls;
     this.sink = sink;
-    lanes = Math.clamp(budget / config.nodes().size(), 1, loops.size());
     ports = loops.stream().map(loop -> new Port(this, loop, loops.size())).toList();
   }
 
@@ -75,11 +60,6 @@ public final class Transport {
   public void listen() throws IOException {
     Doorway doorway = new Doorway(this);
     Sockets.listen(ports.getFirst().loop, config.peer().listen().resolve(), doorway::accept);
-  }
-
-  /** The loop whose connection carries this loop's frames to a peer. */
-  int carrier(int loop, int peer) {
-    return lanes == ports.size() ? loop : (peer + loop % lanes) % ports.size();
   }
 
   /** Whether it has an address for the node. The directory's news of a new one takes a moment. */

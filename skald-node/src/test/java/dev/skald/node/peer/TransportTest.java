@@ -64,12 +64,10 @@ class TransportTest {
     assertThat(OpenSsl.versionString()).contains("BoringSSL");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1024, 1})
-  void framesReachTheirLoopWithTheirSenderWhetherOrNotLoopsShareConnections(int budget)
-      throws Exception {
-    Peer a = start(config("ours", 0, text -> text), budget);
-    Peer b = start(config("ours", 1, text -> text), budget);
+  @Test
+  void framesReachTheirLoopWithTheirSenderOnOneConnectionForEachLoop() throws Exception {
+    Peer a = start(config("ours", 0, text -> text));
+    Peer b = start(config("ours", 1, text -> text));
     for (int loop = 0; loop < 2; loop++) {
       int first = loop * 1000;
       a.send(loop, 1, IntStream.range(first, first + 1000).mapToObj(i -> frame(i, 20)).toList());
@@ -82,7 +80,7 @@ class TransportTest {
     assertThat(a.transport.counters().writes().sum()).isLessThanOrEqualTo(2);
     for (Port port : b.transport.ports) {
       int connections = port.loop.submit(() -> port.inbound.size()).get();
-      assertThat(connections).isEqualTo(budget > 1 || port.loop.index() == 1 ? 1 : 0);
+      assertThat(connections).isEqualTo(1);
     }
   }
 
@@ -171,7 +169,7 @@ class TransportTest {
   void aNodeOfAnotherClusterIsNeitherHeardNorSpokenTo() throws Exception {
     ClusterSetup.onLoopback(3, base).write(dir.resolve("theirs"));
     Peer ours = start(1);
-    Peer theirs = start(config("theirs", 0, text -> text), 1024);
+    Peer theirs = start(config("theirs", 0, text -> text));
     theirs.send(0, 1, List.of(frame(1, 4)));
     ours.send(0, 0, List.of(frame(1, 4)));
 
@@ -272,15 +270,15 @@ class TransportTest {
   }
 
   private Peer startBehind(Relay relay) throws IOException {
-    return start(config("ours", 0, t -> t.replace(":" + (base + 21), ":" + relay.port())), 1024);
+    return start(config("ours", 0, t -> t.replace(":" + (base + 21), ":" + relay.port())));
   }
 
   private Peer start(int node) throws IOException {
-    return start(config("ours", node, text -> text), 1024);
+    return start(config("ours", node, text -> text));
   }
 
-  private Peer start(NodeConfig config, int budget) throws IOException {
-    Peer peer = new Peer(config, budget);
+  private Peer start(NodeConfig config) throws IOException {
+    Peer peer = new Peer(config);
     peers.add(peer);
     peer.loops.start(loop -> peer.transport.port(loop).flush());
     peer.transport.listen();
@@ -297,9 +295,9 @@ class TransportTest {
     final Atlas atlas;
     final Transport transport;
 
-    Peer(NodeConfig config, int budget) {
+    Peer(NodeConfig config) {
       atlas = config.atlas();
-      transport = new Transport(config, atlas, Tls.peers(config), loops.all, this, budget);
+      transport = new Transport(config, atlas, Tls.peers(config), loops.all, this);
     }
 
     void send(int loop, int node, List<byte[]> frames) {
