@@ -16,19 +16,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster that runs Tidewell and the lab, with its services and a client. */
 record World(Cluster cluster, Client client, Provider provider, Post post) {
+  /** A service may get this many calls a second for each that may be in flight. */
+  static final int RATE_PER_CALL = 10;
+
   private static final long RECOVERY_MILLIS = 60_000;
 
   /**
    * Returns once every node is healthy.
    *
-   * @param callLimit the most calls in flight to each service, or 0; ten times that may go a second
+   * @param callLimit the most calls in flight to each service, or 0
    */
   static World start(Layout layout, long seed, int callLimit, @Nullable Consumer<String> reader) {
     Post post = new Post();
     App app =
         Lab.addTo(
-            Tidewell.app(Provider.ADDRESS, 10 * callLimit, callLimit),
-            Service.of("post", Post.class, post).withLimits(10 * callLimit, callLimit));
+            Tidewell.app(Provider.ADDRESS, RATE_PER_CALL * callLimit, callLimit),
+            Service.of("post", Post.class, post).withLimits(RATE_PER_CALL * callLimit, callLimit));
     Cluster cluster = new Cluster(app, layout, seed, reader);
     Lab.open(cluster.time());
     LogWatch.watch(cluster);
