@@ -1,7 +1,7 @@
 package dev.skald.simulation;
 
-import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.host.ShardStatus;
+import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.state.Table;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
@@ -206,12 +206,15 @@ final class Run {
   }
 
   /**
-   * A limit on calls makes a backlog take time. A slice is free if calls were answered throughout at
-   * half of the narrowest shard's share of that limit, or better.
+   * A limit on calls makes a backlog take time. A slice is free if calls were answered throughout
+   * at half of the narrowest shard's share of that limit, or better.
    */
   private boolean keptPace(long answered) {
     double share =
-        world.cluster().topology().shards().stream().mapToDouble(ShardSpec::share).min().orElseThrow();
+        world.cluster().topology().shards().stream()
+            .mapToDouble(ShardSpec::share)
+            .min()
+            .orElseThrow();
     double allowed = World.RATE_PER_CALL * recipe.callLimit() * share * BUSY_SLICE_SECONDS;
     return allowed > 0 && answered >= allowed / 2;
   }
@@ -221,7 +224,9 @@ final class Run {
     return world.cluster().nodes().stream()
         .flatMap(node -> world.cluster().status(node).stream())
         .map(ShardStatus::counters)
-        .mapToLong(counts -> counts.getOrDefault("attempts", 0L) - counts.getOrDefault("failedAttempts", 0L))
+        .mapToLong(
+            counts ->
+                counts.getOrDefault("attempts", 0L) - counts.getOrDefault("failedAttempts", 0L))
         .sum();
   }
 }

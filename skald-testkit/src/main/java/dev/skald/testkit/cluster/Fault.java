@@ -47,7 +47,9 @@ public enum Fault {
   /** A node is drained, removed, or put back to work. */
   DRAIN,
   /** A replica is ordered to another node, for no good reason. */
-  MOVE;
+  MOVE,
+  /** In a move, two of the next group get only small frames, and the third then loses its disk. */
+  LOPSIDED_MOVE;
 
   /** Whether it can change which nodes hold a shard. */
   public boolean reshapes() {

@@ -3,6 +3,7 @@ package dev.skald.testkit.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.directory.Directory;
+import dev.skald.core.directory.Order;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.testkit.storage.SimStorage;
@@ -37,6 +38,7 @@ public final class Nemesis {
   private final long meanGapMillis;
   private final Map<Fault, Integer> injected = new EnumMap<>(Fault.class);
   private final List<Runnable> repairs = new ArrayList<>();
+  private final List<LopsidedMove> lopsided = new ArrayList<>();
   private final Set<Node> badDisks = new LinkedHashSet<>();
   private final Map<Node, SimStorage.Image> copies = new HashMap<>();
 
@@ -120,6 +122,17 @@ public final class Nemesis {
   /** A shard is most exposed in the milliseconds after it changes. */
   private void ambush(ShardSpec shard) {
     int ownRound = round;
+    for (LopsidedMove move : lopsided) {
+      if (move.isAnnouncedBy(shard)) {
+        time.afterMicros(
+            random.nextLong(250L << random.nextInt(7)),
+            () -> {
+              if (round == ownRound) {
+                spoilDisk(cluster.node(move.holder()), "is emptied", SimStorage::wipe);
+              }
+            });
+      }
+    }
     if (random.nextInt(3) == 0) {
       Node member = cluster.node(shard.nodes().get(random.nextInt(shard.nodes().size())));
       time.afterMicros(random.nextLong(250L << random.nextInt(7)), () -> strike(ownRound, member));
@@ -176,6 +189,7 @@ public final class Nemesis {
         yield true;
       }
       case MOVE -> move();
+      case LOPSIDED_MOVE -> moveLopsidedly();
       case SPLIT -> split();
     };
   }
@@ -219,7 +233,7 @@ public final class Nemesis {
 
   /** A move is over in some tens of milliseconds, so the next fault is aimed at that time. */
   private boolean move() {
-    if (!reshaper.misdirect()) {
+    if (reshaper.misdirect().isEmpty()) {
       grow();
       return false;
     }
@@ -228,6 +242,22 @@ public final class Nemesis {
       time.afterMicros(random.nextLong(250_000), () -> strike(ownRound));
     }
     return true;
+  }
+
+  private boolean moveLopsidedly() {
+    Order order = reshaper.misdirect().orElse(null);
+    if (order == null) {
+      return false;
+    }
+    LopsidedMove move = new LopsidedMove(cluster.topology().shardOf(order.shard()), order, random);
+    Network.Trap trap = network.trap(move::loses);
+    lopsided.add(move);
+    omen.run();
+    return forAWhile(
+        () -> {
+          trap.open();
+          lopsided.remove(move);
+        });
   }
 
   private boolean spoilNetwork() {

@@ -52,22 +52,23 @@ public final class Reshaper {
   }
 
   /**
-   * Orders a shard to some other place, as a deposed or confused directory might. Returns false if
+   * Orders a shard to some other place, as a deposed or confused directory might. Gives nothing if
    * no node is outside it.
    */
-  boolean misdirect() {
+  Optional<Order> misdirect() {
     List<ShardSpec> shards = cluster.topology().shards();
     ShardSpec shard = shards.get(random.nextInt(shards.size()));
     List<Node> outside =
         cluster.nodes().stream().filter(node -> !shard.nodes().contains(node.index())).toList();
     if (outside.isEmpty()) {
-      return false;
+      return Optional.empty();
     }
     List<Integer> nodes = new ArrayList<>(shard.nodes());
     nodes.set(random.nextInt(nodes.size()), outside.get(random.nextInt(outside.size())).index());
     Collections.shuffle(nodes, random);
-    give(shard, new Order(shard.id(), shard.epoch(), nodes));
-    return true;
+    Order order = new Order(shard.id(), shard.epoch(), nodes);
+    give(shard, order);
+    return Optional.of(order);
   }
 
   /** Orders a shard to split. Its leader declines if it is not ready. */
