@@ -8,6 +8,7 @@ import dev.skald.cli.local.NodeCommand;
 import dev.skald.cli.local.Release;
 import dev.skald.cli.local.RemoveNodeCommand;
 import dev.skald.cli.local.RenewCommand;
+import dev.skald.cli.local.RestartCommand;
 import dev.skald.cli.local.UpCommand;
 import dev.skald.cli.local.UpgradeCommand;
 import dev.skald.cli.ops.Ops;
@@ -42,6 +43,7 @@ public final class Main {
             .addSubcommand(new NodeCommand(example))
             .addSubcommand(new AddNodeCommand())
             .addSubcommand(new RemoveNodeCommand())
+            .addSubcommand(new RestartCommand())
             .addSubcommand(new UpgradeCommand())
             .addSubcommand(new RenewCommand());
     Ops.COMMANDS.forEach(root::addSubcommand);

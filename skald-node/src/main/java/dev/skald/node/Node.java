@@ -47,6 +47,10 @@ final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final int EXIT_BROKEN = 70;
   private static final Duration HAND_OVER = Duration.ofSeconds(3);
+
+  /** How long it serves after it has begun to fail its health check, so that clients can leave. */
+  private static final Duration NOTICE = Duration.ofSeconds(1);
+
   private static final Duration DRAIN = Duration.ofSeconds(2);
 
   final NodeConfig config;
@@ -236,10 +240,12 @@ final class Node {
   private void retire() {
     stopping = true;
     if (!alone(config)) {
+      long noticeEnd = System.nanoTime() + NOTICE.toNanos();
       host.retire();
       if (!await(HAND_OVER, () -> host.leading() == 0)) {
         LOG.warn("Stopping as the leader of {} shard(s) that no peer took", host.leading());
       }
+      await(NOTICE, () -> System.nanoTime() - noticeEnd >= 0);
     }
     server.drain();
     await(DRAIN, () -> server.openRequests() == 0);

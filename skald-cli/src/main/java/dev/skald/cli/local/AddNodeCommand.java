@@ -42,6 +42,9 @@ public final class AddNodeCommand extends FolderCommand {
   @Option(names = "--zone", paramLabel = "NAME", description = "Likewise. Default: none.")
   private @Nullable String zone;
 
+  @Option(names = "--no-start", description = "Only write their folders, for you to start.")
+  private boolean noStart;
+
   @Mixin private Patience patience = new Patience();
 
   @Override
@@ -66,7 +69,7 @@ public final class AddNodeCommand extends FolderCommand {
       }
       if (cluster.separateHosts()) {
         say("Copy each new folder and lib to its machine, and start the node there.");
-      } else {
+      } else if (!noStart) {
         local.start(added, patience.timeout());
       }
       say("Follow the rebalancing with: skald nodes --dir " + dir);

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import tools.jackson.databind.JsonNode;
 
 /** Asks a running cluster's directory, through any of its nodes. */
 final class DirectoryClient implements AutoCloseable {
@@ -43,9 +44,18 @@ final class DirectoryClient implements AutoCloseable {
     return ask(HttpCall.of("POST", "v1", "admin", "nodes", name, "remove"));
   }
 
+  /** What each node says of itself. */
+  List<JsonNode> views() throws IOException {
+    return List.copyOf(send(HttpCall.of("GET", "v1", "admin", "cluster")).path("nodes").values());
+  }
+
   private Overview ask(HttpCall call) throws IOException {
+    return Json.mapper().treeToValue(send(call), Overview.class);
+  }
+
+  private JsonNode send(HttpCall call) throws IOException {
     try {
-      return Json.mapper().treeToValue(transport.send(call).join(), Overview.class);
+      return transport.send(call).join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof SkaldException failure) {
         String advice = failure.outcomeUnknown() ? " (is the cluster up? Run this again)" : "";

@@ -70,11 +70,6 @@ final class LocalCluster implements AutoCloseable {
     await(programs, started, timeout);
   }
 
-  void awaitReady(List<? extends Program> programs, Duration timeout)
-      throws IOException, InterruptedException {
-    await(programs, Map.of(), timeout);
-  }
-
   private void await(
       List<? extends Program> programs, Map<Program, Process> started, Duration timeout)
       throws IOException, InterruptedException {

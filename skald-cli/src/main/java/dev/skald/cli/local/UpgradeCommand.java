@@ -45,7 +45,7 @@ public final class UpgradeCommand extends FolderCommand {
   /** Takes one node away only while all others serve, so that every shard keeps its quorum. */
   private void replace(LocalCluster local, ClusterFile.Node old, ClusterFile.Node next)
       throws IOException, InterruptedException {
-    local.awaitReady(local.file().nodes(), patience.timeout());
+    new Steadiness(local.file(), patience.timeout()).await();
     local.stop(List.of(old));
     try {
       local.start(List.of(next), patience.timeout());

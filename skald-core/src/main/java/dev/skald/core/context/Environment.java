@@ -16,6 +16,7 @@ public record Environment(
     Settings settings,
     Growth growth,
     Leaders leaders,
+    Readiness readiness,
     Observer observer) {
 
   /** The latest known. A later call may give another. */

@@ -2,6 +2,7 @@ package dev.skald.core.host;
 
 import dev.skald.api.App;
 import dev.skald.core.context.Environment;
+import dev.skald.core.context.Readiness;
 import dev.skald.core.directory.Agent;
 import dev.skald.core.directory.Order;
 import dev.skald.core.model.Catalog;
@@ -49,7 +50,14 @@ public final class Host {
       Observer observer) {
     env =
         new Environment(
-            node, atlas, new Catalog(app), settings, growth, new Leaders(atlas), observer);
+            node,
+            atlas,
+            new Catalog(app),
+            settings,
+            growth,
+            new Leaders(atlas),
+            new Readiness(),
+            observer);
     MapKeeper map =
         new MapKeeper(
             atlas,
@@ -119,6 +127,7 @@ public final class Host {
 
   /** A connection to {@code node} broke or was refused. */
   public void suspect(int node) {
+    env.leaders().suspect(node);
     onEachLoop(worker -> worker.suspect(node));
   }
 

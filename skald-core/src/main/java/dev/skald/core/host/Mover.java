@@ -74,7 +74,7 @@ final class Mover {
       if (mayChange) {
         target = null;
         Placement.put(context.rows, moved);
-        context.afterCommit(() -> context.env.atlas().learn(moved));
+        context.afterCommit(() -> succession.publish(moved));
       }
       return;
     }

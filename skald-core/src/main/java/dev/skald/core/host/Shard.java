@@ -40,9 +40,6 @@ final class Shard implements Replica.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
   private static final int NO_TERM = -1;
 
-  /** The preferred leader gets its shard back once it has been fit for this long. */
-  private static final long REBALANCE_MILLIS = 2000;
-
   /** Code that no other leader has found to hang in this time is given another chance here. */
   private static final long HUNG_MEMORY_MILLIS = 60_000;
 
@@ -53,6 +50,7 @@ final class Shard implements Replica.Owner {
   private final Counters counters;
   private final Birth.Nursery nursery;
   private final Consumer<DamagedException> onDamage;
+  private final Preference preference;
   private ShardSpec spec;
   private ShardClock clock;
   private Replica replica;
@@ -69,7 +67,6 @@ final class Shard implements Replica.Owner {
   private boolean proposing;
   private long proposedAt;
   private int successor = Replica.NOBODY;
-  private long preferredUnfitAt;
 
   /** Whose code hung here and when, until any leader has committed its quarantine. */
   private final Map<Address, Long> hung = new LinkedHashMap<>();
@@ -94,6 +91,7 @@ final class Shard implements Replica.Owner {
     this.store = store;
     this.counters = counters;
     this.nursery = nursery;
+    preference = new Preference(env, loop);
     clock = new ShardClock(loop, spec, env.node());
     state = new CommittedState(store);
     checkpointer = newCheckpointer(state);
@@ -200,17 +198,18 @@ final class Shard implements Replica.Owner {
             // The gateway has not heard of a split.
             loop.send(node, env.atlas().about(spec.id()).toFrame());
           }
-          caller.notLeader(loop, replica.leader(), trouble());
+          caller.notLeader(loop, replica.referral(), trouble());
         }
       }
       case PARCEL -> {
         if (leader != null) {
           leader.receiveParcel(node, frame);
         } else {
-          loop.send(node, Frames.redirect(frame.i32(), spec.id(), replica.leader()));
+          loop.send(node, Frames.redirect(frame.i32(), spec.id(), replica.referral()));
         }
       }
       case ROLL_CALL, PRESENT -> succession.receive(node, kind, frame);
+      case CLAIM -> preference.claimedBy(node);
       case SPLIT_NOTICE -> checkpointer.hurry();
       case RECEIPT -> {
         if (leader != null) {
@@ -346,7 +345,6 @@ final class Shard implements Replica.Owner {
   public void leading(int term) {
     stopLeading(env.node());
     leadingTerm = term;
-    preferredUnfitAt = loop.millis();
     reportingDamage(this::openLeader);
   }
 
@@ -363,6 +361,7 @@ final class Shard implements Replica.Owner {
   @Override
   public void leaderChanged(int term, int node) {
     this.term = term;
+    preference.leaderChanged();
     env.leaders().observe(spec.id(), node);
     if (term != leadingTerm || node != env.node()) {
       stopLeading(node);
@@ -423,6 +422,11 @@ final class Shard implements Replica.Owner {
   }
 
   @Override
+  public boolean mayFetch() {
+    return env.readiness().mayFetch(spec.id(), loop.millis());
+  }
+
+  @Override
   public void restored() {
     LOG.info("Shard {} was rebuilt from a peer's snapshot.", spec.id());
     endBirth();
@@ -443,6 +447,12 @@ final class Shard implements Replica.Owner {
     }
     checkpointer.tick();
     succession.tick();
+    if (replica.fetching()) {
+      env.readiness().mayFetch(spec.id(), loop.millis());
+    }
+    if (!retiring && trouble().isEmpty()) {
+      preference.tick(spec, replica);
+    }
     if (!hung.isEmpty()) {
       hung.values().removeIf(since -> loop.millis() - since > HUNG_MEMORY_MILLIS);
     }
@@ -467,11 +477,7 @@ final class Shard implements Replica.Owner {
           .findFirst()
           .orElse(Replica.NOBODY);
     }
-    int preferred = spec.nodes().getFirst();
-    if (preferred == env.node() || !replica.canHandOverTo(preferred)) {
-      preferredUnfitAt = loop.millis();
-    }
-    return loop.millis() - preferredUnfitAt > REBALANCE_MILLIS ? preferred : Replica.NOBODY;
+    return preference.successor(spec, replica);
   }
 
   boolean healthy() {

@@ -195,6 +195,11 @@ final class Succession {
 
   private void announce(ShardSpec moved) {
     announced = true;
+    publish(moved);
+  }
+
+  /** Tells the shard's nodes and the directory of a committed change. */
+  void publish(ShardSpec moved) {
     env.atlas().learn(moved);
     byte[] news = env.atlas().about(group.id()).toFrame();
     Stream.of(moved.nodes(), group.nodes(), List.of(env.leaders().of(Directory.SHARD)))

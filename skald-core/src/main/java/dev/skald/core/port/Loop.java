@@ -7,10 +7,10 @@ import java.util.random.RandomGenerator;
 
 /** One event loop. Only {@link #execute} may be called from another thread. */
 public interface Loop {
-  /** Monotonic time, from any origin. */
+  /** Monotonic time, from an origin that only the loops of one process share. */
   long nanos();
 
-  /** Monotonic time, from any origin. */
+  /** Monotonic time, from an origin that only the loops of one process share. */
   default long millis() {
     return Math.floorDiv(nanos(), 1_000_000);
   }

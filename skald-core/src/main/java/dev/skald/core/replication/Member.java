@@ -25,6 +25,9 @@ final class Member {
   /** The most entries that a leader may have proposed and not yet committed. */
   private static final int MAX_UNCOMMITTED = 1024;
 
+  /** A follower that lacks more committed entries than this is catching up. */
+  private static final int FAR_BEHIND = 64;
+
   private final Seat seat;
   private final RestartGuard guard;
   private final Tail tail;
@@ -36,6 +39,9 @@ final class Member {
   /** An index known to be committed, which is written along with entries. */
   private long knownCommitted;
 
+  private long leadersCommitted;
+  private long leaderHeardAt;
+  private boolean leaderSuspected;
   private int resignedTerm;
   private boolean refusedEntries;
   private boolean frozen;
@@ -47,6 +53,7 @@ final class Member {
     tail = new Tail(start.applied());
     start.rest().forEach(entry -> tail.put(entry.index(), entry.term(), entry.payload()));
     knownCommitted = start.applied().index();
+    leaderHeardAt = seat.now() - Timing.SUCCESSION;
     gate = new SyncGate(seat);
     timer = new ElectionTimer(seat, wake);
     int term = Math.max(guard.floor(), tail.last().term());
@@ -63,6 +70,18 @@ final class Member {
 
   int leader() {
     return consensus.leader();
+  }
+
+  /** See {@link Replica#referral}. */
+  int referral() {
+    long silence = seat.now() - leaderHeardAt;
+    boolean inDoubt =
+        leader() == Replica.NOBODY || leaderSuspected || silence > Timing.MISSED_BEATS;
+    return inDoubt && silence < Timing.SUCCESSION ? seat.node : leader();
+  }
+
+  boolean behind() {
+    return leadersCommitted - tail.last().index() > FAR_BEHIND;
   }
 
   Tail tail() {
@@ -163,6 +182,7 @@ final class Member {
   /** Stands soon, unless {@code peer} is not the leader or its next heartbeat arrives. */
   void suspect(int peer) {
     if (peer == leader() && peer != seat.node) {
+      leaderSuspected = true;
       consensus.doubtLeader();
       timer.hurry(Timing.TICK + Timing.TICK / 10);
     }
@@ -176,6 +196,9 @@ final class Member {
     if (request.term() == resignedTerm) {
       return;
     }
+    leadersCommitted = request.committed();
+    leaderHeardAt = seat.now();
+    leaderSuspected = false;
     boolean full = backlogged || frozen || seat.log.trouble() != null;
     refusedEntries = full;
     Append taken = full ? withoutEntries(request) : request;

@@ -159,6 +159,21 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public int referral() {
+    return member == null ? NOBODY : member.referral();
+  }
+
+  @Override
+  public boolean behind() {
+    return member == null || !caughtUp() || member.behind();
+  }
+
+  @Override
+  public boolean fetching() {
+    return installing() || (incoming != null && incoming.flowing());
+  }
+
+  @Override
   public boolean caughtUp() {
     return guard.caughtUp();
   }
@@ -376,8 +391,10 @@ public final class RaftReplica implements Replica {
       }
       incoming.abandon();
     }
-    incoming = new SnapshotReceiver(seat, from, offer, this::install);
-    incoming.advance();
+    if (owner.mayFetch()) {
+      incoming = new SnapshotReceiver(seat, from, offer, this::install);
+      incoming.advance();
+    }
   }
 
   private void install() {

@@ -28,6 +28,9 @@ public interface Replica {
     /** Whether to take no more entries for now, because applied ones are not yet checkpointed. */
     boolean backlogged();
 
+    /** Whether to begin fetching a snapshot now. If not, it is offered again. */
+    boolean mayFetch();
+
     /** A peer's snapshot has replaced the store. Applying goes on from the store's position. */
     void restored();
 
@@ -92,6 +95,18 @@ public interface Replica {
   void flush();
 
   int leader();
+
+  /**
+   * Where to send a sender that wanted the leader. While it seems that one is about to be elected,
+   * that is this node, so that the sender does not go off to wait on the dead one.
+   */
+  int referral();
+
+  /** Whether it lacks more of its leader's log than is usually on the way. */
+  boolean behind();
+
+  /** Whether a snapshot is arriving, or being installed. */
+  boolean fetching();
 
   /** Whether this replica has synced all that it may have acknowledged before it started. */
   boolean caughtUp();

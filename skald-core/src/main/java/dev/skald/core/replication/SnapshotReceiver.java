@@ -62,6 +62,11 @@ final class SnapshotReceiver {
     return pulling;
   }
 
+  /** Whether it is pulling, and has not stalled. */
+  boolean flowing() {
+    return pulling && seat.now() - progressAt < Timing.LEADER_TIMEOUT;
+  }
+
   long percent() {
     return 100 * received / Math.max(1, offer.parts().stream().mapToLong(Store.Part::size).sum());
   }

@@ -11,6 +11,12 @@ final class Timing {
   /** How long after hearing a leader a follower refuses to help replace it. */
   static final long LOYALTY = 700;
 
+  /** The silence after which a follower stops sending others to its leader. */
+  static final long MISSED_BEATS = 250;
+
+  /** How long after last hearing a leader a follower expects to know the next. */
+  static final long SUCCESSION = 1500;
+
   /** How long a hand-over may take before the leader simply steps down. */
   static final long HAND_OVER = 300;
 

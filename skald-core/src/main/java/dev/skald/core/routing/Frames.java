@@ -42,6 +42,8 @@ public final class Frames {
     ROLL_CALL,
     /** The answer. */
     PRESENT,
+    /** A shard's preferred leader is ready to lead it. */
+    CLAIM,
     /** Frames of the relayed kinds, for a loop to take or to pass on. */
     BUNDLE,
     /** The answer to a bundle that asked for one, for the loop that asked. */
@@ -51,7 +53,7 @@ public final class Frames {
     public boolean relayed() {
       return switch (this) {
         case REPLICATION, INVITATION, HELLO, BULLETIN, SPLIT_NOTICE, BUNDLE, PONG -> false;
-        case ROLL_CALL, PRESENT -> false;
+        case ROLL_CALL, PRESENT, CLAIM -> false;
         default -> true;
       };
     }

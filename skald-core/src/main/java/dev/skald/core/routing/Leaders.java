@@ -60,6 +60,11 @@ public final class Leaders {
     }
   }
 
+  /** The connection to {@code node} broke, so try another replica of each shard sent there. */
+  public synchronized void suspect(int node) {
+    atlas.topology().shardsOn(node).forEach(shard -> doubt(shard.id(), node, NOBODY));
+  }
+
   private void believe(int shard, int leader, boolean certain) {
     if (of(shard) != leader) {
       changes.incrementAndGet();

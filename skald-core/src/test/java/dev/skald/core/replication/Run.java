@@ -122,6 +122,11 @@ final class Run implements Loop, Replica.Owner {
   }
 
   @Override
+  public boolean mayFetch() {
+    return true;
+  }
+
+  @Override
   public void restored() {
     Group.check(store.position().index() > applied.index(), "a snapshot only moves forward");
     restores++;

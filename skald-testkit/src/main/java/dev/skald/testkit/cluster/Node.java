@@ -101,8 +101,9 @@ public final class Node {
     Layout layout = cluster.layout();
     Storage storage = disk.start(layout.nodes() == 1);
     loops = new ArrayList<>();
+    long originNanos = random.nextLong(-1L << 60, 1L << 60);
     for (int i = 0; i < layout.loops(); i++) {
-      loops.add(new SimLoop(cluster, this, random.split()));
+      loops.add(new SimLoop(cluster, this, originNanos, random.split()));
     }
     host =
         new Host(

@@ -40,12 +40,12 @@ final class SimLoop implements Loop {
   private boolean hung;
   private boolean inUserCode;
 
-  SimLoop(Cluster cluster, Node node, RandomGenerator random) {
+  SimLoop(Cluster cluster, Node node, long originNanos, RandomGenerator random) {
     this.cluster = cluster;
     this.node = node;
     this.time = cluster.time();
     this.random = random;
-    originNanos = random.nextLong(-1L << 60, 1L << 60);
+    this.originNanos = originNanos;
     // Some loops take each event alone, and others find several waiting when they wake.
     wakeMicros = random.nextBoolean() ? 0 : random.nextInt(400);
     handlerMicros = cluster.layout().slowHandlers() ? 2 << random.nextInt(8, 14) : 0;

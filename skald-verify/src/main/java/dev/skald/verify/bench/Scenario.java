@@ -1,6 +1,7 @@
 package dev.skald.verify.bench;
 
 import dev.skald.verify.audit.Findings;
+import dev.skald.verify.cluster.ClusterSpec;
 import dev.skald.verify.figures.Plot;
 import dev.skald.verify.figures.Scorecard;
 import dev.skald.verify.figures.Series;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -48,7 +50,7 @@ public abstract class Scenario extends Checking {
       names = "--cpus",
       split = ":",
       paramLabel = "LIST",
-      description = "Pins each node, as in 0-3:4-7:8-11.")
+      description = "Pins each node, as in 0-3:4-7:8-11. More lists make more nodes.")
   private List<String> cpus = new ArrayList<>();
 
   @Option(names = "--scale", description = "Multiplies rates, counts and targets (default: 1).")
@@ -57,8 +59,8 @@ public abstract class Scenario extends Checking {
   @Option(names = "--warm-up", description = "Seconds of unmeasured load first (default: 20).")
   int warmUpSeconds = 20;
 
-  @Option(names = "--memory-gib", description = "Each node's memory setting (default: 4).")
-  private double memoryGibibytes = 4;
+  @Option(names = "--memory-gib", description = "Each node's memory (default: 4, or 0.75 in grow).")
+  private @Nullable Double memoryGibibytes;
 
   @Option(names = "--retention", description = "Such as 2m, in place of the nodes' default.")
   private @Nullable String retention;
@@ -91,6 +93,10 @@ public abstract class Scenario extends Checking {
     return List.of();
   }
 
+  ClusterSpec adjust(ClusterSpec spec) {
+    return spec;
+  }
+
   private String name() {
     return getClass().getAnnotation(Command.class).name();
   }
@@ -113,7 +119,7 @@ public abstract class Scenario extends Checking {
         cpus.isEmpty() ? "any core" : String.join(":", cpus),
         Runtime.getRuntime().availableProcessors());
     return Trial.run(
-        local.spec(3, cpus, false, options),
+        adjust(local.spec(Math.max(3, cpus.size()), cpus, false, options)),
         local.seed(),
         out,
         trial -> {
@@ -153,7 +159,15 @@ public abstract class Scenario extends Checking {
   }
 
   final double memoryMebibytes() {
-    return memoryGibibytes * 1024;
+    return Objects.requireNonNullElse(memoryGibibytes, defaultMemoryGibibytes()) * 1024;
+  }
+
+  double defaultMemoryGibibytes() {
+    return 4;
+  }
+
+  final long seed() {
+    return local.seed();
   }
 
   /** Supplies the standard population, and gives the standard mix of checkouts on it. */
@@ -229,8 +243,24 @@ public abstract class Scenario extends Checking {
         / normal.each().mapToDouble(calls).average().orElse(Double.NaN);
   }
 
+  /** The slowest write to a probe that was under way in the span. */
+  static double gapMillis(Trial trial, Span span) {
+    return trial.timeline().longestGapMillis(span.from() * 1_000_000L, span.to() * 1_000_000L);
+  }
+
+  /** The seconds for each point of the plot. */
+  static int step(Span whole) {
+    return Math.max(1, Math.ceilDiv(whole.seconds(), PLOT_POINTS));
+  }
+
+  static Plot withGaps(Plot plot, Trial trial, Span whole) {
+    int step = step(whole);
+    return plot.panel("longest gap in service, ms", true)
+        .line("probes", i -> gapMillis(trial, new Span(i * step, (i + 1) * step)));
+  }
+
   Plot plot(Trial trial, Span whole) {
-    int step = Math.max(1, Math.ceilDiv(whole.seconds(), PLOT_POINTS));
+    int step = step(whole);
     IntFunction<Span> at = i -> new Span(i * step, (i + 1) * step);
     double[] xs = IntStream.range(0, whole.seconds() / step).mapToDouble(i -> i * step).toArray();
     Plot plot = new Plot("skald bench " + name(), "seconds", xs);

@@ -4,10 +4,13 @@ import dev.skald.verify.bench.BrownOut;
 import dev.skald.verify.bench.CheckoutBench;
 import dev.skald.verify.bench.EventsBench;
 import dev.skald.verify.bench.FlashSale;
+import dev.skald.verify.bench.Grow;
 import dev.skald.verify.bench.HostDeath;
 import dev.skald.verify.bench.HotObject;
 import dev.skald.verify.bench.NineOClock;
 import dev.skald.verify.bench.Overload;
+import dev.skald.verify.bench.Rebuild;
+import dev.skald.verify.bench.RollingRestart;
 import dev.skald.verify.bench.Wide;
 import dev.skald.verify.trial.Checking;
 import dev.skald.verify.trial.Verdict;
@@ -25,6 +28,9 @@ import picocli.CommandLine.Command;
       FlashSale.class,
       HotObject.class,
       HostDeath.class,
+      RollingRestart.class,
+      Rebuild.class,
+      Grow.class,
       NineOClock.class,
       BrownOut.class,
       Overload.class,

@@ -55,6 +55,17 @@ public final class Child {
     }
   }
 
+  /** SIGTERM, and a new start once it has gone. */
+  public synchronized void restartGently() {
+    Process old = process;
+    process = null;
+    if (old != null) {
+      old.destroy();
+      old.onExit().join();
+    }
+    start();
+  }
+
   /** Kills it for good, even if another thread is about to start it. */
   synchronized void retire() {
     retired = true;

@@ -48,6 +48,20 @@ public record ClusterSpec(
     return new ClusterSpec(launcher, parent, 3, port, List.of(), relayed, keep, init, java);
   }
 
+  public ClusterSpec withJavaOptions(List<String> java) {
+    return new ClusterSpec(launcher, parent, nodes, port, cpus, relayed, keep, initOptions, java);
+  }
+
+  /** Picks its ports now, with room after them for {@code most} nodes. */
+  public ClusterSpec withRoomFor(int most) {
+    int first =
+        new ClusterSpec(
+                launcher, parent, most, port, List.of(), relayed, keep, initOptions, javaOptions)
+            .choosePort();
+    return new ClusterSpec(
+        launcher, parent, nodes, first, cpus, relayed, keep, initOptions, javaOptions);
+  }
+
   int choosePort() {
     if (port != 0) {
       if (!free(port)) {

@@ -33,41 +33,36 @@ public final class LocalCluster implements AutoCloseable {
   private final Path folder;
   private final Network network = new Network();
   private final List<Child> children = new CopyOnWriteArrayList<>();
-  private final List<Child> nodes = new ArrayList<>();
-  private final List<Path> disks = new ArrayList<>();
+  private final List<Child> nodes = new CopyOnWriteArrayList<>();
+  private final List<Path> disks = new CopyOnWriteArrayList<>();
+  private final ClusterSpec spec;
   private final Thread cleanUp = new Thread(this::stop);
-  private final Target target;
-  private final Reader admin;
   private final Child providerProcess;
   private final ProviderControl provider;
+  private Target target;
+  private Reader admin;
   private volatile boolean keep;
   private volatile boolean stopping;
 
   /** Starts the processes, without waiting for them to be ready. */
   public LocalCluster(ClusterSpec spec) throws IOException {
+    this.spec = spec;
     int port = spec.choosePort();
     folder = Files.createTempDirectory(Files.createDirectories(spec.parent()), "skald-");
     Runtime.getRuntime().addShutdownHook(cleanUp);
     try {
-      JsonNode cluster = init(spec, port);
-      List<URI> addresses = new ArrayList<>();
-      for (JsonNode node : cluster.path("nodes")) {
-        List<String> pin =
-            spec.cpus().isEmpty()
-                ? List.of()
-                : List.of("taskset", "-c", spec.cpus().get(nodes.size()));
-        String name = node.path("name").asString();
-        if (spec.relayed()) {
-          relay(nodes.size(), folder.resolve("cluster").resolve(name).resolve("node.toml"));
-        }
-        nodes.add(child(name, pin, node, spec));
-        disks.add(Path.of(node.path("dataDir").asString()));
-        addresses.add(URI.create(node.path("http").asString()));
+      List<String> init =
+          new ArrayList<>(List.of("--nodes", "" + spec.nodes(), "--port", "" + port));
+      init.addAll(spec.initOptions());
+      skald("init", init);
+      JsonNode cluster = adoptNodes();
+      for (int i = 0; spec.relayed() && i < size(); i++) {
+        relay(i, folder.resolve("cluster").resolve(node(i).name()).resolve("node.toml"));
       }
-      target = new Target(addresses, cluster.path("token").asString());
-      admin = new Reader(new Target(addresses, cluster.path("adminToken").asString()), 1);
+      target = target(cluster, "token");
+      admin = new Reader(target(cluster, "adminToken"), 1);
       provider = new ProviderControl(URI.create(cluster.at("/provider/http").asString()));
-      providerProcess = child("provider", List.of(), cluster.path("provider"), spec);
+      providerProcess = child("provider", List.of(), cluster.path("provider"));
       children.forEach(Child::start);
     } catch (IOException | RuntimeException e) {
       stop();
@@ -75,21 +70,53 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private JsonNode init(ClusterSpec spec, int port) throws IOException {
-    Path cluster = folder.resolve("cluster");
+  /** Runs one of the operator's commands on this cluster, and fails if it does. */
+  public void skald(String verb, List<String> options) {
     List<String> command = new ArrayList<>(spec.launcher());
-    command.addAll(List.of("init", "--dir", cluster.toString(), "--nodes", "" + spec.nodes()));
-    command.addAll(List.of("--port", "" + port));
-    command.addAll(spec.initOptions());
-    Process init = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String output = new String(init.getInputStream().readAllBytes(), UTF_8);
-    if (init.onExit().join().exitValue() != 0) {
-      throw new IllegalStateException("skald init failed: " + output.strip());
+    command.addAll(List.of(verb, "--dir", folder.resolve("cluster").toString()));
+    command.addAll(options);
+    try {
+      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      if (process.onExit().join().exitValue() != 0) {
+        throw new IllegalStateException("skald " + verb + " failed: " + output.strip());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return JsonMapper.shared().readTree(cluster.resolve("cluster.json"));
   }
 
-  private Child child(String name, List<String> prefix, JsonNode description, ClusterSpec spec) {
+  /** Makes a process for each node that is new in the cluster's file, and gives that file. */
+  private JsonNode adoptNodes() {
+    JsonNode cluster = JsonMapper.shared().readTree(folder.resolve("cluster/cluster.json"));
+    for (int i = size(); i < cluster.path("nodes").size(); i++) {
+      JsonNode node = cluster.path("nodes").path(i);
+      List<String> pin =
+          i < spec.cpus().size() ? List.of("taskset", "-c", spec.cpus().get(i)) : List.of();
+      disks.add(Path.of(node.path("dataDir").asString()));
+      nodes.add(child(node.path("name").asString(), pin, node));
+    }
+    return cluster;
+  }
+
+  private static Target target(JsonNode cluster, String token) {
+    List<URI> addresses = new ArrayList<>();
+    cluster.path("nodes").forEach(node -> addresses.add(URI.create(node.path("http").asString())));
+    return new Target(addresses, cluster.path(token).asString());
+  }
+
+  /** Adds nodes and starts them, without waiting for them to be ready. They get no relays. */
+  public void grow(int count) {
+    int first = size();
+    skald("add-node", List.of("--count", "" + count, "--no-start"));
+    JsonNode cluster = adoptNodes();
+    target = target(cluster, "token");
+    admin.close();
+    admin = new Reader(target(cluster, "adminToken"), 1);
+    nodes.stream().skip(first).forEach(Child::start);
+  }
+
+  private Child child(String name, List<String> prefix, JsonNode description) {
     List<String> command = new ArrayList<>(prefix);
     description.path("command").forEach(word -> command.add(word.asString()));
     command.addAll(prefix.size() + 1, spec.javaOptions());

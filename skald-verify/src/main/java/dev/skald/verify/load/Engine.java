@@ -6,9 +6,8 @@ import dev.skald.verify.history.HistoryWriter;
 import dev.skald.verify.history.Names;
 import dev.skald.verify.http.Loops;
 import dev.skald.verify.http.Pause;
-import dev.skald.verify.http.Pool;
 import dev.skald.verify.http.Target;
-import io.netty.channel.EventLoop;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +31,7 @@ public final class Engine implements AutoCloseable {
   /** Arrivals closer together than this share a wake-up. The delay counts as wait. */
   private static final long TICK_MICROS = 500;
 
-  final Balancer balancer;
+  final Balancer balancer = new Balancer();
   final AtomicLong callIds = new AtomicLong();
   private final Progress progress = new Progress();
   private final Names names;
@@ -52,22 +51,33 @@ public final class Engine implements AutoCloseable {
 
   public Engine(Target target, Names names, long seed, int threads, Path historyFolder) {
     this.names = names;
-    int nodes = target.nodes().size();
-    balancer = new Balancer(nodes);
     loops = new Loops(threads + 1);
     Header header = new Header(Entry.VERSION, names, seed, threads + 1, epochMillis);
     SplittableRandom seeds = new SplittableRandom(seed);
     for (int part = 0; part <= threads; part++) {
-      EventLoop loop = loops.next();
-      int limit =
-          Math.ceilDiv(part == threads ? PROBE_CONNECTIONS : LOAD_CONNECTIONS / threads, nodes);
-      List<Pool> pools =
-          target.nodes().stream().map(node -> new Pool(loop, target, node, limit)).toList();
       HistoryWriter history = new HistoryWriter(historyFolder, header, part);
-      lanes.add(new Lane(this, loop, pools, history, seeds.nextLong()));
+      lanes.add(new Lane(this, loops.next(), history, seeds.nextLong()));
     }
     probeLane = lanes.removeLast();
-    probeLane.execute(() -> balancer.watch(probeLane));
+    reach(target);
+  }
+
+  /** Starts using the nodes that {@code target} has beyond those in use. */
+  public void reach(Target target) {
+    int nodes = target.nodes().size();
+    for (URI node : target.nodes().subList(balancer.nodes(), nodes)) {
+      lanes.forEach(
+          lane -> lane.reach(target, node, Math.ceilDiv(LOAD_CONNECTIONS / lanes.size(), nodes)));
+      probeLane.reach(target, node, Math.ceilDiv(PROBE_CONNECTIONS, nodes));
+      balancer.add(probeLane);
+    }
+  }
+
+  /** Counts a request that got no proper answer, unless it was a probe's, sent to any node. */
+  void failed(Lane lane) {
+    if (!lane.equals(probeLane)) {
+      progress.failedRequests.increment();
+    }
   }
 
   /** Something that goes on starting jobs until it is stopped. */

@@ -7,9 +7,12 @@ import dev.skald.verify.history.Names;
 import dev.skald.verify.http.Answer;
 import dev.skald.verify.http.Call;
 import dev.skald.verify.http.Pool;
+import dev.skald.verify.http.Target;
 import io.netty.channel.EventLoop;
+import java.net.URI;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -20,15 +23,18 @@ public final class Lane {
   final SplittableRandom random;
   private final EventLoop loop;
   private final HistoryWriter history;
-  private final List<Pool> pools;
+  private final List<Pool> pools = new CopyOnWriteArrayList<>();
 
-  Lane(Engine engine, EventLoop loop, List<Pool> pools, HistoryWriter history, long seed) {
+  Lane(Engine engine, EventLoop loop, HistoryWriter history, long seed) {
     this.engine = engine;
     this.names = engine.names();
     this.loop = loop;
-    this.pools = pools;
     this.history = history;
     this.random = new SplittableRandom(seed);
+  }
+
+  void reach(Target target, URI node, int connections) {
+    pools.add(new Pool(loop, target, node, connections));
   }
 
   /** Sends through a node that a load balancer would choose. */
@@ -42,6 +48,9 @@ public final class Lane {
         .send(
             call,
             answer -> {
+              if (answer.passing()) {
+                engine.failed(this);
+              }
               if (answer.status() <= 0) {
                 engine.balancer.suspect(node);
               } else if (answer.status() == 429 && answer.retryAfterSeconds() <= 0) {
@@ -52,7 +61,7 @@ public final class Lane {
   }
 
   int nodes() {
-    return pools.size();
+    return engine.balancer.nodes();
   }
 
   boolean crowded() {

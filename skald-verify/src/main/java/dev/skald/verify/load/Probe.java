@@ -5,6 +5,8 @@ import dev.skald.verify.history.Entry.ProbeWrite;
 import dev.skald.verify.history.Names;
 import dev.skald.verify.http.Answer;
 import dev.skald.verify.http.Call;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -27,8 +29,11 @@ final class Probe {
   private final int number;
   private final long periodMicros;
   private final String key;
-  private final int[] attempts;
-  private final int[] reads;
+
+  // Those under way, by node.
+  private final Map<Integer, Integer> attempts = new HashMap<>();
+  private final Map<Integer, Integer> reads = new HashMap<>();
+
   private int written;
 
   Probe(Lane lane, Engine.Flow flow, int number, long periodMicros) {
@@ -37,8 +42,6 @@ final class Probe {
     this.number = number;
     this.periodMicros = periodMicros;
     key = lane.names.probe(number);
-    attempts = new int[lane.nodes()];
-    reads = new int[lane.nodes()];
   }
 
   void run(Runnable done) {
@@ -88,14 +91,14 @@ final class Probe {
       }
       node = (node + 1) % lane.nodes();
       int through = node;
-      if (attempts[through] < MAX_ATTEMPTS_A_NODE) {
-        attempts[through]++;
+      if (attempts.getOrDefault(through, 0) < MAX_ATTEMPTS_A_NODE) {
+        attempts.merge(through, 1, Integer::sum);
         lane.engine.hold();
         lane.send(
             through,
             request,
             answer -> {
-              attempts[through]--;
+              attempts.merge(through, -1, Integer::sum);
               answered(answer);
               lane.engine.release();
             });
@@ -137,10 +140,10 @@ final class Probe {
     }
     lane.after(periodMicros, this::read);
     int node = lane.random.nextInt(lane.nodes());
-    if (reads[node] == MAX_READS_A_NODE) {
+    if (reads.getOrDefault(node, 0) == MAX_READS_A_NODE) {
       return;
     }
-    reads[node]++;
+    reads.merge(node, 1, Integer::sum);
     long began = lane.now();
     Call read = Call.get(Names.customerPath(key));
     lane.engine.hold();
@@ -148,7 +151,7 @@ final class Probe {
         node,
         read,
         answer -> {
-          reads[node]--;
+          reads.merge(node, -1, Integer::sum);
           if (answer.status() == 200) {
             JsonNode state = answer.json().path("state");
             long events = state.path("events").asLong(-1);

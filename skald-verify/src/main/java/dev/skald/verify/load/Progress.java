@@ -7,6 +7,12 @@ public final class Progress {
   final LongAdder started = new LongAdder();
   final LongAdder completed = new LongAdder();
   final LongAdder compensated = new LongAdder();
+  final LongAdder failedRequests = new LongAdder();
+
+  /** The main load's attempts that were refused, or got an error or no answer. */
+  public long failedRequests() {
+    return failedRequests.sum();
+  }
 
   public long started() {
     return started.sum();

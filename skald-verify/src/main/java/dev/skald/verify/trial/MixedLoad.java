@@ -27,6 +27,12 @@ public final class MixedLoad {
    * @param sharedClock whether the cluster runs on this machine
    */
   public static void start(Engine engine, double rate, int seconds, boolean sharedClock) {
+    start(engine, rate, seconds, sharedClock, Trial.PROBES);
+  }
+
+  /** Likewise, with enough probes for more shards. */
+  public static void start(
+      Engine engine, double rate, int seconds, boolean sharedClock, int probes) {
     Jobs.supply(engine, CUSTOMERS, ITEMS);
     // Enough for about half of the demand that they will meet.
     long sales = (long) Math.ceil(rate * seconds * 0.02 / SCARCE / 2);
@@ -43,7 +49,7 @@ public final class MixedLoad {
             .impatient(0.5));
     engine.atRate(rate * 4 / BATCH, Jobs.events("events", Keys.skewed(CUSTOMERS, 0.8), BATCH, 0.3));
     engine.atRate(rate / 10, Jobs.reminders(10_000, sharedClock));
-    engine.probe(Trial.PROBES, (int) Math.clamp(50_000 / rate, 100, 1000));
+    engine.probe(probes, (int) (Math.clamp(50_000 / rate, 100, 1000) * probes / Trial.PROBES));
   }
 
   private static Keys withScarce(int count, double skew) {

@@ -1,0 +1,67 @@
+package dev.skald.core.host;
+
+import dev.skald.core.context.Environment;
+import dev.skald.core.port.Loop;
+import dev.skald.core.replication.Replica;
+import dev.skald.core.routing.Frames;
+import dev.skald.core.routing.ShardSpec;
+
+/**
+ * Returns a shard to its preferred leader. That replica asks for it, since only its own node knows
+ * whether it is ready for more work.
+ */
+final class Preference {
+  /** How long a leader is left alone, after its election and after each claim. */
+  private static final long REST_MILLIS = 2000;
+
+  /** How long a claim waits for the claimant to be close enough behind. */
+  private static final long CLAIM_MILLIS = 500;
+
+  private final Environment env;
+  private final Loop loop;
+  private long restUntil;
+  private long claimedUntil;
+  private int claimant = Replica.NOBODY;
+
+  Preference(Environment env, Loop loop) {
+    this.env = env;
+    this.loop = loop;
+    leaderChanged();
+  }
+
+  void leaderChanged() {
+    restUntil = loop.millis() + REST_MILLIS;
+    claimant = Replica.NOBODY;
+  }
+
+  /** On a replica that is fit to lead, claims the shard when its time has come. */
+  void tick(ShardSpec spec, Replica replica) {
+    long now = loop.millis();
+    int leader = replica.leader();
+    if (!spec.isOn(env.node()) || leader == env.node() || leader == Replica.NOBODY) {
+      return;
+    }
+    if (replica.behind()) {
+      env.readiness().behind(now);
+    } else if (spec.nodes().getFirst() == env.node()
+        && now >= restUntil
+        && env.readiness().mayClaim(now)) {
+      restUntil = now + REST_MILLIS;
+      loop.send(leader, Frames.start(Frames.Kind.CLAIM, spec.id(), 0).toBytes());
+    }
+  }
+
+  void claimedBy(int node) {
+    claimant = node;
+    claimedUntil = loop.millis() + CLAIM_MILLIS;
+  }
+
+  /** On the leader, the node to hand over to now, or nobody. */
+  int successor(ShardSpec spec, Replica replica) {
+    return claimant == spec.nodes().getFirst()
+            && loop.millis() < claimedUntil
+            && replica.canHandOverTo(claimant)
+        ? claimant
+        : Replica.NOBODY;
+  }
+}
