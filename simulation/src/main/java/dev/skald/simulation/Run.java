@@ -1,7 +1,5 @@
 package dev.skald.simulation;
 
-import dev.skald.core.host.ShardStatus;
-import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.state.Table;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
@@ -41,9 +39,6 @@ final class Run {
 
   /** Less than any recipe's retention, so that no saga is forgotten before it is seen to end. */
   private static final Duration SLICE = Duration.ofMinutes(30);
-
-  /** How long a slice lasts while calls keep it from skipping time. */
-  private static final int BUSY_SLICE_SECONDS = 300;
 
   /** What a seed came to. The hash is of its whole trace. */
   record Verdict(long seed, @Nullable Violation violation, long hash, Map<Fault, Integer> faults) {}
@@ -195,38 +190,11 @@ final class Run {
     int slices = nemesis.injected().containsKey(Fault.CLOCK_STEP) ? 50 : 1;
     Pace pace = new Pace(world.cluster());
     boolean drained = false;
-    while (slices > 0 && !drained) {
-      long before = callsAnswered();
+    for (int i = 0; i < slices && !drained; i++) {
       drained = pace.drain(SLICE);
       loads.forEach(Load::catchUp);
-      slices -= keptPace(callsAnswered() - before) ? 0 : 1;
     }
     Invariant.EVERYTHING_ENDS.require(drained, () -> "Work is left: " + world.cluster().describe());
     time.awaitArrivals();
-  }
-
-  /**
-   * A limit on calls makes a backlog take time. A slice is free if calls were answered throughout
-   * at half of the narrowest shard's share of that limit, or better.
-   */
-  private boolean keptPace(long answered) {
-    double share =
-        world.cluster().topology().shards().stream()
-            .mapToDouble(ShardSpec::share)
-            .min()
-            .orElseThrow();
-    double allowed = World.RATE_PER_CALL * recipe.callLimit() * share * BUSY_SLICE_SECONDS;
-    return allowed > 0 && answered >= allowed / 2;
-  }
-
-  /** Calls that go on for ever would run into {@link #MOST_EVENTS}. */
-  private long callsAnswered() {
-    return world.cluster().nodes().stream()
-        .flatMap(node -> world.cluster().status(node).stream())
-        .map(ShardStatus::counters)
-        .mapToLong(
-            counts ->
-                counts.getOrDefault("attempts", 0L) - counts.getOrDefault("failedAttempts", 0L))
-        .sum();
   }
 }

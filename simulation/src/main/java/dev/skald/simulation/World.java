@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A cluster that runs Tidewell and the lab, with its services and a client. */
 record World(Cluster cluster, Client client, Provider provider, Post post) {
   /** A service may get this many calls a second for each that may be in flight. */
-  static final int RATE_PER_CALL = 10;
+  private static final int RATE_PER_CALL = 10;
 
   private static final long RECOVERY_MILLIS = 60_000;
 

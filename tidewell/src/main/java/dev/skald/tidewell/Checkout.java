@@ -3,6 +3,7 @@ package dev.skald.tidewell;
 import dev.skald.api.Plan;
 import dev.skald.api.Result;
 import dev.skald.api.Saga;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,11 @@ public record Checkout(
   private static final int MAX_LINES = 1000;
 
   /** Reserves, debits, charges and ships, or does none of them. */
-  public static final Saga<Checkout, Void> SAGA =
-      Saga.of("checkout", Checkout.class, Checkout::plan);
+  public static final Saga<Checkout, Void> SAGA = within(Duration.ofSeconds(30));
+
+  static Saga<Checkout, Void> within(Duration deadline) {
+    return Saga.of("checkout", Checkout.class, plan -> plan(plan.deadline(deadline)));
+  }
 
   private static Result<Void> plan(Plan<Checkout> plan) {
     plan.undoIndependently(); // A dead provider must not hold up the return of stock.

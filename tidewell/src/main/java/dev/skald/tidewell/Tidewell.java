@@ -3,6 +3,7 @@ package dev.skald.tidewell;
 import dev.skald.api.App;
 import dev.skald.api.Service;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 
 /** The marketplace as a Skald application. */
@@ -16,12 +17,16 @@ public final class Tidewell {
 
   /** With limits on the whole cluster's calls to the provider; 0 is no limit. */
   public static App app(URI provider, int maxPerSecond, int maxInFlight) {
+    return app(provider, maxPerSecond, maxInFlight, Checkout.SAGA.deadline());
+  }
+
+  static App app(URI provider, int maxPerSecond, int maxInFlight, Duration checkoutDeadline) {
     return App.named("tidewell")
         .object("stock", new Stock(0, 0))
         .object("wallet", new Wallet(0, 0))
         .object("order", new Order(null))
         .object("customer", new Customer(0, 0, 0, 0, List.of()))
-        .saga(Checkout.SAGA)
+        .saga(Checkout.within(checkoutDeadline))
         .service(
             Service.of("payments", Payments.class, Payments.at(provider))
                 .withLimits(maxPerSecond, maxInFlight));

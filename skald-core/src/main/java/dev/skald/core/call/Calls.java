@@ -1,7 +1,5 @@
 package dev.skald.core.call;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
@@ -16,6 +14,7 @@ import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,6 +36,9 @@ public final class Calls {
   private static final long EXPIRED_RECHECK_MILLIS = 60_000;
   private static final long DEADLINE_CHECK_MILLIS = 200;
 
+  /** The most calls to one service that a round looks at. */
+  private static final int CHOICES_PER_ROUND = 1024;
+
   /** Hears what becomes of calls, in the batch that records it. */
   public interface Listener {
     void applied(String service, Call call, byte[] result);
@@ -44,22 +46,26 @@ public final class Calls {
     void refused(String service, Call call, String reason);
 
     void stalled(Call call, String reason);
+
+    /** When the saga whose step this is will drop it. */
+    long deadline(Call step);
   }
 
   private final Context context;
   private final Map<String, ServiceQueue> queues = new LinkedHashMap<>();
+  private final Map<String, Keeper> keepers = new LinkedHashMap<>();
   private final Set<Flight> flights = new LinkedHashSet<>();
   private final ArrayDeque<Flight> ended = new ArrayDeque<>();
 
   /** Answers for actions' continuations. An action may ask for one from any thread. */
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
 
+  private final long openedAt;
   private long nextDeadlineCheck;
 
   public Calls(Context context) {
     this.context = context;
-
-    nextDeadlineCheck = context.loop.millis();
+    openedAt = nextDeadlineCheck = context.loop.millis();
     context.rows.forEachKey(Table.SERVICE, key -> queue(key.from(1).string()));
   }
 
@@ -74,18 +80,40 @@ public final class Calls {
 
   /** Removes a call if it was certainly never made, and says whether it did. */
   public boolean drop(String service, long ticket, StepKey key) {
-    DueQueue fresh = queue(service).fresh;
-    Key row = ServiceQueue.keyOf(fresh, ticket, key);
+    ServiceQueue queue = queue(service);
+    Key row = ServiceQueue.keyOf(queue.fresh, ticket, key);
     boolean unmarked = context.rows.get(row, Call::read) != null;
     if (unmarked) {
-      fresh.remove(row);
+      queue.remove(queue.fresh, row);
     }
     return unmarked;
   }
 
-  /** How long a new call to this service would wait, roughly. */
-  public long waitMillis(String service) {
-    return queue(service).waitMillis();
+  /** Whether the service is far enough ahead for a saga with that deadline to start. */
+  public boolean admits(String service, Address saga, long deadlineMillis) {
+    return queue(service).admits(saga.hash(), deadlineMillis);
+  }
+
+  /** Takes another shard's request for permits to call a service whose keeper is here. */
+  public void receivePermitRequest(int node, Input frame) {
+    int shard = frame.i32();
+    String name = frame.string();
+    ServiceModel model = context.env.catalog().service(name);
+    if (model != null && context.shard.holds(Keeper.hashOf(name))) {
+      keepers
+          .computeIfAbsent(name, unused -> new Keeper(context, model.service(), openedAt))
+          .receive(node, shard, frame);
+    } else {
+      // The sender has not heard of a split.
+      context.loop.send(node, context.env.atlas().about(context.shard.id()).toFrame());
+    }
+  }
+
+  public void receivePermit(Input frame) {
+    ServiceQueue queue = queues.get(frame.string());
+    if (queue != null && queue.permits != null) {
+      queue.permits.receive(frame);
+    }
   }
 
   /** Work has been held up by a failure, and its calls must not all come at once. */
@@ -95,20 +123,30 @@ public final class Calls {
 
   /** Marks the calls that may go now. They are made once the batch commits. */
   public void dispatch(Listener listener) {
-
     for (ServiceQueue queue : queues.values()) {
-
-      queue.pacer.refill(context.loop.millis(), queue.waitMillis());
-      for (DueQueue from; context.hasRoom() && (from = queue.next()) != null; ) {
-        mark(queue, from, listener);
+      queue.advance();
+      for (int i = 0; i < CHOICES_PER_ROUND && context.hasRoom(); i++) {
+        ServiceQueue.Choice choice = queue.next();
+        if (choice == null) {
+          break;
+        }
+        mark(queue, choice, listener);
       }
+      queue.askForPermits();
     }
+    keepers.values().forEach(Keeper::deal);
   }
 
-  private void mark(ServiceQueue queue, DueQueue from, Listener listener) {
-    Key queued = requireNonNull(from.firstDue(context.passed()));
+  private void mark(ServiceQueue queue, ServiceQueue.Choice choice, Listener listener) {
+    DueQueue from = choice.from();
+    Key queued = choice.key();
     Call before = context.rows.require(queued, Call::read);
-    from.remove(queued);
+    long margin = before.purpose() == Call.Purpose.STEP ? queue.marginMillis(choice) : 0;
+    if (margin > 0 && listener.deadline(before) - context.passed() < margin) {
+      queue.passOver(queued);
+      return;
+    }
+    queue.remove(from, queued);
     if (keyMayExpire(queue, before)) {
       String reason =
           "its outcome is unknown, and "
@@ -133,7 +171,7 @@ public final class Calls {
             : ServiceQueue.keyOf(queue.marked, context.passed(), call.key());
     queue.marked.addTaken(row, call);
     queue.changed(before, call);
-    queue.began();
+    queue.began(choice.kind());
     Flight flight =
         new Flight(context, queue, row, call, from == queue.marked, ended::add, answers::add);
     flights.add(flight);
@@ -161,8 +199,7 @@ public final class Calls {
       Flight.Ending ending = flight.ending();
       boolean settled = ending.result() != null || ending.refused();
       flights.remove(flight);
-      queue.ended();
-      queue.pacer.ended(flight.retry, settled);
+      queue.ended(flight, settled);
       queue.marked.remove(flight.row);
       if (settled) {
         conclude(queue, call, ending.result(), ending.reason(), listener);
@@ -265,7 +302,7 @@ public final class Calls {
   }
 
   public boolean pacing() {
-    return queues.values().stream().anyMatch(queue -> queue.pacer.recovering());
+    return queues.values().stream().anyMatch(ServiceQueue::recovering);
   }
 
   public long nextDue() {
@@ -278,6 +315,7 @@ public final class Calls {
       nextDeadlineCheck = now + DEADLINE_CHECK_MILLIS;
       flights.forEach(flight -> flight.checkDeadline(now));
       queues.values().forEach(ServiceQueue::tick);
+      keepers.values().forEach(Keeper::tick);
     }
   }
 }

@@ -31,10 +31,10 @@ final class Flight implements Attempt {
   final Key row;
   final Call call;
   final boolean retry;
+  final long markedAt;
   private final Context context;
   private final Consumer<Flight> onEnd;
   private final Consumer<Runnable> inNextTurn;
-  private final long markedAt;
   private Retry policy;
   private long deadline = Long.MAX_VALUE;
   private boolean ended;
@@ -74,6 +74,7 @@ final class Flight implements Attempt {
 
   /** Makes the call. Its mark must have been committed. */
   void launch() {
+    queue.launched();
     try {
       CompletionStage<?> stage = context.user.run(call.owner(), this::begin);
       stage.whenComplete(this::endFromAnyThread);

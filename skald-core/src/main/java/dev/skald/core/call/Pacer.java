@@ -1,158 +1,153 @@
 package dev.skald.core.call;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-
 /**
- * Decides how fast one shard may call one service. It holds calls back only for a configured limit,
- * or after trouble, when a backlog would otherwise hit the service all at once.
+ * Decides how fast one shard may call one service. New calls are held back only in a recovery, when
+ * a backlog would otherwise hit the service all at once.
  */
 final class Pacer {
-  /** After trouble, calls go at this multiple of the normal rate until the backlog is gone. */
-  private static final double RECOVERY_FACTOR = 1.35;
+  /** What an attempt is, as far as pacing goes. */
+  enum Kind {
+    /** A call that has only just been added. */
+    NEW,
+    /** A first attempt that has had to wait, or an undo. */
+    LATE,
+    RETRY
+  }
 
-  private static final double LOWEST_RECOVERY_RATE = 10;
-  private static final long RECOVERY_MILLIS = 3000;
-  private static final double BURST_SECONDS = 0.05;
+  /** A recovery's pace, and its ceiling for any one second, as multiples of the normal rate. */
+  private static final double PACE = 1.38;
 
-  /** A recovery goes on while the oldest new call has waited this long. */
-  static final long BACKLOG_MILLIS = 250;
+  private static final double CEILING = 1.46;
 
-  /**
-   * Behind an older backlog, demand is swollen by clients' retries, until the recovery is old too.
-   */
-  private static final long YOUNG_BACKLOG_MILLIS = 7000;
+  // In seconds at that pace: what may go at once, and how much of that is kept for new calls.
+  private static final double BURST = 0.06;
+  private static final double RESERVE = 0.025;
 
-  private static final int OLD_RECOVERY_SECONDS = 45;
+  /** A recovery ends after this long with no trouble, backlog or refusal. */
+  private static final long QUIET_MILLIS = 3000;
+
+  /** Under this many calls a second, from the shard or the cluster, there is no rate to go by. */
+  private static final double LEAST_FOR_A_SHARD = 3;
+
+  private static final double LEAST_FOR_THE_CLUSTER = 30;
 
   /** Retries that fail may use this share of the normal rate, plus a trickle. */
-  private static final double RETRY_SHARE = 0.2;
+  private static final double RETRY_SHARE = 0.25;
 
   private static final double RETRY_TRICKLE = 5;
 
-  private final double limit;
+  /** How much of its hope for a service a shard keeps, after each second of trouble or backlog. */
+  private static final double HOPE_KEPT = 0.85;
+
+  final Traffic traffic;
+  private final double leastNormal;
+  private final double limitShare;
+  private final Bucket calls;
+  private final Bucket retries;
+  private final LastSecond lastSecond;
+  private long secondEnd;
+  private boolean recovering;
+  private long troubledAt;
+  private double capacity;
 
   /**
-   * For each of the last three seconds: the calls added, and the lesser of those and the calls
-   * settled.
+   * @param share the shard's part of all hashes
+   * @param limit the service's own limit a second, or 0. It takes the place of pacing.
    */
-  private final int[] added = new int[3];
-
-  private final int[] served = new int[3];
-
-  /** The calls added in each of the last seconds of this recovery. */
-  private final int[] wanted = new int[5];
-
-  private int second;
-  private long secondEnd;
-  private int asked;
-  private int succeeded;
-  private int failed;
-  private int normal;
-  private int recoverySeconds;
-
-  private double recoveryRate;
-  private long recoveryEnd;
-  private double tokens;
-  private double retryTokens = RETRY_TRICKLE;
-  private long refilledAt;
-
-  /** {@code limit} is in calls a second, or 0 for none. */
-  Pacer(double limit, int normal, long now) {
-    this.limit = limit;
-    this.normal = normal;
-    Arrays.fill(added, normal);
-
-    refilledAt = now;
+  Pacer(double share, int limit, int normal, long now) {
+    traffic = new Traffic(normal);
+    leastNormal = Math.max(LEAST_FOR_A_SHARD, share * LEAST_FOR_THE_CLUSTER);
+    limitShare = share * limit;
+    calls = new Bucket(now, 0);
+    retries = new Bucket(now, RETRY_TRICKLE);
+    lastSecond = new LastSecond(now);
     secondEnd = now + 1000;
-  }
-
-  int normal() {
-    return normal;
+    capacity = hopedCapacity();
   }
 
   boolean recovering() {
-    return recoveryRate > 0;
+    return recovering;
   }
 
-  void asked() {
-    asked++;
+  /** The calls a second that the service can be expected to settle. */
+  double capacity() {
+    return capacity;
   }
 
+  /** Begins a recovery, or prolongs it. */
   void trouble(long now) {
-    recoveryRate = Math.max(recoveryRate, Math.max(LOWEST_RECOVERY_RATE, RECOVERY_FACTOR * normal));
-    recoveryEnd = now + RECOVERY_MILLIS;
+    recovering = hasPace();
+    troubledAt = now;
   }
 
-  /** {@code backlogMillis} is how long the oldest new call has waited. */
-  void refill(long now, long backlogMillis) {
-    double seconds = (now - refilledAt) / 1000.0;
-    refilledAt = now;
+  /** The client will be back, so the recovery is not over. */
+  void refused(long now, int owner) {
+    traffic.refused(owner);
+    troubledAt = now;
+  }
+
+  /** {@code backlog} is how many calls have been kept waiting. */
+  void advance(long now, int backlog) {
+    troubledAt = backlog > 0 ? now : troubledAt;
     if (now >= secondEnd) {
-      endSecond(now, backlogMillis);
-    }
-    double rate = rate();
-    tokens = Math.min(tokens + seconds * rate, 1 + BURST_SECONDS * rate);
-    retryTokens = Math.min(retryTokens + seconds * retryRate(), retryRate());
-  }
-
-  private void endSecond(long now, long backlogMillis) {
-    secondEnd = now + 1000;
-    second++;
-    served[second % served.length] = recovering() ? normal : Math.min(asked, succeeded);
-    added[second % added.length] = recovering() ? normal : asked;
-    wanted[second % wanted.length] = recovering() ? asked : 0;
-    recoverySeconds = recovering() ? recoverySeconds + 1 : 0;
-    if (!recovering()) {
-      // It rises with what is served and falls with demand, so a slow service changes nothing.
-      normal = Math.max(median(served), Math.min(normal, median(added)));
-    } else if (backlogMillis < YOUNG_BACKLOG_MILLIS || recoverySeconds > OLD_RECOVERY_SECONDS) {
-      // What is served is our own doing. Only demand that outlasts the burst after a stall is real.
-      normal = Math.max(normal, IntStream.of(wanted).min().orElseThrow());
-    }
-    if (failed >= 5 && failed > succeeded / 3) {
-      trouble(now);
-    }
-    boolean goesOn = recovering() && (now < recoveryEnd || backlogMillis > BACKLOG_MILLIS);
-    recoveryRate = goesOn ? Math.max(recoveryRate, RECOVERY_FACTOR * normal) : 0;
-    asked = succeeded = failed = 0;
-  }
-
-  private static int median(int[] three) {
-    return IntStream.of(three).sorted().toArray()[1];
-  }
-
-  /** Calls a second, or 0 for no limit. */
-  private double rate() {
-    return limit == 0 ? recoveryRate : recovering() ? Math.min(limit, recoveryRate) : limit;
-  }
-
-  private double retryRate() {
-    return RETRY_TRICKLE + RETRY_SHARE * Math.max(normal, recoveryRate);
-  }
-
-  /** Whether a call that is due may go now. If so, it is counted. */
-  boolean take(boolean retry) {
-    if (retry && retryTokens < 1) {
-      return false;
-    }
-    if (rate() > 0) {
-      if (tokens < 1) {
-
-        return false;
+      secondEnd = now + 1000;
+      int settled = traffic.settled();
+      boolean troubled = traffic.endSecond(recovering, backlog);
+      if (troubled) {
+        trouble(now);
       }
-      tokens--;
+      recovering &= now - troubledAt < QUIET_MILLIS;
+      double hope = troubled || backlog > 0 ? HOPE_KEPT * capacity : hopedCapacity();
+      capacity = Math.max(settled, hope);
     }
-    retryTokens -= retry ? 1 : 0;
-    return true;
+    double retryRate = RETRY_TRICKLE + RETRY_SHARE * traffic.normal();
+    calls.fill(now, pace(), 1 + BURST * pace());
+    retries.fill(now, retryRate, retryRate);
+    lastSecond.advance(now);
+  }
+
+  private boolean hasPace() {
+    return limitShare == 0 && traffic.normal() >= leastNormal;
+  }
+
+  private double pace() {
+    return PACE * traffic.normal();
+  }
+
+  private double hopedCapacity() {
+    return Math.max(pace(), limitShare > 0 ? limitShare : leastNormal);
+  }
+
+  /**
+   * How many such attempts may begin now. Even with no recovery, retries get only what new calls
+   * leave over, since a new leader repeats all that was in flight.
+   */
+  int room(Kind kind, boolean usesReserve) {
+    double room = kind == Kind.RETRY ? retries.tokens() : Integer.MAX_VALUE;
+    if (recovering || (kind == Kind.RETRY && hasPace())) {
+      double underCeiling = CEILING * traffic.normal() - lastSecond.count();
+      double reserve = usesReserve ? 0 : RESERVE * pace();
+      room = Math.min(room, Math.min(calls.tokens(), underCeiling) - reserve);
+    }
+    return (int) Math.max(0, room);
+  }
+
+  void began(boolean retry) {
+    calls.take();
+    lastSecond.allowed(1);
+    if (retry) {
+      retries.take();
+    }
+  }
+
+  void launched(long now) {
+    lastSecond.made(now, 1);
   }
 
   void ended(boolean retry, boolean settled) {
-    if (settled) {
-      succeeded++;
-      retryTokens += retry ? 1 : 0;
-    } else {
-      failed++;
+    traffic.ended(settled);
+    if (retry && settled) {
+      retries.giveBack();
     }
   }
 }

@@ -9,15 +9,44 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
-/** One shard's unsettled calls to one service, and the choice of which goes next. */
+/**
+ * One shard's unsettled calls to one service, and the choice of which goes next. New calls pass a
+ * backlog, which drains on what they leave over, and sagas are refused when that would be too slow.
+ */
 final class ServiceQueue implements Row {
   /** One shard's calls at once, for a service with no limit of its own. */
   private static final int DEFAULT_IN_FLIGHT = 640;
 
   /** A call that has failed this often no longer keeps new ones from being made. */
   private static final int HOPELESS_FAILURES = 6;
+
+  /** A call that has waited this long is part of a backlog. */
+  private static final long NEW_MILLIS = 250;
+
+  /** Older work gets a turn after this many new calls. */
+  private static final int NEW_IN_A_ROW = 7;
+
+  /** The share of a service's capacity that a backlog can count on while sagas are admitted. */
+  private static final double LEFT_OVER = 0.3;
+
+  /** The share of a saga's deadline within which the backlog must be gone. */
+  private static final double DEADLINE_SHARE = 0.8;
+
+  /**
+   * The same for a start that has been refused before. Such retries come in a herd, and if they
+   * filled the queue, newcomers would be refused and make the next herd.
+   */
+  private static final double RETRIED_DEADLINE_SHARE = 0.3;
+
+  /** A shard that has had nothing to do for this long has no normal rate. */
+  private static final long STALE_MILLIS = 60_000;
+
+  /** A call that may go now. */
+  record Choice(DueQueue from, Key key, Pacer.Kind kind) {}
 
   final String name;
 
@@ -30,14 +59,30 @@ final class ServiceQueue implements Row {
   /** Calls marked as possibly made, those under way included. */
   final DueQueue marked;
 
-  final Pacer pacer;
+  /** Only for a service with limits. */
+  final @Nullable Permits permits;
+
+  private final Pacer pacer;
   private final Context context;
   private final Key key;
   private final DueQueue[] queues;
   private final int maxInFlight;
+
+  /** The fresh calls that have only just joined a backlog, and were not refused before. */
+  private final SequencedSet<Key> newcomers = new LinkedHashSet<>();
+
   private int savedNormal;
+  private boolean savedRecovering;
   private int inFlight;
   private int turn;
+  private int newInARow;
+  private double usualMillis;
+
+  /** The fresh calls. After a split it is a guess, until none is left. */
+  private int waiting;
+
+  /** Those of them that are too late to be made, and only wait to be dropped. */
+  private int passedOver;
 
   /**
    * Marked calls that are not hopeless. Each may cost a retry and an undo, so bounding them bounds
@@ -54,28 +99,30 @@ final class ServiceQueue implements Row {
     marked = context.newQueue(markedPrefix());
     queues = new DueQueue[] {fresh, undos, marked};
     context.rows.get(key, this::restore);
+    if (context.idleMillis() > STALE_MILLIS && waiting + unsettled == 0) {
+      savedNormal = 0;
+    }
     ServiceModel model = context.env.catalog().service(name);
-    double share = context.shard.share();
-    int limit = model == null ? 0 : model.service().maxInFlight();
-    maxInFlight = limit == 0 ? DEFAULT_IN_FLIGHT : Math.max(1, (int) (limit * share));
-    pacer =
-        new Pacer(
-            model == null ? 0 : share * model.service().maxPerSecond(),
-            savedNormal,
-            context.loop.millis());
-    // Even a planned hand-over may inherit a backlog that the last leader was pacing.
-    if (waitMillis() > Pacer.BACKLOG_MILLIS) {
+    int perSecond = model == null ? 0 : model.service().maxPerSecond();
+    int atOnce = model == null ? 0 : model.service().maxInFlight();
+    maxInFlight = atOnce == 0 ? DEFAULT_IN_FLIGHT : atOnce;
+    permits = perSecond == 0 && atOnce == 0 ? null : new Permits(context, name);
+    pacer = new Pacer(context.shard.share(), perSecond, savedNormal, context.loop.millis());
+    if (savedRecovering) {
       trouble();
     }
   }
 
   private ServiceQueue restore(Input in) {
     savedNormal = in.varint();
+    savedRecovering = in.u8() != 0;
+    waiting = in.varint();
     unsettled = in.varint();
-    int hashes = in.varint();
-    if (hashes != hashes()) {
+    double kept = (double) hashes() / in.varint();
+    if (kept != 1) {
       // The figures are from before a split.
-      savedNormal = (int) Math.ceil((double) savedNormal * hashes() / hashes);
+      savedNormal = (int) Math.ceil(savedNormal * kept);
+      waiting = (int) Math.ceil(waiting * kept);
       unsettled = 0;
       for (Key row : context.rows.keys(markedPrefix(), Integer.MAX_VALUE)) {
         unsettled += counts(context.rows.require(row, Call::read)) ? 1 : 0;
@@ -94,63 +141,188 @@ final class ServiceQueue implements Row {
 
   @Override
   public void writeTo(Output out) {
-    out.varint(savedNormal).varint(unsettled).varint(hashes());
+    out.varint(savedNormal).u8(savedRecovering ? 1 : 0);
+    out.varint(waiting).varint(unsettled).varint(hashes());
   }
 
   int inFlight() {
     return inFlight;
   }
 
-  /** Starts pacing, unless nothing has been going on that could have built up. */
+  boolean recovering() {
+    return pacer.recovering();
+  }
+
   void trouble() {
-    if (pacer.normal() > 0 || unsettled > 0) {
-      pacer.trouble(context.loop.millis());
-    }
+    pacer.trouble(context.loop.millis());
   }
 
   /** Adds a call that has never been made, and returns its due time. */
   long add(Call call) {
     DueQueue queue = call.purpose() == Call.Purpose.UNDO ? undos : fresh;
-    queue.add(keyOf(queue, context.passed(), call.key()), call);
-    pacer.asked();
+    Key row = keyOf(queue, context.passed(), call.key());
+    if (queue == fresh) {
+      waiting = fresh.firstDue(Long.MAX_VALUE) == null ? passedOver + 1 : waiting + 1;
+      if (backlog() > 0
+          && !pacer.traffic.wasRefused(call.owner().hash())
+          && newcomers.size() < context.env.settings().queueWindow()) {
+        newcomers.add(row);
+      }
+    }
+    queue.add(row, call);
+    pacer.traffic.added(call);
     context.rows.put(key, this);
     return context.passed();
+  }
+
+  void remove(DueQueue from, Key row) {
+    if (from == fresh) {
+      passedOver -= passedOver > 0 && fresh.isTaken(row) ? 1 : 0;
+      waiting = Math.max(0, waiting - 1);
+      if (!newcomers.isEmpty()) {
+        newcomers.remove(row);
+      }
+      context.rows.put(key, this);
+    }
+    from.remove(row);
+  }
+
+  void passOver(Key freshRow) {
+    fresh.take(freshRow);
+    passedOver++;
   }
 
   static Key keyOf(DueQueue queue, long due, StepKey call) {
     return Key.of(call.writeTo(queue.key(due)));
   }
 
-  /** How long the oldest call that was never made has waited. */
-  long waitMillis() {
-    Key first = fresh.firstDue(context.passed());
-    return first == null ? 0 : context.passed() - fresh.due(first);
+  private long waitedMillis(@Nullable Key freshRow) {
+    return freshRow == null ? 0 : context.passed() - fresh.due(freshRow);
+  }
+
+  /** The fresh calls, if the oldest of them is no longer new. */
+  private int backlog() {
+    return waitedMillis(fresh.firstDue(context.passed())) > NEW_MILLIS ? ready() : 0;
+  }
+
+  private int ready() {
+    return Math.max(1, waiting - passedOver);
+  }
+
+  /** Whether a saga with that hash may start without putting deadlines like its own at risk. */
+  boolean admits(int saga, long deadlineMillis) {
+    int backlog = backlog();
+    if (backlog == 0) {
+      return true;
+    }
+    long waited = waitedMillis(fresh.firstDue(context.passed()));
+    // In a burst, all that is in flight may be about to end.
+    double perMilli = Math.max(pacer.capacity() / 1000, recovering() ? 0 : 1.0 * inFlight / waited);
+    double share = pacer.traffic.wasRefused(saga) ? RETRIED_DEADLINE_SHARE : DEADLINE_SHARE;
+    int ahead = backlog + Math.max(0, unsettled - inFlight);
+    if (waited + ahead / (LEFT_OVER * perMilli) <= share * deadlineMillis) {
+      return true;
+    }
+    pacer.refused(context.loop.millis(), saga);
+    return false;
+  }
+
+  /**
+   * How long before its saga's deadline a call must begin. One that has waited until later would
+   * probably be made only to be undone.
+   */
+  long marginMillis(Choice choice) {
+    return choice.from == fresh && choice.kind == Pacer.Kind.LATE
+        ? Math.min(waitedMillis(choice.key) / 4, 500 + (long) (3 * usualMillis))
+        : 0;
   }
 
   long nextDue() {
     return Math.min(fresh.nextDue(), Math.min(undos.nextDue(), marked.nextDue()));
   }
 
-  /** Picks the queue whose first call goes next. They take turns, so that none starves. */
-  @Nullable DueQueue next() {
-    for (int i = 0; i < queues.length && inFlight < maxInFlight; i++) {
+  /** Begins a round of choices. */
+  void advance() {
+    boolean undosWait = undos.firstDue(context.passed() - NEW_MILLIS) != null;
+    pacer.advance(context.loop.millis(), backlog() + (undosWait ? 1 : 0));
+    while (!newcomers.isEmpty() && waitedMillis(newcomers.getFirst()) > NEW_MILLIS) {
+      newcomers.removeFirst();
+    }
+  }
+
+  @Nullable Choice next() {
+    if (inFlight >= maxInFlight || (permits != null && !permits.any())) {
+      return null;
+    }
+    Key first = mayMark() ? fresh.firstDue(context.passed()) : null;
+    boolean firstIsLate = waitedMillis(first) > NEW_MILLIS;
+    Key newCall = !firstIsLate ? first : newcomers.isEmpty() ? null : newcomers.getFirst();
+    if (newCall == null || newInARow >= NEW_IN_A_ROW) {
+      Choice older = nextOlder(firstIsLate ? first : null, newCall != null);
+      if (older != null) {
+        return older;
+      }
+    }
+    return newCall != null && pacer.room(Pacer.Kind.NEW, true) > 0
+        ? new Choice(fresh, newCall, Pacer.Kind.NEW)
+        : null;
+  }
+
+  /** The backlog, undos and retries take turns, so that none starves. */
+  private @Nullable Choice nextOlder(@Nullable Key lateCall, boolean inPlaceOfNew) {
+    for (int i = 0; i < queues.length; i++) {
       turn = (turn + 1) % queues.length;
       DueQueue queue = queues[turn];
-      if ((queue != fresh || unsettled < maxInFlight + maxInFlight / 4 + 8)
-          && queue.firstDue(context.passed()) != null
-          && pacer.take(queue == marked)) {
-        return queue;
+      Key first = queue == fresh ? lateCall : queue.firstDue(context.passed());
+      Pacer.Kind kind = queue == marked ? Pacer.Kind.RETRY : Pacer.Kind.LATE;
+      if (first != null && pacer.room(kind, inPlaceOfNew) > 0) {
+        return new Choice(queue, first, kind);
       }
     }
     return null;
   }
 
-  void began() {
-    inFlight++;
+  private boolean mayMark() {
+    return unsettled < maxInFlight + maxInFlight / 4L + 8;
   }
 
-  void ended() {
+  /** Ends a round of choices, by asking for the permits that the next one could use. */
+  void askForPermits() {
+    if (permits != null) {
+      long now = context.passed();
+      int calls = mayMark() && fresh.firstDue(now) != null ? ready() : 0;
+      calls += undos.firstDue(now) != null ? 1 : 0;
+      calls += marked.firstDue(now) != null && pacer.room(Pacer.Kind.RETRY, false) > 0 ? 1 : 0;
+      int room = Math.min(maxInFlight - inFlight, pacer.room(Pacer.Kind.LATE, false));
+      permits.report(Math.min(calls, room));
+    }
+  }
+
+  void began(Pacer.Kind kind) {
+    inFlight++;
+    newInARow = kind == Pacer.Kind.NEW ? Math.min(newInARow + 1, NEW_IN_A_ROW) : 0;
+    pacer.began(kind == Pacer.Kind.RETRY);
+    if (permits != null) {
+      permits.use();
+    }
+  }
+
+  void launched() {
+    pacer.launched(context.loop.millis());
+    if (permits != null) {
+      permits.launched();
+    }
+  }
+
+  void ended(Flight flight, boolean settled) {
     inFlight--;
+    pacer.ended(flight.retry, settled);
+    if (settled) {
+      usualMillis += (context.loop.millis() - flight.markedAt - usualMillis) / 16;
+    }
+    if (permits != null) {
+      permits.ended();
+    }
   }
 
   /** Keeps count as a call's row changes from {@code before} to {@code after}, or is removed. */
@@ -167,9 +339,10 @@ final class ServiceQueue implements Row {
    * A fall in the normal rate is saved with the next call, so that an idle shard writes nothing.
    */
   void tick() {
-    boolean rose = pacer.normal() > savedNormal;
-    savedNormal = pacer.normal();
-    if (rose) {
+    boolean changed = pacer.traffic.normal() > savedNormal || recovering() != savedRecovering;
+    savedNormal = pacer.traffic.normal();
+    savedRecovering = recovering();
+    if (changed) {
       context.rows.put(key, this);
     }
   }

@@ -201,11 +201,18 @@ final class Shard implements Replica.Owner {
           caller.notLeader(loop, replica.referral(), trouble());
         }
       }
-      case PARCEL -> {
-        if (leader != null) {
+      case PARCEL, PERMIT_REQUEST -> {
+        if (leader == null) {
+          loop.send(node, Frames.redirect(frame.i32(), spec.id(), replica.referral()));
+        } else if (kind == Frames.Kind.PARCEL) {
           leader.receiveParcel(node, frame);
         } else {
-          loop.send(node, Frames.redirect(frame.i32(), spec.id(), replica.referral()));
+          leader.receivePermitRequest(node, frame);
+        }
+      }
+      case PERMIT -> {
+        if (leader != null) {
+          leader.receivePermit(frame);
         }
       }
       case ROLL_CALL, PRESENT -> succession.receive(node, kind, frame);

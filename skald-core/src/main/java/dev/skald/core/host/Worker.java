@@ -103,7 +103,7 @@ public final class Worker {
             turnAway(node, kind, target, in);
           } else {
             slot.heard(node);
-            boolean forLeader = kind == Frames.Kind.REQUEST || kind == Frames.Kind.PARCEL;
+            boolean forLeader = kind == Frames.Kind.REQUEST || kind.isRedirected();
             if (forLeader && slot.spec().generation() > 0 && !slot.test(Shard::leads)) {
               // The sender may not know that the leader is a member at all.
               loop.send(node, env.atlas().about(target).toFrame());
@@ -148,7 +148,7 @@ public final class Worker {
     int other = leader == env.node() ? Leaders.NOBODY : leader;
     if (kind == Frames.Kind.REQUEST) {
       Exchange.Caller.read(node, frame).notLeader(loop, other, "");
-    } else if (kind == Frames.Kind.PARCEL) {
+    } else if (kind.isRedirected()) {
       loop.send(node, Frames.redirect(frame.i32(), shard, other));
     }
   }

@@ -178,6 +178,11 @@ final class Dispatcher implements Calls.Listener {
   }
 
   @Override
+  public long deadline(Call step) {
+    return sagas.deadline(step.owner());
+  }
+
+  @Override
   public void stalled(Call call, String reason) {
     if (call.purpose() != Call.Purpose.ACTION) {
       sagas.callStalled(call, reason);

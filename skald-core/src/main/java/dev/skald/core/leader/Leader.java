@@ -98,6 +98,14 @@ public final class Leader {
     }
   }
 
+  public void receivePermitRequest(int node, Input frame) {
+    calls.receivePermitRequest(node, frame);
+  }
+
+  public void receivePermit(Input frame) {
+    calls.receivePermit(frame);
+  }
+
   public void receiveReceipt(Input frame) {
     outbox.receive(Receipt.read(frame));
   }

@@ -47,7 +47,16 @@ public final class Frames {
     /** Frames of the relayed kinds, for a loop to take or to pass on. */
     BUNDLE,
     /** The answer to a bundle that asked for one, for the loop that asked. */
-    PONG;
+    PONG,
+    /** A leader asks for permits to call a service that has limits. */
+    PERMIT_REQUEST,
+    /** The answer. */
+    PERMIT;
+
+    /** Whether it goes from one shard to another's leader, and begins with its source. */
+    public boolean isRedirected() {
+      return this == PARCEL || this == PERMIT_REQUEST;
+    }
 
     /** Whether any node may have these for any other, so that they may go through a third. */
     public boolean relayed() {

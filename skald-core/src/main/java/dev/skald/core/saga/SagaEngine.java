@@ -26,12 +26,6 @@ import java.util.function.Consumer;
 public final class SagaEngine {
   private static final int WAKES_PER_BATCH = 256;
 
-  /**
-   * A start is refused once a service that it needs would keep it waiting this share of its
-   * deadline.
-   */
-  private static final int DEADLINE_SHARE = 3;
-
   private static final Response COMPLETED =
       Response.ok(new JsonObject().text("status", SagaRow.Status.COMPLETED.label).toBytes());
 
@@ -81,7 +75,7 @@ public final class SagaEngine {
   /** Refuses a start that would only add to a backlog. */
   private void admit(SagaRow saga, SagaModel model, Object input) throws Failure {
     for (String service : machine.servicesUsedBy(saga.address.type())) {
-      if (calls.waitMillis(service) > model.saga().deadline().toMillis() / DEADLINE_SHARE) {
+      if (!calls.admits(service, saga.address, model.saga().deadline().toMillis())) {
         throw new Failure(
             429, "calls to " + service + " are too far behind for it to meet its deadline");
       }
@@ -247,6 +241,10 @@ public final class SagaEngine {
     SagaRow saga = running(call.owner());
     saga.branches.get(call.key().branch()).stall = reason;
     store.save(saga);
+  }
+
+  public long deadline(Address address) {
+    return running(address).deadline();
   }
 
   /** Tries a stalled saga's work again now. */

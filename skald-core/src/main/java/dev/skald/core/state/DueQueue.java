@@ -64,6 +64,12 @@ public final class DueQueue {
     taken.add(key);
   }
 
+  /** Makes this leader pass over a row from now on. */
+  public void take(Key key) {
+    window.remove(key);
+    taken.add(key);
+  }
+
   public boolean isTaken(Key key) {
     return taken.contains(key);
   }

@@ -28,7 +28,6 @@ public final class HostDeath extends Scenario {
   private static final int STEPS = 300_000;
   private static final int NORMAL_RATE = 3000;
   private static final int CART_LINES = 100;
-  private static final int DRAIN_LIMIT_SECONDS = 120;
 
   /** What the backlog is made of. */
   enum Backlog {
@@ -49,13 +48,26 @@ public final class HostDeath extends Scenario {
   @Option(names = "--provider-limit", description = "Calls a second to allow (default: no limit).")
   private int providerLimit;
 
+  @Option(
+      names = "--patient",
+      description = "Gives checkouts a day, so that none of the backlog is refused as too late.")
+  private boolean patient;
+
   private final AtomicInteger unfinished = new AtomicInteger();
 
   @Override
   List<String> prepare() {
-    return providerLimit == 0
-        ? List.of()
-        : List.of("--app", "providerMaxPerSecond=" + providerLimit);
+    require(providerLimit >= 0, "--provider-limit can't be negative");
+    return List.of(
+        "--app",
+        "providerMaxPerSecond=" + providerLimit,
+        "--app",
+        "checkoutDeadlineSeconds=" + (patient ? 86_400 : 30));
+  }
+
+  /** With no deadline and no limit, 100,000 calls on a shard go at a third of its normal rate. */
+  private int drainLimitSeconds() {
+    return patient && providerLimit == 0 ? 1200 : 120;
   }
 
   @Override
@@ -109,7 +121,7 @@ public final class HostDeath extends Scenario {
     cluster.provider().set(ProviderControl.USUAL);
     int from = (int) (engine.now() / 1_000_000);
     long refundsBefore = cluster.provider().summary().path("refunds").asLong();
-    boolean drained = Pause.until(DRAIN_LIMIT_SECONDS, () -> unfinished.get() == 0);
+    boolean drained = Pause.until(drainLimitSeconds(), () -> unfinished.get() == 0);
     mark(trial, "drained");
     Span draining = new Span(from, trial.nextSecond());
     long refunds = cluster.provider().summary().path("refunds").asLong() - refundsBefore;
@@ -133,9 +145,10 @@ public final class HostDeath extends Scenario {
               "a node's memory", trial.usage().peakMebibytes(whole), "MiB", memoryMebibytes());
           scoreProvider(trial, card, normal, new Span(from, after.to()));
           double took = drained ? draining.seconds() : Double.POSITIVE_INFINITY;
-          card.atMost("the backlog drained in", took, "s", DRAIN_LIMIT_SECONDS);
-          card.figure(
-              "its sagas that missed their deadline", (double) pile.droppedCount(whole), "");
+          card.atMost("the backlog drained in", took, "s", drainLimitSeconds());
+          double missed = (double) pile.droppedCount(whole);
+          card.atMost("its sagas that missed their deadline", missed, "", accepted / 20.0);
+          card.figure("others that missed theirs", (double) load.droppedCount(whole), "");
           card.figure("refunds meanwhile", (double) refunds, "");
           card.figure("new checkouts finished meanwhile", load.finishedPercent(draining), "%");
           card.figure("normal p99", load.waitMillis(normal, 99), "ms");

@@ -1,0 +1,235 @@
+package dev.skald.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.api.App;
+import dev.skald.api.Http;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.core.json.Json;
+import dev.skald.core.port.Settings;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.simulation.load.Provider;
+import dev.skald.testkit.FakeRequest;
+import dev.skald.testkit.FakeResponse;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Timeline;
+import dev.skald.tidewell.Payments;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Open-loop sagas that each make a charge, and a provider that times every call. It is the
+ * benchmarks' bad days in small, with clients that retry as theirs do.
+ */
+final class Market {
+  private static final long PATIENCE_MILLIS = 10_000;
+
+  record Sale(long amount) {}
+
+  /** One client's saga. Times are in milliseconds. */
+  static final class Visit {
+    final String id;
+    final long at;
+    final boolean patient;
+    long wait = Long.MAX_VALUE;
+    boolean accepted;
+    boolean missedDeadline;
+    boolean over;
+
+    Visit(String id, long at, boolean patient) {
+      this.id = id;
+      this.at = at;
+      this.patient = patient;
+    }
+  }
+
+  final Cluster cluster;
+  final Timeline time;
+  final List<Visit> visits = new ArrayList<>();
+  final List<Visit> flood = new ArrayList<>();
+  final List<Long> calls = new ArrayList<>();
+
+  double rate;
+  long latencyMillis = 50;
+  double failingShare;
+  int refunds;
+  int mostInFlight;
+
+  private final RandomGenerator random;
+  private final Set<String> keysInProgress = new HashSet<>();
+  private final Map<String, Long> heldMillis = new HashMap<>();
+  private int ids;
+
+  Market(int nodes, int shards, Duration deadline, int maxPerSecond, int maxInFlight) {
+    Saga<Sale, String> saga =
+        Saga.of(
+            "sale",
+            Sale.class,
+            plan -> {
+              plan.deadline(deadline);
+              return plan.step(
+                  "charge", (sale, done) -> new Payments.Charge(done.id(), sale.amount, "ok"));
+            });
+    App app =
+        App.named("market")
+            .saga(saga)
+            .service(
+                Service.of("payments", Payments.class, Payments.at(Provider.ADDRESS))
+                    .withLimits(maxPerSecond, maxInFlight));
+    cluster = new Cluster(app, new Layout(nodes, 1, shards, Settings.DEFAULT), 1, null);
+    time = cluster.time();
+    random = cluster.newRandom();
+    cluster.outside().serve(Provider.ADDRESS.getHost(), this::serve);
+    while (!cluster.healthy()) {
+      time.runFor(10);
+    }
+    arrive();
+  }
+
+  long now() {
+    return time.micros() / 1000;
+  }
+
+  /** Lets so many seconds pass, and gives the time at which they began. */
+  long run(double seconds) {
+    long from = now();
+    time.runFor((long) (seconds * 1000));
+    return from;
+  }
+
+  private void arrive() {
+    if (rate > 0) {
+      visits.add(new Visit("s" + ids++, now(), true));
+      start(visits.getLast(), 0);
+    }
+    time.afterMicros((long) (random.nextExponential() * 1e6 / Math.max(rate, 10)), this::arrive);
+  }
+
+  /** Starts sagas on one shard, evenly over so many seconds. They give up at the first 429. */
+  void flood(int shard, int count, double seconds) {
+    for (int i = 0; i < count; i++) {
+      String id = "s" + ids++;
+      while (cluster.topology().ordinalOf(new Address("sale", id).hash()) != shard) {
+        id = "s" + ids++;
+      }
+      long delay = (long) (i * seconds * 1000 / count);
+      Visit visit = new Visit(id, now() + delay, false);
+      flood.add(visit);
+      time.afterMillis(delay, () -> start(visit, 0));
+    }
+  }
+
+  private void start(Visit visit, int failures) {
+    List<Node> up = cluster.nodes().stream().filter(Node::up).toList();
+    up = up.isEmpty() ? cluster.nodes() : up;
+    byte[] sale = Json.write(new Sale(1));
+    up.get(random.nextInt(up.size()))
+        .submit(
+            List.of(Request.start("sale", visit.id, sale, 30_000)),
+            answers -> answered(visit, failures, answers.getFirst()));
+  }
+
+  private void answered(Visit visit, int failures, Response answer) {
+    boolean refused = answer.status() == 429;
+    visit.accepted |= answer.status() < 300;
+    if (answer.status() == 200) {
+      visit.over = true;
+      visit.missedDeadline = !new String(answer.body(), UTF_8).contains("\"completed\"");
+      if (!visit.missedDeadline) {
+        visit.wait = now() - visit.at - heldMillis.getOrDefault(visit.id, 0L);
+      }
+    } else if (refused && (!visit.patient || now() - visit.at > PATIENCE_MILLIS)) {
+      visit.over = true;
+    } else {
+      long backOff = Math.min(1000, 25L << Math.min(failures, 6));
+      time.afterMillis(
+          (refused ? 1000 : 0) + random.nextLong(backOff / 2, backOff),
+          () -> start(visit, failures + 1));
+    }
+  }
+
+  private CompletionStage<Http.Response> serve(Http.Request request) {
+    calls.add(now());
+    String key = new FakeRequest(request).header("Idempotency-Key").orElseThrow();
+    if (!keysInProgress.add(key)) {
+      return CompletableFuture.completedFuture(FakeResponse.status(409));
+    }
+    mostInFlight = Math.max(mostInFlight, keysInProgress.size());
+    boolean fails = random.nextDouble() < failingShare;
+    long millis = (long) (latencyMillis * random.nextDouble(0.8, 1.2));
+    if (request.body() instanceof Payments.Charge charge) {
+      heldMillis.merge(charge.reference(), millis, Long::sum);
+    } else if (!fails) {
+      refunds++;
+    }
+    CompletableFuture<Http.Response> answer = new CompletableFuture<>();
+    time.afterMillis(
+        millis,
+        () -> {
+          keysInProgress.remove(key);
+          answer.complete(
+              fails ? FakeResponse.status(500) : FakeResponse.json(200, Map.of("id", key)));
+        });
+    return answer;
+  }
+
+  /** Lets the whole flood end. */
+  void drain() {
+    for (int i = 0; !flood.stream().allMatch(visit -> visit.over); i++) {
+      if (i == 300) {
+        throw new AssertionError("The backlog does not drain");
+      }
+      run(1);
+    }
+  }
+
+  /** The most calls in any second, wherever it begins, since that time. */
+  int peak(long from) {
+    List<Long> times = calls.stream().filter(at -> at >= from).toList();
+    int peak = 0;
+    for (int first = 0, last = 0; last < times.size(); last++) {
+      while (times.get(last) - times.get(first) >= 1000) {
+        first++;
+      }
+      peak = Math.max(peak, last - first + 1);
+    }
+    return peak;
+  }
+
+  /** Of those who came in that time. Any that has not completed has waited for ever. */
+  long p99(long from, long to) {
+    long[] waits =
+        visits.stream()
+            .filter(visit -> visit.at >= from && visit.at < to)
+            .mapToLong(visit -> visit.wait)
+            .sorted()
+            .toArray();
+    return waits.length == 0 ? 0 : waits[waits.length * 99 / 100];
+  }
+
+  /** Second by second, for a failure's message. */
+  @Override
+  public String toString() {
+    StringBuilder text = new StringBuilder("\nsecond: calls/p99\n");
+    for (int second : IntStream.range(0, (int) (now() / 1000)).toArray()) {
+      long p99 = p99(second * 1000L, second * 1000L + 1000);
+      long count = calls.stream().filter(at -> at / 1000 == second).count();
+      text.append("%d: %d/%s  ".formatted(second, count, p99 == Long.MAX_VALUE ? "never" : p99));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,196 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a service and its callers see on bad days. One shard has its share of the benchmarks. */
+class PacingTest {
+  private static final int RATE = 333;
+  private static final Duration DEADLINE = Duration.ofSeconds(30);
+  private static final long P99_MILLIS = 100;
+
+  private static Market warm(int nodes, int shards, Duration deadline, int maxPerSecond) {
+    Market market = new Market(nodes, shards, deadline, maxPerSecond, 0);
+    market.rate = RATE;
+    market.run(5);
+    return market;
+  }
+
+  private static void assertNormal(Market market) {
+    long from = market.run(3);
+    long to = market.run(1);
+    assertThat(market.p99(from, to)).as("%s", market).isLessThan(P99_MILLIS);
+  }
+
+  private static void assertNoSurge(Market market, long from) {
+    assertThat(market.peak(from)).as("%s", market).isLessThanOrEqualTo(RATE * 3 / 2);
+  }
+
+  /** Builds a backlog behind a slow provider, crashes under it, and gives the time of the crash. */
+  private static long crashWithBacklog(Market market, int sagas) {
+    market.latencyMillis = 15_000;
+    market.flood(0, sagas, 10);
+    market.run(10);
+    market.cluster.node(0).crash();
+    market.latencyMillis = 50;
+    long crash = market.run(0.8);
+    market.cluster.node(0).start();
+    return crash;
+  }
+
+  @Test
+  void onlyTheBacklogThatCanMeetItsDeadlineIsAccepted() {
+    Market market = warm(1, 1, DEADLINE, 0);
+    long crash = crashWithBacklog(market, 10_000);
+    market.drain();
+    market.run(10);
+
+    assertNormal(market);
+    assertNoSurge(market, crash);
+    assertThat(market.flood.stream().filter(visit -> visit.accepted).count()).isGreaterThan(1000);
+    assertThat(market.flood).noneMatch(visit -> visit.missedDeadline);
+    assertThat(market.visits).noneMatch(visit -> visit.missedDeadline);
+    assertThat(market.refunds).isZero();
+  }
+
+  @Test
+  void newSagasPassALongBacklogWhichDrainsAtTheConfiguredLimit() {
+    Market market = warm(1, 1, Duration.ofDays(1), 1000);
+    long crash = crashWithBacklog(market, 5000);
+    market.run(3);
+    assertNormal(market);
+    assertThat(market.flood).anyMatch(visit -> !visit.over);
+    market.drain();
+
+    assertThat(market.peak(crash)).isBetween(900, 1000);
+    assertThat(market.flood).allMatch(visit -> visit.accepted && !visit.missedDeadline);
+  }
+
+  @Test
+  void aCallIsNotMadeJustBeforeItsDeadline() {
+    Market market = new Market(1, 1, Duration.ofSeconds(10), 0, 20);
+    market.latencyMillis = 500;
+    // They are all in before any has waited, so none is refused.
+    market.flood(0, 600, 0.1);
+    market.drain();
+
+    assertThat(market.flood).anyMatch(visit -> visit.missedDeadline);
+    assertThat(market.refunds).isZero();
+  }
+
+  @Test
+  void aBrownOutEndsWithNoSurgeAndLittleToRefund() {
+    Market market = warm(1, 1, DEADLINE, 0);
+    market.latencyMillis = 2000;
+    market.failingShare = 0.9;
+    long began = market.run(20);
+    long settled = market.run(25);
+    assertThat(market.peak(settled)).as("retries keep to a budget").isLessThan(RATE * 2 / 3);
+    market.latencyMillis = 50;
+    market.failingShare = 0;
+    market.run(15);
+
+    assertNormal(market);
+    assertNoSurge(market, began);
+    assertThat(market.refunds).isLessThan(1500);
+  }
+
+  @Test
+  void failoversAndHandOversCauseNoSurge() {
+    Market market = warm(3, 3, DEADLINE, 0);
+    market.latencyMillis = 700;
+    long began = market.run(2);
+    market.cluster.node(0).crash();
+    market.run(5);
+    market.cluster.node(0).start();
+    market.run(10);
+
+    assertNoSurge(market, began);
+    assertNormal(market);
+  }
+
+  @Test
+  void callsThatAStalledCommitHeldBackDoNotAllComeAtOnce() {
+    Market market = warm(1, 1, DEADLINE, 0);
+    long crash = crashWithBacklog(market, 3000);
+    market.run(3);
+    market.cluster.node(0).disk().setSlowdown(300);
+    market.run(3);
+    market.cluster.node(0).disk().setSlowdown(1);
+    market.run(2);
+
+    assertNoSurge(market, crash);
+  }
+
+  @Test
+  void aBurstWithNoFaultIsNotHeldBack() {
+    Market market = warm(1, 1, DEADLINE, 0);
+    market.rate = 4 * RATE;
+    assertNormal(market);
+  }
+
+  @Test
+  void aShardWithNoNormalRateIsNotPaced() {
+    Market market = new Market(1, 1, DEADLINE, 0, 0);
+    market.flood(0, 1, 0);
+    market.run(0.05);
+    market.cluster.node(0).crash();
+    market.run(1);
+    market.cluster.node(0).start();
+    market.run(0.5);
+    market.rate = RATE;
+    assertNormal(market);
+  }
+
+  @Test
+  void loadThatRisesForGoodDuringARecoveryIsServed() {
+    Market market = new Market(1, 1, DEADLINE, 0, 0);
+    market.rate = RATE / 5.0;
+    market.run(5);
+    market.cluster.node(0).crash();
+    market.run(1);
+    market.cluster.node(0).start();
+    market.rate = RATE;
+    market.run(20);
+    assertNormal(market);
+  }
+
+  @Test
+  void oneOfManyShardsMayUseTheWholeLimit() {
+    Market market = new Market(3, 48, DEADLINE, 20, 0);
+    market.flood(5, 100, 0.1);
+    long began = market.now();
+    market.drain();
+
+    assertThat(market.now() - began).isLessThan(8000);
+    assertThat(market.peak(began)).isBetween(18, 20);
+    assertThat(market.flood).allMatch(visit -> visit.accepted && !visit.missedDeadline);
+  }
+
+  @Test
+  void limitsBelowTheNumberOfShardsHold() {
+    Market market = new Market(3, 48, DEADLINE, 0, 4);
+    market.rate = 200;
+    market.run(5);
+
+    assertThat(market.mostInFlight).isEqualTo(4);
+    assertThat(market.calls.size()).isGreaterThan(150);
+  }
+
+  @Test
+  void theLimitHoldsWhileEachNodeInTurnIsCutOff() {
+    Market market = new Market(3, 6, Duration.ofDays(1), 50, 0);
+    market.rate = 100;
+    for (int node = 0; node < 3; node++) {
+      Runnable heal = market.cluster.network().isolate(List.of(node));
+      market.run(3);
+      assertThat(market.peak(market.run(1))).as("%s", market).isGreaterThan(40);
+      heal.run();
+      market.run(4);
+    }
+    assertThat(market.peak(0)).isLessThanOrEqualTo(50);
+  }
+}

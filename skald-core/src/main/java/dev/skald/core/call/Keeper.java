@@ -1,0 +1,156 @@
+package dev.skald.core.call;
+
+import dev.skald.api.Service;
+import dev.skald.core.context.Context;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Frames;
+import dev.skald.core.wire.Input;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Holds the whole cluster to one service's limits, by dealing permits in turn to the shards that
+ * ask. It runs in the leader of the shard that the service's name hashes to, and stores nothing.
+ */
+final class Keeper {
+  /** A new keeper first hears what is in flight. */
+  private static final long LISTEN_MILLIS = 2 * Permits.REPEAT_MILLIS;
+
+  /** A holder that is silent for this long is taken to be dead, with its calls ended. */
+  private static final long FORGET_MILLIS = 5 * Permits.REPEAT_MILLIS;
+
+  /** The rest of the rate allows for uneven delays on the way to the service. */
+  private static final double USED_SHARE = 0.97;
+
+  private static final double BURST_SECONDS = 0.03;
+
+  private static final class Holder {
+    final long id;
+    final int node;
+    final int shard;
+    long granted;
+    long announced;
+    long spent;
+    long ended;
+    long wantedTotal;
+    long heardAt;
+
+    Holder(long id, int node, int shard, Tally tally) {
+      this.id = id;
+      this.node = node;
+      this.shard = shard;
+      granted = spent = ended = tally.ended();
+    }
+  }
+
+  private final Context context;
+  private final Service<?> service;
+  private final Map<Long, Holder> holders = new LinkedHashMap<>();
+  private final SequencedSet<Holder> asking = new LinkedHashSet<>();
+  private final Bucket bucket;
+  private final LastSecond lastSecond;
+  private final long opensAt;
+  private long inFlight;
+
+  /** {@code since} is when this leader took the shard. */
+  Keeper(Context context, Service<?> service, long since) {
+    this.context = context;
+    this.service = service;
+    bucket = new Bucket(since, 0);
+    lastSecond = new LastSecond(since);
+    opensAt = since + LISTEN_MILLIS;
+  }
+
+  static int hashOf(String service) {
+    return new Address("service", service).hash();
+  }
+
+  void receive(int node, int shard, Input frame) {
+    long id = frame.i64();
+    Tally tally = Tally.read(frame);
+    boolean wantsAnswer = frame.u8() != 0;
+    Holder holder = holders.computeIfAbsent(id, unused -> new Holder(id, node, shard, tally));
+    holder.heardAt = context.loop.millis();
+    // It may hold permits from an earlier keeper.
+    grant(holder, Math.max(0, tally.received() - holder.granted));
+    account(holder, tally.spent(), tally.ended());
+    holder.wantedTotal = tally.received() + tally.wanted();
+    if (holder.wantedTotal > holder.granted) {
+      asking.add(holder);
+    } else {
+      asking.remove(holder);
+    }
+    if (wantsAnswer) {
+      announce(holder, holder.announced);
+    }
+  }
+
+  private void grant(Holder holder, long permits) {
+    holder.granted += permits;
+    inFlight += permits;
+    lastSecond.allowed(permits);
+  }
+
+  private void account(Holder holder, long spent, long ended) {
+    lastSecond.made(context.loop.millis(), Math.max(0, spent - holder.spent));
+    inFlight -= Math.max(0, ended - holder.ended);
+    holder.spent = Math.max(holder.spent, spent);
+    holder.ended = Math.max(holder.ended, ended);
+  }
+
+  /** Deals what the limits allow. A commit comes first, to prove that there is no other keeper. */
+  void deal() {
+    long now = context.loop.millis();
+    if (asking.isEmpty() || now < opensAt) {
+      return;
+    }
+    double rate = USED_SHARE * service.maxPerSecond();
+    bucket.fill(now, rate, 1 + BURST_SECONDS * rate);
+    lastSecond.advance(now);
+    Set<Holder> served = new LinkedHashSet<>();
+    while (!asking.isEmpty() && hasRoom(rate)) {
+      Holder holder = asking.removeFirst();
+      bucket.take();
+      grant(holder, 1);
+      served.add(holder);
+      if (holder.wantedTotal > holder.granted) {
+        asking.add(holder);
+      }
+    }
+    for (Holder holder : served) {
+      long total = holder.granted;
+      context.afterCommit(() -> announce(holder, total));
+    }
+  }
+
+  private boolean hasRoom(double rate) {
+    return (rate == 0 || (bucket.tokens() >= 1 && lastSecond.count() < rate))
+        && (service.maxInFlight() == 0 || inFlight < service.maxInFlight());
+  }
+
+  private void announce(Holder holder, long total) {
+    holder.announced = total;
+    context.loop.send(
+        holder.node,
+        Frames.start(Frames.Kind.PERMIT, holder.shard, 48)
+            .string(service.name())
+            .i64(holder.id)
+            .varint(total)
+            .toBytes());
+  }
+
+  void tick() {
+    long now = context.loop.millis();
+    for (var each = holders.values().iterator(); each.hasNext(); ) {
+      Holder holder = each.next();
+      if (now - holder.heardAt > FORGET_MILLIS) {
+        account(holder, holder.granted, holder.granted);
+        asking.remove(holder);
+        each.remove();
+      }
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.skald.core.call;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.routing.Frames;
+import dev.skald.core.routing.Leaders;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/** One leader's permits to call a service that has limits. It asks the service's {@link Keeper}. */
+final class Permits {
+  /** While it wants or holds any, a leader asks for an answer at least this often. */
+  static final long REPEAT_MILLIS = 200;
+
+  private static final long SILENCE_MILLIS = 3 * REPEAT_MILLIS;
+
+  private final Context context;
+  private final String service;
+  private final int keeperHash;
+  private final long holder;
+  private long received;
+  private long used;
+  private long spent;
+  private long ended;
+  private Tally reported = new Tally(0, 0, 0, 0);
+  private int reportedTo = Leaders.NOBODY;
+  private long heardAt;
+  private long repeatedAt;
+
+  Permits(Context context, String service) {
+    this.context = context;
+    this.service = service;
+    keeperHash = Keeper.hashOf(service);
+    holder = context.loop.random().nextLong();
+  }
+
+  boolean any() {
+    return used < received;
+  }
+
+  void use() {
+    used++;
+  }
+
+  void launched() {
+    spent++;
+  }
+
+  void ended() {
+    ended++;
+  }
+
+  void receive(Input frame) {
+    if (frame.i64() == holder) {
+      received = Math.max(received, Math.min(frame.varlong(), received + Tally.MOST_WANTED));
+      heardAt = repeatedAt = context.loop.millis();
+    }
+  }
+
+  /** Gives up the permits beyond the {@code ready} calls, and tells the keeper of any change. */
+  void report(int ready) {
+    long now = context.loop.millis();
+    long surplus = Math.max(0, received - used - ready);
+    used += surplus;
+    spent += surplus;
+    ended += surplus;
+    int wanted = (int) Math.min(Tally.MOST_WANTED, ready - (received - used));
+    Tally tally = new Tally(received, spent, ended, wanted);
+    if (reported.idle()) {
+      heardAt = repeatedAt = now;
+      if (tally.equals(reported)) {
+        return;
+      }
+    }
+    int shard = context.env.topology().shardOf(keeperHash).id();
+    if (now - heardAt > SILENCE_MILLIS) {
+      heardAt = now;
+      context.env.leaders().doubt(shard, reportedTo, Leaders.NOBODY);
+    }
+    int node = context.env.leaders().of(shard);
+    boolean repeats = now - repeatedAt >= REPEAT_MILLIS;
+    if (repeats || node != reportedTo || !tally.equals(reported)) {
+      repeatedAt = repeats ? now : repeatedAt;
+      reported = tally;
+      reportedTo = node;
+      Output frame = Frames.start(Frames.Kind.PERMIT_REQUEST, shard, 64).i32(context.shard.id());
+      tally.writeTo(frame.string(service).i64(holder)).u8(repeats ? 1 : 0);
+      context.loop.send(node, frame.toBytes());
+    }
+  }
+}

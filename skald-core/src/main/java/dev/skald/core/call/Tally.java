@@ -1,0 +1,33 @@
+package dev.skald.core.call;
+
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+
+/**
+ * What one leader has done with its permits for one service. The first three are running totals, so
+ * a report that is lost, late or repeated does no harm.
+ *
+ * @param spent those whose calls have been made, or that were not needed
+ * @param ended those of the spent that are no longer in flight
+ * @param wanted how many more it could use now
+ */
+record Tally(long received, long spent, long ended, int wanted) {
+  static final int MOST_WANTED = 256;
+
+  static Tally read(Input in) {
+    Tally tally = new Tally(in.varlong(), in.varlong(), in.varlong(), in.varint());
+    if (tally.ended > tally.spent || tally.spent > tally.received || tally.wanted > MOST_WANTED) {
+      throw new MalformedException("a tally of permits does not add up");
+    }
+    return tally;
+  }
+
+  Output writeTo(Output out) {
+    return out.varint(received).varint(spent).varint(ended).varint(wanted);
+  }
+
+  boolean idle() {
+    return wanted == 0 && ended == received;
+  }
+}
