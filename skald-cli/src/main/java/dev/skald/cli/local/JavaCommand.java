@@ -27,7 +27,8 @@ final class JavaCommand {
       command.add("-Xmn" + (memory.young() >> 20) + "m");
       // A pause that faults in the pages that it copies to takes 100 to 300 ms.
       command.add("-XX:InitialRAMPercentage=100"); // Unlike -Xms, it yields to another -Xmx.
-      command.add("-XX:+AlwaysPreTouch");
+      command.add("-XX:MaxHeapFreeRatio=100"); // Or it would give them back.
+ command.add("-XX:+AlwaysPreTouch");
     }
     // The JVM's statistics file is mapped memory, and a write to it can wait for a busy disk.
     command.add("-XX:+PerfDisableSharedMem");

@@ -31,6 +31,9 @@ public interface Store {
   /** Takes one change, whose key and value are parts of {@code bytes}. A length of -1 deletes. */
   interface ChangeVisitor {
     void visit(byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength);
+
+    /** Called between the short stretches of work that come before the first change. */
+    default void breathe() {}
   }
 
   /** Changes to distinct keys. Safe to go through on any thread, and more than once. */

@@ -66,7 +66,9 @@ final class Generation {
       index = new ChangeIndex(expectedRows, expectedBytes);
     }
     if (!packed.isEmpty()) {
-      addAll(index, packed);
+      for (Packed batch : packed) {
+        index.add(batch.bytes(), batch.from(), batch.to());
+      }
       packed.clear();
     }
     return index;
@@ -79,12 +81,13 @@ final class Generation {
     }
     List<Packed> batches = List.copyOf(packed);
     long size = bytes;
-    return visitor ->
-        addAll(new ChangeIndex((int) (size / 2048), size), batches).forEachInKeyOrder(visitor);
-  }
-
-  private static ChangeIndex addAll(ChangeIndex index, List<Packed> batches) {
-    batches.forEach(batch -> index.add(batch.bytes(), batch.from(), batch.to()));
-    return index;
+    return visitor -> {
+      ChangeIndex folded = new ChangeIndex((int) (size / 2048), size);
+      for (Packed batch : batches) {
+        folded.add(batch.bytes(), batch.from(), batch.to());
+        visitor.breathe();
+      }
+      folded.forEachInKeyOrder(visitor);
+    };
   }
 }

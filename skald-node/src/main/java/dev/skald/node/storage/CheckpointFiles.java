@@ -28,6 +28,9 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
     }
   }
 
+  private static final long STRETCH_NANOS = Integer.getInteger("y", 100_000);
+  private static final int ROWS_A_LOOK = 16;
+
   private final Path stem;
   private final RocksSettings settings;
   private final TableWriter.Buffers buffers;
@@ -44,6 +47,8 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
   private @Nullable TableWriter journal;
   private byte[] lastJournalKey = Bytes.EMPTY;
   private long journalExpiry;
+  private long yieldedAt = System.nanoTime();
+  private int visited;
 
   CheckpointFiles(Path stem, RocksSettings settings, TableWriter.Buffers buffers, KeyFilter filter)
       throws RocksDBException {
@@ -94,6 +99,9 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
 
   @Override
   public void visit(byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
+    if (++visited % ROWS_A_LOOK == 0) {
+      breathe();
+    }
     try {
       if (bytes[keyAt] == Store.JOURNAL_TABLE) {
         byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
@@ -112,6 +120,16 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
       }
     } catch (RocksDBException e) {
       throw new Failed(e);
+    }
+  }
+
+  /** A loop or the log's writer that wakes on this core would otherwise wait for milliseconds. */
+  @Override
+  @SuppressWarnings("ThreadPriorityCheck")
+  public void breathe() {
+    if (System.nanoTime() - yieldedAt > STRETCH_NANOS) {
+      Thread.yield();
+      yieldedAt = System.nanoTime();
     }
   }
 

@@ -64,6 +64,7 @@ final class Checkpointer {
       database.rocks.ingestExternalFile(
           database.rows, List.of(files.rowFile().toString()), settings.ingestion);
     }
+    settings.pace.report(database.sortedRuns(), System.nanoTime());
   }
 
   /** RocksDB drops a file it has built from the page cache, and a loop must not wait for it. */

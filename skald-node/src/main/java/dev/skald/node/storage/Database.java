@@ -143,6 +143,14 @@ final class Database implements AutoCloseable {
     return rocks.getLongProperty(rows, "rocksdb.estimate-num-keys");
   }
 
+  /** How many files a read of an old row may have to ask. */
+  int sortedRuns() {
+    return rocks.getColumnFamilyMetaData(rows).levels().stream()
+        .mapToInt(
+            level -> Math.min(level.files().size(), level.level() == 0 ? Integer.MAX_VALUE : 1))
+        .sum();
+  }
+
   /** Whether so many files wait for compaction that reads would become slow. */
   boolean isFarBehind() throws RocksDBException {
     int files = Integer.parseInt(rocks.getProperty(rows, "rocksdb.num-files-at-level0"));

@@ -13,6 +13,7 @@ import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.Env;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
@@ -20,6 +21,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.SstFileReader;
 
 /**
@@ -28,6 +30,12 @@ import org.rocksdb.SstFileReader;
 final class RocksSettings implements AutoCloseable {
   private static final int USUAL_STORES = 12;
 
+  /** Large files are deleted in steps, since a disk that discards their blocks holds up syncs. */
+  private static final long DELETED_BYTES_A_SECOND = 256 << 20;
+
+  private static final long DELETED_BYTES_A_STEP = 4 << 20;
+
+  final CompactionPace pace = new CompactionPace(System.nanoTime());
   final DBOptions database;
   final ColumnFamilyOptions rows;
   final ColumnFamilyOptions journal;
@@ -53,6 +61,7 @@ final class RocksSettings implements AutoCloseable {
             .setMaxFileOpeningThreads(1)
             .setMaxBackgroundJobs(3)
             .setBytesPerSync(1 << 20)
+            .setWritableFileMaxBufferSize(128 << 10)
             .setAllowFAllocate(false)
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxManifestFileSize(16 << 20)
@@ -77,7 +86,7 @@ final class RocksSettings implements AutoCloseable {
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(tiers)
             .setNumLevels(20)
-            .setLevel0FileNumCompactionTrigger(16)
+            .setLevel0FileNumCompactionTrigger(CompactionPace.TRIGGER)
             .setTargetFileSizeBase(256 << 20);
     journal =
         family(table(cache).setBlockSize(32 << 10))
@@ -87,6 +96,8 @@ final class RocksSettings implements AutoCloseable {
     rowFiles = own(new Options(database, rows)).setTableFormatConfig(rowTable(cache, bloom));
     journalFiles = own(new Options(database, journal));
     fileWriting = own(new EnvOptions(database));
+    // The files of checkpoints, whose options are made by now, are never held back.
+    database.setRateLimiter(pace.limiter).setSstFileManager(own(newFileManager()));
     ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
   }
 
@@ -113,6 +124,16 @@ final class RocksSettings implements AutoCloseable {
   @Override
   public void close() {
     owned.reversed().forEach(AbstractNativeReference::close);
+    pace.close();
+  }
+
+  private static SstFileManager newFileManager() {
+    try {
+      return new SstFileManager(
+          Env.getDefault(), null, DELETED_BYTES_A_SECOND, 1, DELETED_BYTES_A_STEP);
+    } catch (RocksDBException e) {
+      throw new StorageException("RocksDB can't be set up: " + e.getMessage());
+    }
   }
 
   private ColumnFamilyOptions family(BlockBasedTableConfig table) {
