@@ -65,7 +65,7 @@ Two in five seeds move replicas. A third of the changes are followed within 16 m
 
 | Part removed | Caught |
 |---|---|
-| Waiting for A and B before announcing | Once by a seed under 3,000, but by none of 97,000 on later code. By `MovingTest.theNextGroupWaitsUntilBothThatStayHoldTheLog` |
+| Waiting for A and B before announcing | By 2 seeds of 3,000 with the fault `LOPSIDED_MOVE`, and by none of 97,000 without. By `MovingTest.theNextGroupWaitsUntilBothThatStayHoldTheLog` |
 | Reading the saved map at a start | By a seed under 200 |
 | Stopping after the last batch | Not in 4,000 seeds. `MovingTest.theOldGroupAcknowledgesNothingOnceTheNextIsAnnounced` arranges it. |
 | Checking a frame's generation | Not in 4,000 seeds. `MovingTest.aReplicaOfTheOldGroupDoesNotCountForTheNext` arranges it. |

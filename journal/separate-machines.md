@@ -108,8 +108,8 @@ ceilings: the six hosts were a third idle. 100 machines could not be had, so not
 | eddf7c1 | 28 | An idle shard kept saving its decaying call rate, and never came to rest. Fixed. |
 | dd400bd | 1 | The directory moved a shard, unasked, onto two nodes with wrong clocks. The simulation had broken its own assumption, and now allows one wrong clock and one bad disk in the whole cluster. |
 | | 2 | A limit split over about 100 shards left one with a fraction of a call a second. Its backlog outlasted the simulation's patience, which now grows with the number of shards. |
-| 2e7d446 | 1 | **A deadline came early** (seed 40039537). The leader's clock was slow, and one peer's only recent reading was 3.7 s old, so the median was that stale reading. When no two clocks agree, the latest now counts. |
-| | 1 | A slow share of a limit again (seed 40085380), draining steadily at 0.4 calls/s. It passes when given more time, but **still fails** as it stands: the patience should follow the narrowest shard, or progress. |
+| 2e7d446 | 1 | **A deadline came early** (seed 40039537). The leader's clock was slow, and one peer's only recent reading was 3.7 s old, so the median was that stale reading. Waits now start from [a ceiling](clocks.md). |
+| | 1 | A slow share of a limit again (seed 40085380), draining steadily at 0.4 calls/s. The allowance by shards is gone. More time is now earned only by answering calls at half of the narrowest shard's share of the limit. That seed needed 94 calls in its first 300 s, had 127, and passes. |
 | 10c5784, d45592d | 0 of 100,800 each | |
 | 0e6ed54 | 1 | **Committed data was lost** (seed 70006787). A node came back with an empty disk, and reported itself healthy without a shard that had recently split off, because health compared a stale count of replicas. The simulation then damaged the only other copy, as the assumptions allow. Health now checks each replica by its identity. |
 | 7cec952 | 0 of **20,000** | Run on one machine, so this commit has not had its 100,000. Seed 70006787 passes. |
@@ -117,7 +117,9 @@ ceilings: the six hosts were a third idle. 100 machines could not be had, so not
 Two clean runs had both of those bugs in them, so 100,000 seeds do not rule out a bug of that rarity.
 
 At d45592d, 29 of the 30 planted bugs were caught, each compiled and put ahead of the real classes. `move-announced-early`
-was **not caught** in 97,000 seeds, though a scripted case in `MovingTest` does catch it.
+was **not caught** in 97,000 seeds, though a scripted case in `MovingTest` does catch it. It needs two members of the next group to
+lag without seeming to, and the third to lose its disk within milliseconds. The fault `LOPSIDED_MOVE` arranges that, and at a35c371
+seeds 1133 and 2305 of the first 3,000 caught it.
 
 ## An independent driver
 
@@ -136,7 +138,11 @@ for frames both before and, at 2e7d446, after.
 | --- | --- |
 | One damaged byte in a manifest made RocksDB's `open` spin for ever. | Checking the manifest's framing first. |
 | Keys in tables from 128 up would have been saved out of order. No table is that high yet. | An unsigned sort. |
-| A reply that named a step that was never sent threw `IndexOutOfBoundsException`. | `MalformedException`. |
+| A reply that named a step that was never sent threw `IndexOutOfBoundsException`. | Dropping its parcel, which the sender repeats. |
 
 A batch of a few bytes could also claim 16 MB, which was seen by reading; its length is now bounded by what LZ4 can expand
 to. The frames target accepts a halt, including one for a body that is not JSON, because an edit can make a well-formed lie.
+
+It used to accept a halt on unreadable bytes too. A parcel is still decoded only once, as it is handled: at a bad message the inbox
+keeps its mark there and forgets the rest. A batch must be checked before it is logged, or it is committed data, so each follower
+unpacks it once more. A checksum would be cheaper, but would pass what a leader had encoded wrongly.

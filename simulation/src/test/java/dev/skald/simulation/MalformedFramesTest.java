@@ -1,10 +1,13 @@
 package dev.skald.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.channel.Lane;
 import dev.skald.core.routing.Frames;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Relay;
+import dev.skald.simulation.lab.Trip;
 import dev.skald.testkit.cluster.Network;
 import java.util.Arrays;
 import java.util.Map;
@@ -48,6 +51,30 @@ class MalformedFramesTest {
           byte[] empty = frame.clone();
           System.arraycopy(frame, 5, empty, 9, Integer.BYTES);
           return empty;
+        });
+  }
+
+  @Test
+  void aReplyToAStepThatWasNeverSentIsDropped() {
+    Stage.play(
+        2,
+        stage -> {
+          String id = stage.keyOn(0, "trip");
+          String account = stage.keyOn(1, "account");
+          Network.Trap replies = stage.trap(1, 0, Lane.URGENT);
+          stage.start(Trip.DIRECT, id, Stage.trip(Trip.Leg.to(account), Trip.Leg.to(account)));
+          stage.await(() -> !replies.caught().isEmpty());
+          Network.Frame reply = replies.caught().getFirst();
+          byte[] edited = reply.bytes().clone();
+          // The saga's id is followed by its nonce, and then by the step's place.
+          edited[new String(edited, ISO_8859_1).indexOf(id) + id.length() + Long.BYTES] = 99;
+          stage.network.deliver(new Network.Frame(reply.from(), reply.to(), reply.kind(), edited));
+          stage.time.runFor(20);
+          replies.open();
+
+          assertThat(stage.awaitEnd(Trip.DIRECT, id)).isEqualTo("completed");
+          assertThat(stage.trace).anyMatch(line -> line.contains("never sent"));
+          stage.finish();
         });
   }
 

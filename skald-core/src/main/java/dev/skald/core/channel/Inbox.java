@@ -135,16 +135,15 @@ public final class Inbox {
       Input messages = arrival.messages();
       while (messages.remaining() > 0 && context.hasRoom()) {
         int at = messages.position();
-        Envelope envelope;
         try {
-          envelope = Envelope.read(messages);
-        } catch (MalformedException malformed) {
-          drop(arrival, at, malformed);
+          Envelope envelope = read(messages);
+          // After a split, both halves get the parcels that were made for the whole.
+          if (context.shard.holds(envelope.destination())) {
+            handler.accept(envelope);
+          }
+        } catch (BadMessageException bad) {
+          drop(arrival, at, bad);
           return;
-        }
-        // After a split, both halves get the parcels that were made for the whole.
-        if (context.shard.holds(envelope.destination())) {
-          handler.accept(envelope);
         }
       }
       if (messages.remaining() > 0) {
@@ -167,8 +166,19 @@ public final class Inbox {
     }
   }
 
+  /**
+   * Tells a bad message from a bad row, which its handler may meet and which must halt the node.
+   */
+  private static Envelope read(Input messages) {
+    try {
+      return Envelope.read(messages);
+    } catch (MalformedException malformed) {
+      throw new BadMessageException(String.valueOf(malformed.getMessage()));
+    }
+  }
+
   /** Forgets a parcel from {@code at} on, and those behind it. Their sender still has them. */
-  private void drop(Arrival arrival, int at, MalformedException cause) {
+  private void drop(Arrival arrival, int at, BadMessageException cause) {
     Source source = arrival.source();
     LOG.error("Dropped a parcel from node {}: {}", source.node + 1, cause.getMessage());
     Queue queue = queues[source.lane.ordinal()];

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.call.Call;
 import dev.skald.core.call.Calls;
+import dev.skald.core.channel.BadMessageException;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.BatchQuota;
@@ -19,7 +20,6 @@ import dev.skald.core.routing.JsonObject;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.MalformedException;
 import java.util.function.Consumer;
 
 /** The way in to a shard's sagas, for clients, objects' replies, calls' outcomes and timers. */
@@ -206,7 +206,7 @@ public final class SagaEngine {
     }
     int index = reply.key().branch();
     if (index >= saga.branches.size()) {
-      throw new MalformedException("a reply names a step that " + reply.saga() + " never sent");
+      throw new BadMessageException("a reply names a step that " + reply.saga() + " never sent");
     }
     switch (reply.kind()) {
       case APPLIED ->
