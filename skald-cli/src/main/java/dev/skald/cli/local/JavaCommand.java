@@ -26,10 +26,12 @@ final class JavaCommand {
       // A pause costs about the same whatever the young generation's size, so have few of them.
       command.add("-Xmn" + (memory.young() >> 20) + "m");
       // A pause that faults in the pages that it copies to takes 100 to 300 ms.
-      command.add("-XX:InitialRAMPercentage=100"); // Unlike -Xms, it yields to another -Xmx.
+      command.add("-Xms" + (memory.heap() >> 20) + "m");
       command.add("-XX:MaxHeapFreeRatio=100"); // Or it would give them back.
  command.add("-XX:+AlwaysPreTouch");
     }
+    // Loading the node's own classes would otherwise start collections.
+    command.add("-XX:MetaspaceSize=96m");
     // The JVM's statistics file is mapped memory, and a write to it can wait for a busy disk.
     command.add("-XX:+PerfDisableSharedMem");
     if (System.getProperty("os.name").equals("Linux")) {
