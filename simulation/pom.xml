@@ -27,6 +27,18 @@
       </exclusions>
     </dependency>
     <dependency>
+      <groupId>dev.skald</groupId>
+      <artifactId>skald-verify</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <!-- Only its plots are used. -->
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>

@@ -13,20 +13,15 @@ import dev.skald.testkit.cluster.Reshaper;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /** What one node of a simulated cluster sends and holds, idle and loaded, at a given size. */
 final class Scale {
-  static final String HEADING =
-      """
-      nodes | idle: frames/s  peers (most)  directory frames/s  heap MB \
-      | loaded: frames/s  peers (most)  heap MB | killed  added  checkouts audited""";
-
   private static final int SHARDS_A_NODE = 4;
   private static final int CHECKOUTS_A_NODE_A_SECOND = 5;
   private static final int MEASURED_SECONDS = 3;
@@ -35,42 +30,54 @@ final class Scale {
   /** Frames to other nodes. The peers that a node sends to are the connections it would dial. */
   static final class Traffic {
     private final List<BitSet> peers;
-    private long frames;
+    private final long[] sent;
     private long hellos;
 
     private Traffic(int nodes) {
       peers = Stream.generate(BitSet::new).limit(nodes).toList();
+      sent = new long[nodes];
     }
 
     private void count(Network.Frame frame) {
       if (frame.from() != frame.to()) {
-        frames++;
+        sent[frame.from()]++;
         hellos += frame.kind() == Frames.Kind.HELLO ? 1 : 0;
         peers.get(frame.from()).set(frame.to());
       }
     }
 
     double framesPerNodeSecond() {
-      return (double) frames / peers.size() / MEASURED_SECONDS;
+      return Arrays.stream(sent).average().orElseThrow() / MEASURED_SECONDS;
     }
 
     double meanPeers() {
       return peers.stream().mapToInt(BitSet::cardinality).average().orElseThrow();
     }
 
-    private int mostPeers() {
+    double hellosPerSecond() {
+      return (double) hellos / MEASURED_SECONDS;
+    }
+
+    double mostFramesPerSecond() {
+      return (double) Arrays.stream(sent).max().orElseThrow() / MEASURED_SECONDS;
+    }
+
+    int mostPeers() {
       return peers.stream().mapToInt(BitSet::cardinality).max().orElseThrow();
     }
   }
 
   private final int size;
-  private final long heapBefore = heap();
+  private final long heapBefore;
   private final World world;
   private final Cluster cluster;
   private final SplittableRandom random;
 
   Scale(int size) {
     this.size = size;
+    // This thread keeps its last cluster until it starts another.
+    World.start(new Layout(1, 1, 1, Settings.DEFAULT), 1, 0, null);
+    heapBefore = heap();
     Layout layout = new Layout(size, 1, SHARDS_A_NODE * size, Settings.DEFAULT);
     world = World.start(layout.with(new Growth(0, REBUILD_AFTER), 0), 1, 0, null);
     cluster = world.cluster();
@@ -78,8 +85,8 @@ final class Scale {
     world.time().runFor(2000);
   }
 
-  /** Measures it, then kills, cuts off and adds nodes under load, and audits. Gives a line. */
-  String run() {
+  /** Measures it, then kills, cuts off and adds nodes under load, and audits. */
+  ScaleReport.Row run() {
     Traffic idle = measure();
     double idleHeap = heapPerNode();
     SpreadLoad load = new SpreadLoad(world.client(), world.time(), random, SHARDS_A_NODE * size);
@@ -101,18 +108,11 @@ final class Scale {
       Invariant.EVERYTHING_ENDS.require(waited < 60, () -> "Dead nodes keep their replicas");
       world.time().runFor(1000);
     }
-    return String.format(
-        Locale.ROOT,
-        "%5d | %14.0f %6.1f (%4d) %19.0f %8.2f | %16.0f %6.1f (%4d) %8.2f | %6d %6d %18d",
+    return new ScaleReport.Row(
         size,
-        idle.framesPerNodeSecond(),
-        idle.meanPeers(),
-        idle.mostPeers(),
-        (double) idle.hellos / MEASURED_SECONDS,
+        idle,
         idleHeap,
-        loaded.framesPerNodeSecond(),
-        loaded.meanPeers(),
-        loaded.mostPeers(),
+        loaded,
         loadedHeap,
         killed.size(),
         cluster.nodes().size() - size,

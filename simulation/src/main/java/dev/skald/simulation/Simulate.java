@@ -2,13 +2,17 @@ package dev.skald.simulation;
 
 import dev.skald.simulation.check.Violation;
 import dev.skald.testkit.cluster.Fault;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +55,12 @@ public final class Simulate implements Callable<Integer> {
   List<Integer> scale = new ArrayList<>();
 
   @Option(
+      names = "--plot",
+      paramLabel = "FILE",
+      description = "With --scale, an SVG file to write.")
+  @Nullable Path plot;
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Show this help.")
@@ -68,7 +78,7 @@ public final class Simulate implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws InterruptedException, IOException {
     if (replay != null) {
       return replay(replay);
     }
@@ -90,13 +100,21 @@ public final class Simulate implements Callable<Integer> {
     return report((System.nanoTime() - start) / 1e9);
   }
 
-  private int measureScale() {
+  private int measureScale() throws IOException {
     if (scale.stream().anyMatch(size -> size < 6)) {
       System.err.println("--scale needs at least 6 nodes");
       return CommandLine.ExitCode.USAGE;
     }
-    System.out.println(Scale.HEADING);
-    scale.forEach(size -> System.out.println(new Scale(size).run()));
+    System.out.println(ScaleReport.HEADING);
+    new Scale(6).run(); // What the JVM loads once must not count as the first cluster's memory.
+    List<ScaleReport.Row> rows = new ArrayList<>();
+    for (int size : new TreeSet<>(scale)) {
+      rows.add(new Scale(size).run());
+      System.out.println(rows.getLast().line());
+    }
+    if (plot != null) {
+      Files.writeString(plot, ScaleReport.svg(rows));
+    }
     return 0;
   }
 

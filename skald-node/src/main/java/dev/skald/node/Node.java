@@ -4,6 +4,7 @@ import dev.skald.api.App;
 import dev.skald.core.host.Host;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Observer;
+import dev.skald.core.rehearsal.Rehearsal;
 import dev.skald.core.routing.Atlas;
 import dev.skald.node.api.Api;
 import dev.skald.node.api.Core;
@@ -46,6 +47,10 @@ import org.slf4j.LoggerFactory;
 final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final int EXIT_BROKEN = 70;
+
+  /** Enough for the quick compiler, and too few to mislead the optimising one. */
+  private static final int REHEARSED_SAGAS = 1500;
+
   private static final Duration HAND_OVER = Duration.ofSeconds(3);
 
   /** How long it serves after it has begun to fail its health check, so that clients can leave. */
@@ -134,6 +139,11 @@ final class Node {
         config.memory().total() >> 20);
     if (alone(config)) {
       LOG.warn("This cluster has one node, so it keeps one copy: losing this disk loses the data");
+    } else {
+      Thread.ofPlatform()
+          .daemon()
+          .name("skald-rehearsal")
+          .start(() -> Rehearsal.run(REHEARSED_SAGAS));
     }
   }
 

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,7 +40,7 @@ public final class RollingRestart extends Scenario {
     warmUp(trial, scaled(rate), openShop(trial));
     trial.engine().probe(Trial.PROBES, 50);
     Span normal = trial.hold(5);
-    long failedBefore = trial.engine().progress().failedRequests();
+    trial.engine().progress().takeFailures();
     String requests = cluster.folder().resolve("{name}.restart").toString();
     CompletableFuture<Void> command =
         CompletableFuture.runAsync(
@@ -50,13 +51,15 @@ public final class RollingRestart extends Scenario {
     }
     command.join();
     Span during = new Span(normal.to(), trial.hold(2).to());
-    long failed = trial.engine().progress().failedRequests() - failedBefore;
+    Map<Integer, Long> failures = trial.engine().progress().takeFailures();
     afterAudit(
         card -> {
           Series load = trial.timeline().series("checkout");
           card.heading("Restarting every node");
           card.figure("it took", during.seconds(), "s");
-          card.atMost("failed requests", (double) failed, "", 0);
+          double failed = failures.values().stream().mapToDouble(Long::doubleValue).sum();
+          card.atMost("failed requests", failed, "", 0);
+          failures.forEach((status, count) -> card.note("  " + count + " with status " + status));
           card.atMost("longest gap in service", gapMillis(trial, during), "ms", PAUSE_MILLIS);
           card.figure("longest gap before", gapMillis(trial, normal), "ms");
           card.figure("checkouts' p99", load.waitMillis(during, 99), "ms");

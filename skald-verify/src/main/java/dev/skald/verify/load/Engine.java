@@ -74,9 +74,9 @@ public final class Engine implements AutoCloseable {
   }
 
   /** Counts a request that got no proper answer, unless it was a probe's, sent to any node. */
-  void failed(Lane lane) {
+  void failed(Lane lane, int status) {
     if (!lane.equals(probeLane)) {
-      progress.failedRequests.increment();
+      progress.failures.merge(status, 1L, Long::sum);
     }
   }
 

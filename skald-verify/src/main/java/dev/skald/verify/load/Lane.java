@@ -49,7 +49,7 @@ public final class Lane {
             call,
             answer -> {
               if (answer.passing()) {
-                engine.failed(this);
+                engine.failed(this, answer.status());
               }
               if (answer.status() <= 0) {
                 engine.balancer.suspect(node);
