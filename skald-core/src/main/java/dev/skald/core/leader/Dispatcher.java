@@ -64,6 +64,16 @@ final class Dispatcher implements Calls.Listener {
     }
   }
 
+  /** These requests are about to be run. */
+  void prepare(List<Request> requests) {
+    objects.readAhead(
+        requests.stream()
+            .filter(request -> request.op() == Request.Op.CALL)
+            .map(Request::address)
+            .toList());
+  }
+
+  /** Runs one request, and answers it now or later. */
   void run(Request request, Address address, Consumer<Response> answer) throws Failure {
     switch (request.op()) {
       case CALL -> answer.accept(objects.call(address, request));

@@ -71,8 +71,8 @@ public final class Leader {
     sagas = new SagaEngine(context, journal, outbox, calls);
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
     dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, directory);
-    starts = new RequestQueue(context, STARTS_PER_BATCH, dispatcher::run);
-    others = new RequestQueue(context, CALLS_PER_BATCH, dispatcher::run);
+    starts = new RequestQueue(context, STARTS_PER_BATCH, dispatcher);
+    others = new RequestQueue(context, CALLS_PER_BATCH, dispatcher);
     leaderChanges = context.env.leaders().changes();
     leaderChangedAt = context.loop.millis();
     if (context.idleMillis() > OUTAGE_MILLIS) {

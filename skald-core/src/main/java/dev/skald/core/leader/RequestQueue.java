@@ -8,6 +8,7 @@ import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.core.state.Rows;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
@@ -16,7 +17,6 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +43,6 @@ final class RequestQueue {
       Response.problem(429, "the shard has more work than it can take");
   private static final Response BEHIND =
       Response.problem(429, "an earlier call of the batch to this object was not handled");
-
-  /** Runs one request, and answers it now or later. */
-  interface Runner {
-    void run(Request request, Address address, Consumer<Response> answer) throws Failure;
-  }
 
   /** One gateway's requests, handled in order and answered together. */
   private final class Group {
@@ -90,16 +85,16 @@ final class RequestQueue {
   /** Bounds the bytes of answers that wait for one commit. */
   private final BatchQuota answers;
 
-  private final Runner runner;
+  private final Dispatcher dispatcher;
   private final ArrayDeque<Group> waiting = new ArrayDeque<>();
   private final Set<Group> begun = new LinkedHashSet<>();
   private long waitingBytes;
   private long lastEmpty;
   private boolean overloaded;
 
-  RequestQueue(Context context, int perBatch, Runner runner) {
+  RequestQueue(Context context, int perBatch, Dispatcher dispatcher) {
     this.context = context;
-    this.runner = runner;
+    this.dispatcher = dispatcher;
     quota = new BatchQuota(context, perBatch);
     answers = new BatchQuota(context, MAX_ANSWER_BYTES);
   }
@@ -150,6 +145,10 @@ final class RequestQueue {
       if (group.next == 0) {
         begun.add(group);
       }
+      if (group.next % Rows.READ_AHEAD == 0 && group.requests.size() > 1) {
+        int end = Math.min(group.next + Rows.READ_AHEAD, group.requests.size());
+        dispatcher.prepare(group.requests.subList(group.next, end));
+      }
       long answered = group.answerBytes;
       run(group, group.next++);
       answers.charge((int) (group.answerBytes - answered));
@@ -175,7 +174,7 @@ final class RequestQueue {
       return;
     }
     try {
-      runner.run(request, address, response -> group.answer(position, response));
+      dispatcher.run(request, address, response -> group.answer(position, response));
     } catch (Failure failure) {
       if (failure.status() == 429 || failure.status() >= 500) {
         group.blocked = group.blocked == null ? new HashSet<>() : group.blocked;

@@ -11,7 +11,9 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.routing.Address;
+import dev.skald.core.state.Rows;
 import dev.skald.core.wire.Bytes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Fires schedules. A firing consumes its occurrence in the same batch as its effects. */
@@ -24,6 +26,9 @@ final class Alarms {
   private final ScheduleBook schedules;
   private final BatchQuota quota;
 
+  /** How many more firings have had their objects read. */
+  private int readAhead;
+
   Alarms(Context context, Turns turns, ScheduleBook schedules) {
     this.context = context;
     this.turns = turns;
@@ -34,6 +39,11 @@ final class Alarms {
   void run() {
     while (schedules.anyDue() && quota.take(1)) {
       context.hurry();
+      if (readAhead-- <= 0) {
+        List<Address> next = schedules.nextObjects(Rows.READ_AHEAD);
+        ObjectRow.readAhead(context.rows, next);
+        readAhead = next.size() - 1;
+      }
       ScheduleBook.Due due = schedules.firstDue();
       fire(due.timer(), due.schedule());
     }

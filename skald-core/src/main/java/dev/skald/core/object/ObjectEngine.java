@@ -12,6 +12,7 @@ import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.wire.Input;
+import java.util.List;
 
 /** The way in to a shard's objects. */
 public final class ObjectEngine {
@@ -63,6 +64,11 @@ public final class ObjectEngine {
 
   public void release(Envelope.Release release) {
     steps.release(release);
+  }
+
+  /** These objects are about to be used. */
+  public void readAhead(List<Address> objects) {
+    ObjectRow.readAhead(context.rows, objects);
   }
 
   /** Does a batch's share of the work that has fallen due. */

@@ -9,6 +9,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.List;
 
 /** An object's state, and what it needs to find its other rows. */
 final class ObjectRow implements Row {
@@ -35,9 +36,19 @@ final class ObjectRow implements Row {
   }
 
   static ObjectRow load(Rows rows, Address address) {
-    Key key = Key.of(Table.OBJECT.key(address));
+    Key key = keyOf(address);
     ObjectRow stored = rows.get(key, in -> new ObjectRow(address, key).restore(in));
     return stored != null ? stored : new ObjectRow(address, key);
+  }
+
+  static void readAhead(Rows rows, List<Address> addresses) {
+    if (addresses.size() > 1) {
+      rows.readAhead(addresses.stream().map(ObjectRow::keyOf).toList());
+    }
+  }
+
+  private static Key keyOf(Address address) {
+    return Key.of(Table.OBJECT.key(address));
   }
 
   private ObjectRow restore(Input in) {

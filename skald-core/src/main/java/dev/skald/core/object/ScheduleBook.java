@@ -11,6 +11,7 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Objects' schedules in order of due time, and a row for each that gives that time by its name. */
@@ -71,6 +72,13 @@ final class ScheduleBook {
   Due firstDue() {
     Key key = requireNonNull(timers.firstDue(context.passed()));
     return new Due(readTimer(timers.rest(key)), context.rows.require(key, Schedule::read));
+  }
+
+  /** Whose schedules come first among those that are due. */
+  List<Address> nextObjects(int limit) {
+    return timers.peek(context.passed(), limit).stream()
+        .map(key -> readTimer(timers.rest(key)).object())
+        .toList();
   }
 
   long nextDue() {

@@ -36,6 +36,11 @@ public interface Store {
     default void breathe() {}
   }
 
+  /** Takes the value of the key at that place in a list. */
+  interface ValueVisitor {
+    void visit(int index, byte[] value);
+  }
+
   /** Changes to distinct keys. Safe to go through on any thread, and more than once. */
   interface Changes {
     void forEachInKeyOrder(ChangeVisitor visitor);
@@ -70,6 +75,18 @@ public interface Store {
   Position position();
 
   byte @Nullable [] get(byte[] key);
+
+  /**
+   * As {@link #get} for each key but the journal's. It may pass over any, so it proves no absence.
+   */
+  default void getEach(List<byte[]> keys, ValueVisitor visitor) {
+    for (int i = 0; i < keys.size(); i++) {
+      byte[] value = get(keys.get(i));
+      if (value != null) {
+        visitor.visit(i, value);
+      }
+    }
+  }
 
   /** Visits the rows from {@code from} up to but not including {@code to}. */
   void scan(byte[] from, byte[] to, RowVisitor visitor);

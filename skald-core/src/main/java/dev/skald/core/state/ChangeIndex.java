@@ -144,13 +144,19 @@ final class ChangeIndex {
 
   /** Safe on any thread, once nothing more is added. */
   void forEachInKeyOrder(Store.ChangeVisitor visitor) {
-    Change[] sorted = new Change[used];
+    // In the order in which they lie, since the slabs are far larger than the cache.
+    long[] places = new long[used];
     int count = 0;
     for (long slot : slots) {
       if (slot != 0) {
-        sorted[count++] = change(slot);
+        places[count++] = slot & (1L << TABLE_SHIFT) - 1;
       }
     }
+    Arrays.sort(places);
+    visitor.breathe();
+    Change[] sorted = new Change[used];
+    Arrays.setAll(sorted, i -> change(places[i]));
+    visitor.breathe();
     ChangeSorter.sort(sorted);
     for (Change change : sorted) {
       visitor.visit(

@@ -14,7 +14,7 @@ public final class CommittedState {
   private static final Key META = Key.of(Table.META.key());
 
   private final Store store;
-  private final Scanned scanned = new Scanned();
+  private final ReadAhead ahead = new ReadAhead();
   private Generation active = new Generation();
 
   /** Those being saved, the newest first. Only a split makes it more than one. */
@@ -112,7 +112,7 @@ public final class CommittedState {
         last.time(),
         () -> {
           checkpointing.remove(saving);
-          scanned.clear();
+          ahead.clear();
           checkpointed = position.index();
           done.accept(checkpointed);
         });
@@ -128,14 +128,21 @@ public final class CommittedState {
     if (change != null) {
       return change.value();
     }
-    byte[] kept = scanned.take(key);
+    byte[] kept = ahead.take(key);
     byte[] stored = kept != null ? kept : store.get(key.bytes());
     return stored == null ? null : new Input(stored);
   }
 
+  void readAhead(List<Key> keys) {
+    List<Key> stored = keys.stream().filter(key -> recent(key) == null).toList();
+    store.getEach(
+        stored.stream().map(Key::bytes).toList(),
+        (index, value) -> ahead.keep(stored.get(index), value));
+  }
+
   /** Offers the keys of a range, within one table, that {@code hidden} does not claim. */
   void collect(FirstKeys keys, Predicate<Key> hidden) {
-    scanned.begin(keys.from());
+
     store.scan(
         keys.from().bytes(),
         keys.to().bytes(),
@@ -143,7 +150,7 @@ public final class CommittedState {
           Key key = new Key(bytes);
           if (recent(key) == null && !hidden.test(key)) {
             keys.offer(key);
-            scanned.keep(key, value);
+            ahead.keep(key, value);
           }
           return !keys.full();
         });

@@ -89,6 +89,11 @@ public final class DueQueue {
     return !window.isEmpty() && due(window.first()) <= time ? window.first() : null;
   }
 
+  /** Up to {@code limit} of the first keys that are due by {@code time} and in memory. */
+  public List<Key> peek(long time, int limit) {
+    return window.stream().takeWhile(key -> due(key) <= time).limit(limit).toList();
+  }
+
   /** When the first key is due, or the end of time. */
   public long nextDue() {
     Key first = firstDue(Long.MAX_VALUE);

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 public final class Rows {
+  /** As many rows as the store reads together. */
+  public static final int READ_AHEAD = 32;
+
   /** What a change costs beyond its key and its row's own weight, roughly. */
   private static final int CHANGE_WEIGHT = 24;
 
@@ -73,6 +76,11 @@ public final class Rows {
   private @Nullable Slot uncommitted(Key key) {
     Slot slot = open.get(key);
     return slot != null ? slot : sealed.get(key);
+  }
+
+  /** Makes it quicker to {@link #get} these rows of one table soon. */
+  public void readAhead(List<Key> keys) {
+    committed.readAhead(keys);
   }
 
   /** A row that other rows say is there. */

@@ -104,6 +104,11 @@ final class Database implements AutoCloseable {
     return rocks.get(key[0] == Store.JOURNAL_TABLE ? journal : rows, key);
   }
 
+  /** Null stands for a row that is absent, but also for one that can't be read. */
+  List<byte[]> getEach(List<byte[]> keys) throws RocksDBException {
+    return rocks.multiGetAsList(keys);
+  }
+
   /** Visits the user's rows. The journal's table lies between the others. */
   void scanAll(byte[] from, byte[] to, Store.RowVisitor visitor) throws RocksDBException {
     byte[] start = from;

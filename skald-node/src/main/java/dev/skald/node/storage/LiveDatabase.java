@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -102,10 +103,7 @@ final class LiveDatabase {
   }
 
   synchronized byte @Nullable [] get(byte[] key) {
-    boolean absent =
-        empty
-            || key[0] == Database.OWN_TABLE
-            || (key[0] != Store.JOURNAL_TABLE && filter.rulesOut(key));
+    boolean absent = isAbsent(key);
     while (true) {
       try {
         return absent ? null : open().get(key);
@@ -113,6 +111,29 @@ final class LiveDatabase {
         outwait(e);
       }
     }
+  }
+
+  synchronized void getEach(List<byte[]> keys, Store.ValueVisitor visitor) {
+    int[] asked = IntStream.range(0, keys.size()).filter(i -> !isAbsent(keys.get(i))).toArray();
+    while (asked.length > 0) {
+      try {
+        List<byte[]> values = open().getEach(Arrays.stream(asked).mapToObj(keys::get).toList());
+        for (int i = 0; i < asked.length; i++) {
+          if (values.get(i) != null) {
+            visitor.visit(asked[i], values.get(i));
+          }
+        }
+        return;
+      } catch (RocksDBException e) {
+        outwait(e);
+      }
+    }
+  }
+
+  private boolean isAbsent(byte[] key) {
+    return empty
+        || key[0] == Database.OWN_TABLE
+        || (key[0] != Store.JOURNAL_TABLE && filter.rulesOut(key));
   }
 
   synchronized void scan(byte[] from, byte[] to, Store.RowVisitor visitor) {

@@ -81,6 +81,11 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public void getEach(List<byte[]> keys, ValueVisitor visitor) {
+    live.getEach(keys, visitor);
+  }
+
+  @Override
   public void scan(byte[] from, byte[] to, RowVisitor visitor) {
     live.scan(from, to, visitor);
   }

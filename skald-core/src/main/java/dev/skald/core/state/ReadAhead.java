@@ -1,0 +1,52 @@
+package dev.skald.core.state;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stored values that are about to be asked for. The store gives a row far more cheaply in a scan,
+ * or along with others, than by itself.
+ */
+final class ReadAhead {
+  private static final int BYTES_A_TABLE = 1 << 20;
+  private static final int ROW_OVERHEAD = 128;
+
+  private static final class Kept {
+    final Map<Key, byte[]> values = new HashMap<>();
+    long bytes;
+  }
+
+  private final Map<Byte, Kept> tables = new HashMap<>();
+
+  /** Keeps a value. If its table is full, what has not been taken so far is forgotten. */
+  void keep(Key key, byte[] value) {
+    Kept kept = tables.computeIfAbsent(key.bytes()[0], table -> new Kept());
+    if (kept.bytes > BYTES_A_TABLE) {
+      kept.values.clear();
+      kept.bytes = 0;
+    }
+    if (kept.values.put(key, value) == null) {
+      kept.bytes += weight(key, value);
+    }
+  }
+
+  /** Gives a value once. */
+  byte @Nullable [] take(Key key) {
+    Kept kept = tables.get(key.bytes()[0]);
+    byte[] value = kept == null ? null : kept.values.remove(key);
+    if (kept != null && value != null) {
+      kept.bytes -= weight(key, value);
+    }
+    return value;
+  }
+
+  /** Must follow any change to the store. */
+  void clear() {
+    tables.clear();
+  }
+
+  private static int weight(Key key, byte[] value) {
+    return ROW_OVERHEAD + key.bytes().length + value.length;
+  }
+}
