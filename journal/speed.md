@@ -43,6 +43,8 @@ We did not vary the shards apart from the loops. More shards mean more channels,
 
 ## The collector
 
+The heap is now divided as [start-up and memory](start-up-and-memory.md) says.
+
 | setting (busy runs) | result |
 | --- | --- |
 | G1 with a 20 ms goal | It shrank the young generation to 3 pauses a second on each node, of 16 to 20 ms each. |

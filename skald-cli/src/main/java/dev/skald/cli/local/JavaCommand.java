@@ -27,8 +27,7 @@ final class JavaCommand {
       command.add("-Xmn" + (memory.young() >> 20) + "m");
       // A pause that faults in the pages that it copies to takes 100 to 300 ms.
       command.add("-Xms" + (memory.heap() >> 20) + "m");
-      command.add("-XX:MaxHeapFreeRatio=100"); // Or it would give them back.
- command.add("-XX:+AlwaysPreTouch");
+      command.add("-XX:+AlwaysPreTouch");
     }
     // Loading the node's own classes would otherwise start collections.
     command.add("-XX:MetaspaceSize=96m");
