@@ -24,19 +24,9 @@ final class Channel implements Row {
   private static final long REWIND_GAP_MILLIS = 50;
 
   /** Messages, back to back. */
-  private record Parcel(Output bytes) implements Row {
+  private record Parcel(Output bytes) implements Row.Growing {
     static Parcel read(Input in) {
       return new Parcel(in.copyRest());
-    }
-
-    @Override
-    public void writeTo(Output out) {
-      out.raw(bytes.array(), 0, bytes.size());
-    }
-
-    @Override
-    public int weight() {
-      return bytes.size();
     }
   }
 

@@ -24,17 +24,8 @@ public final class Journal {
   private static final int MAX_PAGE_BYTES = 4 << 20;
 
   /** One batch's entries of one retention, after eight bytes of expiry. */
-  private record Block(Key key, int retentionSeconds, long batch, Output bytes) implements Row {
-    @Override
-    public void writeTo(Output out) {
-      out.raw(bytes.array(), 0, bytes.size());
-    }
-
-    @Override
-    public int weight() {
-      return bytes.size();
-    }
-  }
+  private record Block(Key key, int retentionSeconds, long batch, Output bytes)
+      implements Row.Growing {}
 
   private final Context context;
   private final List<Block> open = new ArrayList<>();

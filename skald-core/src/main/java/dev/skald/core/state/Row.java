@@ -33,4 +33,19 @@ public interface Row {
       return bytes.length;
     }
   }
+
+  /** A row that is appended to until its batch is sealed. */
+  interface Growing extends Row {
+    Output bytes();
+
+    @Override
+    default void writeTo(Output out) {
+      out.raw(bytes().array(), 0, bytes().size());
+    }
+
+    @Override
+    default int weight() {
+      return bytes().size();
+    }
+  }
 }

@@ -14,11 +14,25 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.dataformat.toml.TomlMapper;
 
 /** Turns a TOML file into a {@link NodeConfig}. */
 final class ConfigReader {
+  /** The keys at the top of the file that an operator may add. */
+  private static final List<String> SETTINGS =
+      List.of(
+          "data",
+          "loops",
+          "memory",
+          "retention",
+          "handlerTimeout",
+          "retainedLog",
+          "rebuildAfter",
+          "shardsPerNode",
+          "traces");
+
   private static final int VERSION = 1;
 
   private final Path file;
@@ -48,25 +62,10 @@ final class ConfigReader {
     if (root.has("version") && root.number("version", 1, 1000) != VERSION) {
       throw root.wrong("version", "must be " + VERSION + " for this release");
     }
+    Stream<String> fixed = Stream.of("version", "cluster", "node", "founders", "shards");
+    Stream<String> tables = Stream.of("peer", "http", "nodes", "app");
     root.allowing(
-        "version",
-        "cluster",
-        "node",
-        "founders",
-        "shards",
-        "data",
-        "loops",
-        "memory",
-        "retention",
-        "handlerTimeout",
-        "retainedLog",
-        "rebuildAfter",
-        "shardsPerNode",
-        "traces",
-        "peer",
-        "http",
-        "nodes",
-        "app");
+        Stream.of(fixed, SETTINGS.stream(), tables).flatMap(keys -> keys).toArray(String[]::new));
     List<Member> nodes = members(root);
     int node = nodes.stream().map(Member::name).toList().indexOf(root.text("node"));
     if (node < 0) {
@@ -100,17 +99,7 @@ final class ConfigReader {
 
   /** A line added at the end of the file lands in this table, where it would be ignored. */
   private static Map<String, String> app(Table table) {
-    for (String key :
-        List.of(
-            "data",
-            "loops",
-            "memory",
-            "retention",
-            "handlerTimeout",
-            "retainedLog",
-            "rebuildAfter",
-            "shardsPerNode",
-            "traces")) {
+    for (String key : SETTINGS) {
       if (table.has(key)) {
         throw table.wrong(key, "belongs at the top of the file, before the first [table]");
       }
