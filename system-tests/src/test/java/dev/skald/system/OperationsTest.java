@@ -76,6 +76,29 @@ class OperationsTest {
   }
 
   @Test
+  void aRollingRestartGoesOnOnlyWhileAllIsWell() throws Exception {
+    try (RealCluster cluster = RealCluster.up(temp, "--shards", 3)) {
+      stockUp(cluster);
+      assertThat(Cli.run("restart", "--dir", temp, "--", "false").err())
+          .contains("The command for n1 failed");
+      Path asked = temp.resolve("{name} at {host}");
+      assertThat(Cli.run("restart", "--dir", temp, "--timeout", 5, "--", "touch", asked).err())
+          .contains("n1 has not started again");
+      assertThat(temp.resolve("n1 at 127.0.0.1")).exists();
+      assertThat(temp.resolve("n2 at 127.0.0.1")).doesNotExist();
+
+      ProcessHandle last = cluster.process("n3");
+      Cli.succeed("restart", "--dir", temp);
+      assertThat(cluster.process("n3")).isNotEqualTo(last);
+      assertThat(cluster.runSaga("checkout/one", CART)).isEqualTo("completed");
+
+      cluster.kill("n2");
+      assertThat(Cli.run("restart", "--dir", temp, "--timeout", 2, "--", "false").err())
+          .contains("no more nodes are restarted");
+    }
+  }
+
+  @Test
   void upAndDownLeaveAloneANodeThatTheyDidNotStart() throws Exception {
     Path dir = temp.resolve("one");
     Cli.succeed(

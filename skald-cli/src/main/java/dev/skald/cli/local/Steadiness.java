@@ -8,7 +8,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Waits until a cluster can spare a node: all are healthy, and each leads what it should. */
 final class Steadiness {
-  private static final Duration POLL = Duration.ofMillis(250);
+  private static final Duration POLL = Duration.ofMillis(500);
 
   /** How long the node that came back last gets to compile what it has begun to run. */
   private static final Duration WARM_UP = Duration.ofSeconds(2);

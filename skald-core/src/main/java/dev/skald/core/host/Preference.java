@@ -19,6 +19,7 @@ final class Preference {
 
   private final Environment env;
   private final Loop loop;
+  private boolean preparing;
   private long restUntil;
   private long claimedUntil;
   private int claimant = Replica.NOBODY;
@@ -32,10 +33,11 @@ final class Preference {
   void leaderChanged() {
     restUntil = loop.millis() + REST_MILLIS;
     claimant = Replica.NOBODY;
+    preparing = false;
   }
 
   /** On a replica that is fit to lead, claims the shard when its time has come. */
-  void tick(ShardSpec spec, Replica replica) {
+  void tick(ShardSpec spec, Replica replica, Checkpointer checkpointer) {
     long now = loop.millis();
     int leader = replica.leader();
     if (!spec.isOn(env.node()) || leader == env.node() || leader == Replica.NOBODY) {
@@ -43,11 +45,18 @@ final class Preference {
     }
     if (replica.behind()) {
       env.readiness().behind(now);
+    } else if (preparing) {
+      if (!checkpointer.hurrying()) {
+        preparing = false;
+        restUntil = now + REST_MILLIS;
+        loop.send(leader, Frames.start(Frames.Kind.CLAIM, spec.id(), 0).toBytes());
+      }
     } else if (spec.nodes().getFirst() == env.node()
         && now >= restUntil
         && env.readiness().mayClaim(now)) {
-      restUntil = now + REST_MILLIS;
-      loop.send(leader, Frames.start(Frames.Kind.CLAIM, spec.id(), 0).toBytes());
+      // A new leader must first unpack, on its loop, every batch since its last checkpoint.
+      preparing = true;
+      checkpointer.hurry();
     }
   }
 

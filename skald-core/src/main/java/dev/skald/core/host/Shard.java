@@ -458,7 +458,7 @@ final class Shard implements Replica.Owner {
       env.readiness().mayFetch(spec.id(), loop.millis());
     }
     if (!retiring && trouble().isEmpty()) {
-      preference.tick(spec, replica);
+      preference.tick(spec, replica, checkpointer);
     }
     if (!hung.isEmpty()) {
       hung.values().removeIf(since -> loop.millis() - since > HUNG_MEMORY_MILLIS);
