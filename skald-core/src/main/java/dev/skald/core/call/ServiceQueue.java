@@ -68,6 +68,9 @@ final class ServiceQueue implements Row {
   private final DueQueue[] queues;
   private final int maxInFlight;
 
+  /** This shard's part of that, if all shards were busy. */
+  private final int fairInFlight;
+
   /** The fresh calls that have only just joined a backlog, and were not refused before. */
   private final SequencedSet<Key> newcomers = new LinkedHashSet<>();
 
@@ -106,6 +109,7 @@ final class ServiceQueue implements Row {
     int perSecond = model == null ? 0 : model.service().maxPerSecond();
     int atOnce = model == null ? 0 : model.service().maxInFlight();
     maxInFlight = atOnce == 0 ? DEFAULT_IN_FLIGHT : atOnce;
+    fairInFlight = atOnce == 0 ? DEFAULT_IN_FLIGHT : (int) (atOnce * context.shard.share());
     permits = perSecond == 0 && atOnce == 0 ? null : new Permits(context, name);
     pacer = new Pacer(context.shard.share(), perSecond, savedNormal, context.loop.millis());
     if (savedRecovering) {
@@ -283,7 +287,7 @@ final class ServiceQueue implements Row {
   }
 
   private boolean mayMark() {
-    return unsettled < maxInFlight + maxInFlight / 4L + 8;
+    return unsettled < Math.max(inFlight, fairInFlight) + fairInFlight / 4L + 8;
   }
 
   /** Ends a round of choices, by asking for the permits that the next one could use. */
