@@ -66,11 +66,16 @@ final class Market {
   double rate;
   long latencyMillis = 50;
   double failingShare;
+
+  /** How many of the next keys are to fail for ever. */
+  int keysToBreak;
+
   int refunds;
   int mostInFlight;
 
   private final RandomGenerator random;
   private final Set<String> keysInProgress = new HashSet<>();
+  private final Set<String> brokenKeys = new HashSet<>();
   private final Map<String, Long> heldMillis = new HashMap<>();
   private int ids;
 
@@ -169,7 +174,10 @@ final class Market {
       return CompletableFuture.completedFuture(FakeResponse.status(409));
     }
     mostInFlight = Math.max(mostInFlight, keysInProgress.size());
-    boolean fails = random.nextDouble() < failingShare;
+    if (keysToBreak > 0 && brokenKeys.add(key)) {
+      keysToBreak--;
+    }
+    boolean fails = random.nextDouble() < failingShare || brokenKeys.contains(key);
     long millis = (long) (latencyMillis * random.nextDouble(0.8, 1.2));
     if (request.body() instanceof Payments.Charge charge) {
       heldMillis.merge(charge.reference(), millis, Long::sum);

@@ -133,6 +133,17 @@ class PacingTest {
   }
 
   @Test
+  void callsThatAlwaysFailDoNotKeepAShardInRecovery() {
+    Market market = new Market(1, 1, DEADLINE, 0, 0);
+    market.rate = 40;
+    market.run(5);
+    market.keysToBreak = 200;
+    market.run(120);
+    market.rate = RATE;
+    assertNormal(market);
+  }
+
+  @Test
   void aShardWithNoNormalRateIsNotPaced() {
     Market market = new Market(1, 1, DEADLINE, 0, 0);
     market.flood(0, 1, 0);

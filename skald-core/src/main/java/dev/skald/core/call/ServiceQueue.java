@@ -21,7 +21,7 @@ final class ServiceQueue implements Row {
   /** One shard's calls at once, for a service with no limit of its own. */
   private static final int DEFAULT_IN_FLIGHT = 640;
 
-  /** A call that has failed this often no longer keeps new ones from being made. */
+  /** A call that has failed this often no longer holds up new ones, or speaks for the service. */
   private static final int HOPELESS_FAILURES = 6;
 
   /** A call that has waited this long is part of a backlog. */
@@ -320,7 +320,9 @@ final class ServiceQueue implements Row {
 
   void ended(Flight flight, boolean settled) {
     inFlight--;
-    pacer.ended(flight.retry, settled);
+    if (settled || counts(flight.call)) {
+      pacer.ended(flight.retry, settled);
+    }
     if (settled) {
       usualMillis += (context.loop.millis() - flight.markedAt - usualMillis) / 16;
     }
