@@ -10,11 +10,18 @@ final class Checkpointer {
   private static final long IDLE_MILLIS = 5000;
   private static final long OLDEST_MILLIS = 60_000;
 
+  /**
+   * The first few come early, at a size that doubles up to the limit. Code that is compiled before
+   * any checkpoint is thrown away at the first, and that would be in the first burst of load.
+   */
+  private static final int EARLY_CHECKPOINTS = 4;
+
   private final Loop loop;
   private final Log log;
   private final CommittedState state;
   private final LongConsumer done;
   private final int limit;
+  private int early = EARLY_CHECKPOINTS;
   private long threshold;
   private long lastApplied;
   private long changedAt;
@@ -34,7 +41,9 @@ final class Checkpointer {
 
   /** Random, so that a node's replicas don't all checkpoint at once. */
   private long nextThreshold() {
-    return limit - loop.random().nextLong(limit / 4 + 1);
+    int size = limit >> early;
+    early = Math.max(0, early - 1);
+    return size - loop.random().nextLong(size / 4 + 1);
   }
 
   void applied() {
