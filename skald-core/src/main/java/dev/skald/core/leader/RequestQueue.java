@@ -33,9 +33,12 @@ final class RequestQueue {
   private static final long STANDING_MILLIS = 40;
 
   /**
-   * In overload a batch takes this many times fewer, which keeps commits short for accepted work.
+   * Once the queue has not been empty for this long, a batch takes so many times fewer, which keeps
+   * commits short for accepted work.
    */
-  private static final int OVERLOAD_COST = 4;
+  private static final long CROWDED_MILLIS = Integer.getInteger("c", 60);
+
+  private static final int CROWDED_COST = 4;
 
   private static final long MAX_BYTES = 32 << 20;
   private static final int MAX_ANSWER_BYTES = 16 << 20;
@@ -90,7 +93,7 @@ final class RequestQueue {
   private final Set<Group> begun = new LinkedHashSet<>();
   private long waitingBytes;
   private long lastEmpty;
-  private boolean overloaded;
+  private boolean crowded;
 
   RequestQueue(Context context, int perBatch, Dispatcher dispatcher) {
     this.context = context;
@@ -115,8 +118,9 @@ final class RequestQueue {
   /** Refuses what has waited too long. That depends on no state, so it needs no commit. */
   void shed() {
     long now = waiting.isEmpty() ? 0 : context.loop.millis();
-    overloaded = !waiting.isEmpty() && now - lastEmpty > BURST_MILLIS;
-    long patience = overloaded ? STANDING_MILLIS : BURST_MILLIS;
+    long stood = waiting.isEmpty() ? 0 : now - lastEmpty;
+    crowded = stood > CROWDED_MILLIS;
+    long patience = stood > BURST_MILLIS ? STANDING_MILLIS : BURST_MILLIS;
     for (Iterator<Group> each = waiting.iterator(); each.hasNext(); ) {
       Group group = each.next();
       if (now - group.arrivedAt <= patience) {
@@ -139,7 +143,7 @@ final class RequestQueue {
     while (!waiting.isEmpty()) {
       Group group = waiting.element();
       if (!answers.take(0)
-          || !quota.take(cost(group.requests.get(group.next)) * (overloaded ? OVERLOAD_COST : 1))) {
+          || !quota.take(cost(group.requests.get(group.next)) * (crowded ? CROWDED_COST : 1))) {
         return;
       }
       if (group.next == 0) {
