@@ -35,8 +35,8 @@ did not log the resizing.
 **Syncs stalled for 2 s** once in each run, during compaction. The disk discards freed blocks, so we now delete large files
 in steps. The stall has not come back, but it went along with the other changes, so the cause is not proven.
 
-Building a checkpoint also yields its core every 100 µs, since the log's writer otherwise waited behind it. The writer's
-wait fell from about 75 ms to 45 ms for each checkpoint.
+Building a checkpoint also yields its core every 100 µs, since the log's writer waited up to 200 ms a second behind it.
+That wait is about a fifth shorter, which is within the noise of these runs.
 
 ## Result
 
@@ -44,13 +44,13 @@ With 43 million objects, the p99 at 20,000 a second went from 1,425 ms to 52 ms.
 heap's flag on both sides, `--find-max` went from 28,284, 22,776 and 29,536 (`719885b`) to 29,536, 36,680 and 33,636
 (`95991aa`). Two of the earlier commit's runs met a busier host.
 
-# Bursts of schedules
+## Bursts of schedules
 
 Two million firings took 10.4 s with the loops saturated, and checkouts' p99 was 352 ms.
 
 | CPU-µs a firing, on the leader's loop | |
 | --- | --- |
-| The schedule's row was read by name after the timer's scan had found it. It is now the timer's own value. | about 5 saved |
+| The schedule's row was read by name after the timer's scan had found it. It is now the timer's own value. | about 7 saved |
 | The object's row was read alone, at 8.8. The next 32 are now read together, at 3.2. | 16 to 9.4 in all |
 
 Timers due at one instant share their first five bytes, which sent every checkpoint down the sorter's slow path; it now
