@@ -76,10 +76,18 @@ final class SagaMachine {
     if (detail != null) {
       store.putDetail(saga, index, detail);
     }
+    boolean wasStalled = !branch.stall.isEmpty();
     branch.settle(Branch.State.APPLIED);
     recordBranch(
         saga, index, Entry.Verdict.APPLIED, detail == null ? Bytes.EMPTY : detail.result());
-    proceed(saga, null);
+    if (saga.status == SagaRow.Status.RUNNING
+        && !wasStalled
+        && !allAre(saga, Branch.State.APPLIED)) {
+      // Nothing else has changed, and looking at every branch for each reply would be quadratic.
+      store.saveRow(saga);
+    } else {
+      proceed(saga, null);
+    }
   }
 
   void refused(SagaRow saga, int index, String reason) {

@@ -81,6 +81,10 @@ final class SagaRow implements Row {
   boolean hasCallback;
   String trace = "";
 
+  // How many branches have been weighed, and their weight. Branches are only ever added.
+  private int weighed;
+  private int branchBytes;
+
   SagaRow(Address address, Key key) {
     this.address = address;
     this.key = key;
@@ -175,10 +179,9 @@ final class SagaRow implements Row {
 
   @Override
   public int weight() {
-    int weight = 64 + result.length;
-    for (Branch branch : branches) {
-      weight += 24 + branch.target.size() + branch.stall.length();
+    for (; weighed < branches.size(); weighed++) {
+      branchBytes += 24 + branches.get(weighed).target.size();
     }
-    return weight;
+    return 64 + result.length + branchBytes;
   }
 }

@@ -116,6 +116,10 @@ final class SagaStore {
       context.troubles.clear(saga.address, Troubles.Kind.SAGA, "");
     }
     saga.listed = !stalled.isEmpty();
+    saveRow(saga);
+  }
+
+  void saveRow(SagaRow saga) {
     rows.put(saga.key, saga);
   }
 
