@@ -26,12 +26,16 @@ public final class Rebuild extends Scenario {
   @Option(names = "--customers", description = "Wallets to store (default: 5000000).")
   private int customers = 5_000_000;
 
+  @Option(names = "--items", description = "Items to store (default: 10000).")
+  private int items = Checkouts.ITEMS;
+
   @Option(names = "--silent", description = "Freezes the node first, so no connection breaks.")
   private boolean silent;
 
   @Override
   List<String> prepare() {
-    require(rate > 0 && customers > 0, "--rate and --customers must be above 0");
+    require(
+        rate > 0 && customers > 0 && items > 0, "--rate, --customers and --items must be above 0");
     // So that snapshots are needed, however short the run.
     return List.of("--set", "retainedLog=256MiB");
   }
@@ -40,8 +44,8 @@ public final class Rebuild extends Scenario {
   void drive(Trial trial) {
     LocalCluster cluster = trial.cluster();
     say(trial, "storing %,d wallets".formatted(scaled(customers)));
-    Jobs.supply(trial.engine(), scaled(customers), scaled(Checkouts.ITEMS));
-    warmUp(trial, scaled(rate), Checkouts.standard(scaled(customers), scaled(Checkouts.ITEMS)));
+    Jobs.supply(trial.engine(), scaled(customers), scaled(items));
+    warmUp(trial, scaled(rate), Checkouts.standard(scaled(customers), scaled(items)));
     trial.engine().probe(Trial.PROBES / 3 * cluster.size(), 200);
     Span normal = trial.hold(5);
     mark(trial, "death");
@@ -58,6 +62,7 @@ public final class Rebuild extends Scenario {
     mark(trial, "healthy");
     Span copying = new Span(away.to(), trial.nextSecond());
     Span whole = new Span(away.to(), trial.hold(AFTER_SECONDS).to());
+    double restartSeconds = restart(trial);
     afterAudit(
         card -> {
           Series load = trial.timeline().series("checkout");
@@ -68,7 +73,17 @@ public final class Rebuild extends Scenario {
           card.atMost("p99 until then", load.waitMillis(copying, 99), "ms", 250);
           card.atMost("p99 until it leads again", load.waitMillis(whole, 99), "ms", 250);
           card.figure("longest gap meanwhile", gapMillis(trial, whole), "ms");
+          card.atMost("another node was killed, and healthy again in", restartSeconds, "s", 10);
         });
+  }
+
+  /** Kills a node that keeps its disk, and times its return. */
+  private double restart(Trial trial) {
+    mark(trial, "restart");
+    trial.cluster().node(VICTIM + 1).kill();
+    long began = trial.engine().now();
+    trial.mend();
+    return (trial.engine().now() - began) / 1e6;
   }
 
   @Override
