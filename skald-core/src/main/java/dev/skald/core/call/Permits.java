@@ -23,6 +23,7 @@ final class Permits {
   private long ended;
   private Tally reported = new Tally(0, 0, 0, 0);
   private int reportedTo = Leaders.NOBODY;
+  private long reportedAt;
   private long heardAt;
   private long repeatedAt;
 
@@ -78,7 +79,10 @@ final class Permits {
     }
     int node = context.env.leaders().of(shard);
     boolean repeats = now - repeatedAt >= REPEAT_MILLIS;
-    if (repeats || node != reportedTo || !tally.equals(reported)) {
+    // A node's shards share one belief. If all followed each redirect at once, they would breed.
+    boolean moved = node != reportedTo && now - reportedAt >= Leaders.TICK_MILLIS;
+    if (repeats || moved || !tally.equals(reported)) {
+      reportedAt = now;
       repeatedAt = repeats ? now : repeatedAt;
       reported = tally;
       reportedTo = node;
