@@ -102,3 +102,17 @@ The p99 of 300 ms at 5,000 a second was warm-up. C2 needs 12 to 17 CPU-s, which 
 Three leaders don't divide between two loops. One loop leaves a core for the compiler and checkpoints, but saturates
 sooner. `init` can't know the nodes' cores, so the defaults stay, and the manual recommends six shards. With 43 million
 objects, the default shape's p99 at 5,000 a second was still 270 to 460 ms after 20 to 50 s, while compactions ran.
+
+## Where it ended
+
+At `95d81f5`, with default flags, in one run each:
+
+| | before | after |
+| --- | --- | --- |
+| `bench wide --only start-up`: all three nodes killed, then healthy in | 5 to 9 s | 2.1 and 2.4 s |
+| The first 3 s at 500 a second, p99 | 594 ms | 81 ms |
+| The first 3 s at 5,000 a second, p99 | 4 s | 614 ms |
+| The independent driver at 5,000 a second, on 2 cores and 2 GiB, p99 | 300 ms | 62 ms |
+
+The earlier figures are from another hour of the same busy machine. The later ones include the pacer's fix and a checkout
+of six commits instead of eight, which probably did more for these tails than anything on this page.
