@@ -80,7 +80,9 @@ final class Traffic {
     if (recovering) {
       // What is served is our own doing. Only demand that outlasts the burst after a stall is real.
       int least = IntStream.of(lasting).min().orElseThrow();
-      normal = least > REAL_RISE * normal ? least : normal;
+      // The least of five seconds is about one deviation low, which is much on a quiet shard.
+      int usual = least + (int) Math.sqrt(least);
+      normal = usual > REAL_RISE * normal ? usual : normal;
       hold();
     } else {
       // It rises with what is served and falls with demand, so a slow service changes nothing.
