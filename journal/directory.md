@@ -46,6 +46,8 @@ The figures are in [the manual](../docs/cluster.md#cost-against-size). Idle cost
 which gets one report a second from each node. Under load every node once came to dial every other. It now dials its row and
 column of the [grid](relaying.md).
 
+The first figures for memory, 0.3 to 1.7 MB a node, were too low: the baseline still held the cluster measured before.
+
 ## Health needs a whole map
 
 `/health` is the word on which an operator may lose the next disk, so a node must know of every replica that it should have.

@@ -22,7 +22,9 @@ A broken connection now moves the belief to another replica. That alone would no
 leader. So for 1.5 s after losing touch with its leader, a follower names *itself*, and the sender stays and asks each tick.
 The two changes were not measured apart. Having each new leader tell every node was ruled out: it costs the size of the cluster.
 
-The first suspect was the takeover itself, since a follower must unpack up to a checkpoint's worth of batches before it can
+Six real nodes with 36 shards then had a gap of 866 ms when one was frozen, under 6,000 checkouts/s.
+
+Another suspect was the takeover itself, since a follower must unpack up to a checkpoint's worth of batches before it can
 lead. That was not timed. The whole gap at a kill under 10,000 checkouts/s is 321 ms, so it is not the main cause at that load.
 
 ## Restarts: who decides when leadership goes back
@@ -58,3 +60,7 @@ A snapshot that a shard needs for its quorum waits its turn like any other. Catc
 
 The first run of `bench grow` kept every promise and had no gap over 1.04 s, but checkouts' p99 was 7 to 10 s from 12 nodes to
 48. It ended when shards became too quiet to be paced at all, which pointed at the pacer and away from moves and splits.
+
+A split's pause counts as an outage, and starts a recovery, in which a shard may call at 1.38 times its normal rate. At 10 calls
+a second that rate is a noisy guess, and a low guess leaves a backlog that prolongs the recovery. The way out was five seconds in
+a row of higher demand, which noise rarely allows. The least of those seconds is now corrected by one standard deviation.
