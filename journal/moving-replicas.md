@@ -87,16 +87,17 @@ into the old one, so a replica falls silent in an ended group once its term reac
 
 ## What each part is worth
 
-Two in five seeds move replicas. Faults are aimed at the last batch, and at the moment of the announcement.
+Two in five seeds move replicas. Faults are aimed at the last batch, and at the moment of the announcement. In 16
+of the first 500 seeds a move was announced with only two holders, in 5 of them by the newcomer.
 `MovingTest.aMoveHealsUnaidedWheneverOneNodeDies` cuts the power of each of the four nodes at 60 moments, and requires a
 write within 2 s. Each part below was removed in turn.
 
 | Part removed | Caught by, in `MovingTest` |
 |---|---|
-| Waiting for two holders | `theNextGroupWaitsUntilTwoOfItsMembersHoldTheLog`, and two others. 97,000 seeds missed the earlier form of this bug. |
+| Waiting for two holders | `theNextGroupWaitsUntilTwoOfItsMembersHoldTheLog`, and two others. Also seed 1,133, where 97,000 seeds had missed the earlier form of this bug. |
 | Checking the run | `aFounderWithAnOldDiskDoesNotFoundTheGroupAgain` |
-| Committing nothing after the last batch | The same |
-| The floor | `electionsInTheOldGroupDoNotOutrankTheNewOnesWrites`. Its first two versions passed without the floor, because the old group was not as ignorant as intended. |
+| Committing nothing after the last batch | The same. 2,500 seeds missed it. |
+| The floor | `electionsInTheOldGroupDoNotOutrankTheNewOnesWrites`. Its first two versions passed without the floor, because the old group was not as ignorant as intended. 2,500 seeds missed it. |
 
 No test removes the newcomer's saving of its map, or the silence at the floor. They rest on the argument.
 
