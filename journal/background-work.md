@@ -29,8 +29,8 @@ behind. It settles at what is needed, and a bulk load lifts it altogether. Rocks
 it follows demand, and a compaction always demands all.
 
 **The heap shrank.** With an initial size but no minimum, G1 gave memory back, and touched it again inside a later
-pause: 110 to 260 ms, every 6 s. `MaxHeapFreeRatio=100` left one such pause in 100 s. That is our reading of the fix; we
-did not log the resizing.
+pause: 110 to 260 ms, every 6 s. Forbidding that left one such pause in 100 s. See
+[start-up and memory](start-up-and-memory.md).
 
 **Syncs stalled for 2 s** once in each run, during compaction. The disk discards freed blocks, so we now delete large files
 in steps. The stall has not come back, but it went along with the other changes, so the cause is not proven.
