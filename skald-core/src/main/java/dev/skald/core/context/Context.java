@@ -21,7 +21,7 @@ public final class Context {
   /** How long one kind of work may keep the loop. */
   private static final long SLICE_NANOS = 2_000_000;
 
-  private static final long BRIEF_SLICE_NANOS = Integer.getInteger("b", 250_000);
+  private static final long BRIEF_SLICE_NANOS = 250_000;
 
   private static final long MAX_CLOCK_LEAD_MILLIS = 1000;
 

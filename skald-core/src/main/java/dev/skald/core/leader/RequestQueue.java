@@ -36,7 +36,7 @@ final class RequestQueue {
    * Once the queue has not been empty for this long, a batch takes so many times fewer, which keeps
    * commits short for accepted work.
    */
-  private static final long CROWDED_MILLIS = Integer.getInteger("c", 60);
+  private static final long CROWDED_MILLIS = 60;
 
   private static final int CROWDED_COST = 4;
 

@@ -19,12 +19,18 @@ import org.jspecify.annotations.Nullable;
 /** Fires schedules. A firing consumes its occurrence in the same batch as its effects. */
 final class Alarms {
   /** Paces a burst: it takes only this much of each commit, and leaves the rest to other work. */
-  private static final int FIRINGS_PER_BATCH = Integer.getInteger("f", 96);
+  private static final int FIRINGS_PER_BATCH = 96;
+
+  /** What fell due this long before the leader took over has waited enough, and goes faster. */
+  private static final long OVERDUE_MILLIS = 3000;
+
+  private static final int CATCH_UP_FACTOR = 4;
 
   private final Context context;
   private final Turns turns;
   private final ScheduleBook schedules;
   private final BatchQuota quota;
+  private final long overdueBefore;
 
   /** How many more firings have had their objects read. */
   private int readAhead;
@@ -33,11 +39,18 @@ final class Alarms {
     this.context = context;
     this.turns = turns;
     this.schedules = schedules;
-    quota = new BatchQuota(context, FIRINGS_PER_BATCH);
+    quota = new BatchQuota(context, FIRINGS_PER_BATCH * CATCH_UP_FACTOR);
+    overdueBefore = context.now() - OVERDUE_MILLIS;
   }
 
   void run() {
-    while (schedules.anyDue() && quota.take(1)) {
+    boolean catchingUp = schedules.nextDue() < overdueBefore;
+    if (catchingUp) {
+      context.startSlice();
+    } else {
+      context.startBriefSlice();
+    }
+    while (schedules.anyDue() && quota.take(catchingUp ? 1 : CATCH_UP_FACTOR)) {
       context.hurry();
       if (readAhead-- <= 0) {
         List<Address> next = schedules.nextObjects(Rows.READ_AHEAD);

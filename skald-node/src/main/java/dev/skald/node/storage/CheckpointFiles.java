@@ -28,7 +28,7 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
     }
   }
 
-  private static final long STRETCH_NANOS = Integer.getInteger("y", 100_000);
+  private static final long STRETCH_NANOS = 100_000;
   private static final int ROWS_A_LOOK = 16;
 
   private final Path stem;
