@@ -31,6 +31,10 @@ turn one period at most, which covers pauses. That does not cover starvation, be
 over a busy loop. So a thread that is runnable in Java code is charged its processor time. A thread in a blocking socket read
 also reports RUNNABLE, and is told apart by being in native code. `ProcessTest` checks the SIGSTOP case; starvation has no test.
 
+A wait for the store was at first known by RocksDB's frame at the top of the stack. That missed the store's lock, held while it is
+opened again, and its pause when the process is out of file descriptors: either quarantined whichever object was reading a
+collection. Any wait beneath `CommittedState` is now free, and a wait for a class loader costs a twentieth.
+
 A spinning thread keeps its core until the process restarts. [Poison messages](application-mistakes.md#poison-messages) says how
 that is kept to one thread.
 

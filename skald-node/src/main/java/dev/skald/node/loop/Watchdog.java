@@ -1,6 +1,7 @@
 package dev.skald.node.loop;
 
 import com.sun.management.ThreadMXBean;
+import dev.skald.core.state.CommittedState;
 import java.lang.management.ClassLoadingMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,8 +20,9 @@ import org.slf4j.LoggerFactory;
  * over and runs the same code.
  *
  * <p>A turn is charged only for time that is its own fault. Each look adds one period at most, so a
- * pause of the whole process costs it little. A thread that could run, or that waits for the store,
- * is charged the processor time that it got, so starvation and a slow disk cost it little too.
+ * pause of the whole process costs it little. A thread that could run, or that waits for the store
+ * or for a class, is charged the processor time that it got, so starvation and a slow disk cost it
+ * little too.
  */
 public final class Watchdog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
@@ -32,6 +35,9 @@ public final class Watchdog implements AutoCloseable {
 
   /** The classes loaded in one period that show such a first time. */
   private static final int COLD_CLASSES = 8;
+
+  /** How far down a stack to look for what a thread is waiting on. */
+  private static final int FRAMES = 48;
 
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final ClassLoadingMXBean classes = ManagementFactory.getClassLoadingMXBean();
@@ -126,23 +132,31 @@ public final class Watchdog implements AutoCloseable {
     private long charge(LoopThread running) {
       long before = cpu;
       cpu = threads.getThreadCpuTime(running.threadId());
-      ThreadInfo info = threads.getThreadInfo(running.threadId(), 1);
-      boolean computing =
-          cpu >= 0
-              && info != null
-              && info.getThreadState() == Thread.State.RUNNABLE
-              && (!info.isInNative() || readsTheStore(info));
-      // The floor catches waits that the JVM reports as running, such as a class-loading deadlock.
       long whole = period.toNanos();
-      long time = computing ? Math.clamp(cpu - before, whole / 20, whole) : whole;
+      long least = cpu < 0 ? whole : leastCharge(threads.getThreadInfo(running.threadId(), FRAMES));
+      long time = Math.clamp(cpu - before, least, whole);
       long loadedBefore = loaded;
       loaded = classes.getTotalLoadedClassCount();
       return loaded - loadedBefore >= COLD_CLASSES ? time / COLD_FACTOR : time;
     }
 
-    private static boolean readsTheStore(ThreadInfo info) {
+    /** What a period costs a thread that got no processor time in it. */
+    private long leastCharge(@Nullable ThreadInfo info) {
+      if (info == null) {
+        return 0;
+      }
+      if (isIn(info, CommittedState.class)) {
+        // Its successor would wait for the same read, so abandoning it could gain nothing.
+        return 0;
+      }
+      boolean computing = info.getThreadState() == Thread.State.RUNNABLE && !info.isInNative();
+      // This is not nothing, because a deadlock among classes looks just the same.
+      return period.toNanos() / (computing || isIn(info, ClassLoader.class) ? 20 : 1);
+    }
+
+    private static boolean isIn(ThreadInfo info, Class<?> code) {
       return Arrays.stream(info.getStackTrace())
-          .anyMatch(top -> top.getClassName().startsWith("org.rocksdb."));
+          .anyMatch(frame -> frame.getClassName().equals(code.getName()));
     }
 
     private void abandon(LoopThread running, String offence) {

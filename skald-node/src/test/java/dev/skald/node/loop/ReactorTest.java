@@ -4,9 +4,16 @@ import static dev.skald.node.TestLoops.LOOPBACK;
 import static dev.skald.node.TestLoops.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
+import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
 import dev.skald.node.TestLoops;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
@@ -14,9 +21,11 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,6 +135,70 @@ class ReactorTest {
     eventually(() -> assertThat(events).containsExactly("abandoned", "abandoned", "returned"));
     assertThat(loop.abandonedThreads()).isEqualTo(2);
     assertThat(pardons).hasValue(0);
+  }
+
+  /** A store makes its readers wait while it is opened again, or the node is short of files. */
+  @Test
+  void aHandlerIsNotBlamedForWaitingOnTheStore() {
+    CommittedState state = new CommittedState(storeWhoseObjectsTake(Duration.ofSeconds(1)));
+    handle(() -> state.contains(Key.of(Table.OBJECT.key())));
+
+    eventually(() -> assertThat(events).containsExactly("returned"));
+  }
+
+  @Test
+  void aHandlerIsNotBlamedForAClassThatIsSlowToLoad() {
+    ClassLoader onSlowDisk =
+        new ClassLoader() {
+          @Override
+          protected Class<?> findClass(String name) {
+            long end = System.nanoTime() + 600_000_000;
+            while (System.nanoTime() - end < 0) {
+              LockSupport.parkNanos(end - System.nanoTime());
+            }
+            return Object.class;
+          }
+        };
+    handle(new FutureTask<>(() -> onSlowDisk.loadClass("Cold")));
+
+    eventually(() -> assertThat(events).containsExactly("returned"));
+  }
+
+  @Test
+  void aHandlerThatReadsTheStoreForEverIsStillAbandoned() {
+    CommittedState state = new CommittedState(storeWhoseObjectsTake(Duration.ZERO));
+    handle(
+        () -> {
+          while (!LoopThread.callerIsAbandoned()) {
+            state.contains(Key.of(Table.OBJECT.key()));
+          }
+        });
+
+    eventually(() -> assertThat(events).containsExactly("abandoned"));
+  }
+
+  @Test
+  void aHandlerThatWasMerelySlowIsPardoned() {
+    handle(
+        () -> {
+          while (!LoopThread.callerIsAbandoned()) {
+            LockSupport.parkNanos(1_000_000);
+          }
+        });
+
+    eventually(() -> assertThat(pardons).hasValue(1));
+  }
+
+  private static Store storeWhoseObjectsTake(Duration wait) {
+    InvocationHandler reads =
+        (store, method, arguments) -> {
+          if (arguments != null && ((byte[]) arguments[0])[0] == Table.OBJECT.id()) {
+            Thread.sleep(wait);
+          }
+          return method.getName().equals("position") ? Position.NONE : null;
+        };
+    return (Store)
+        Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, reads);
   }
 
   @Test
