@@ -1,6 +1,7 @@
 package dev.skald.core.state;
 
 import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -70,7 +71,12 @@ public final class Rows {
       return (T) slot.row;
     }
     Input stored = committed.get(key);
-    return stored == null ? null : reader.apply(stored);
+    try {
+      return stored == null ? null : reader.apply(stored);
+    } catch (MalformedException unreadable) {
+      // This must not pass for a bad frame, which its sender would repeat for ever.
+      throw new IllegalStateException("A row can't be read: " + hex(key), unreadable);
+    }
   }
 
   private @Nullable Slot uncommitted(Key key) {
@@ -87,9 +93,13 @@ public final class Rows {
   public <T extends Row> T require(Key key, Function<Input, T> reader) {
     T row = get(key, reader);
     if (row == null) {
-      throw new IllegalStateException("A row is missing: " + HexFormat.of().formatHex(key.bytes()));
+      throw new IllegalStateException("A row is missing: " + hex(key));
     }
     return row;
+  }
+
+  private static String hex(Key key) {
+    return HexFormat.of().formatHex(key.bytes());
   }
 
   public void put(Key key, Row row) {
