@@ -58,7 +58,9 @@ public record FaultRun(
           "ended at %.1f s; %s %.1f s later%n",
           mended / 1e6, healthy ? "healthy" : "NOT healthy", (engine.now() - mended) / 1e6);
       Pause.seconds(CALM_SECONDS);
-      episodes.add(new Episode(fault, name, began, mended, engine.now()));
+      // A gap that runs on past the last fault has no other to be blamed on.
+      boolean last = !healthy || episodes.size() == faults.size() - 1;
+      episodes.add(new Episode(fault, name, began, mended, last ? Long.MAX_VALUE : engine.now()));
       if (!healthy) {
         break;
       }
