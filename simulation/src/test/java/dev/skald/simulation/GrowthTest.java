@@ -184,6 +184,33 @@ class GrowthTest {
   }
 
   @Test
+  void aShardRestartsAndServesWhileTheDirectoryIsDownThoughItsNodesAreNotYetHealthy() {
+    play(
+        9,
+        9,
+        0,
+        (stage, operator) -> {
+          String tape = stage.keyOn(4, "tape");
+          stage.append(tape, 1, 3);
+          List<Node> holders = List.of(stage.cluster.node(0), stage.cluster.node(1));
+          List<Node> members =
+              stage.cluster.topology().shards().get(4).nodes().stream()
+                  .map(stage.cluster::node)
+                  .toList();
+          holders.forEach(Node::losePower);
+          members.forEach(Node::losePower);
+          members.forEach(Node::start);
+
+          stage.append(tape, 4, 6);
+
+          assertThat(stage.marks(tape)).isEqualTo(Stage.upTo(6));
+          assertThat(members).noneMatch(Node::saysHealthy);
+          holders.forEach(Node::start);
+          stage.finish();
+        });
+  }
+
+  @Test
   void mistakesAreRefused() {
     play(
         3,
