@@ -21,9 +21,6 @@ import org.rocksdb.RocksDBException;
 
 /** A node's data folder. Whatever can't be used throws {@link StorageException}. */
 public final class NodeStorage implements Storage, AutoCloseable {
-  public static final long DEFAULT_MEMORY_BYTES = 1L << 30;
-  public static final long DEFAULT_RETAINED_LOG_BYTES = 2L << 30;
-
   private final DataFolder folder;
   private final StorageThreads threads;
   private final WriteAheadLog log;
