@@ -4,6 +4,7 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.ShardClock;
+import dev.skald.core.host.Tenure.Office;
 import dev.skald.core.leader.Leader;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Log;
@@ -18,12 +19,9 @@ import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.state.CommittedState;
-import dev.skald.core.state.Key;
-import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,14 +32,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One replica of one shard: its state, its place in the Raft group and, while it leads, its {@link
- * Leader}.
+ * Tenure}.
  */
 final class Shard implements Replica.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
-  private static final int NO_TERM = -1;
-
-  /** Code that no other leader has found to hang in this time is given another chance here. */
-  private static final long HUNG_MEMORY_MILLIS = 60_000;
 
   private final Environment env;
   private final Loop loop;
@@ -51,26 +45,15 @@ final class Shard implements Replica.Owner {
   private final Birth.Nursery nursery;
   private final Consumer<DamagedException> onDamage;
   private final Preference preference;
+  private final Hangs hangs = new Hangs();
   private ShardSpec spec;
   private ShardClock clock;
   private Replica replica;
   private Succession succession;
   private CommittedState state;
   private Checkpointer checkpointer;
-
-  private int leadingTerm = NO_TERM;
-  private @Nullable Leader leader;
-  private @Nullable Mover mover;
-  private @Nullable Splitter splitter;
+  private @Nullable Tenure tenure;
   private @Nullable Birth birth;
-  private int rangeEnd;
-  private boolean proposing;
-  private long proposedAt;
-  private int successor = Replica.NOBODY;
-
-  /** Whose code hung here and when, until any leader has committed its quarantine. */
-  private final Map<Address, Long> hung = new LinkedHashMap<>();
-
   private int term;
   private boolean closed;
 
@@ -137,41 +120,38 @@ final class Shard implements Replica.Owner {
     }
   }
 
+  private @Nullable Office office() {
+    return tenure == null ? null : tenure.office();
+  }
+
+  /** Runs {@code action} if this replica leads, and says whether it does. */
+  private boolean inOffice(Consumer<Office> action) {
+    Office office = office();
+    if (office != null) {
+      action.accept(office);
+    }
+    return office != null;
+  }
+
   /** Gives the directory a node's report, and returns false if this replica does not run it. */
   boolean receiveHello(int node, Input frame) {
-    if (leader != null) {
-      leader.receiveHello(node, frame);
-    }
-    return leader != null;
+    return inOffice(office -> office.leader().receiveHello(node, frame));
   }
 
   /** Whether it leads, and its group is not about to end. */
   boolean takesOrders() {
-    return mover != null && !mover.closing();
+    Office office = office();
+    return office != null && !office.mover().closing();
   }
 
   /** Asks, if this replica leads, for the shard to go from {@code epoch} to {@code nodes}. */
   void move(int epoch, List<Integer> nodes) {
-    if (mover != null) {
-      mover.order(epoch, nodes);
-    }
+    inOffice(office -> office.mover().order(epoch, nodes));
   }
 
   /** Asks, if this replica leads, for the shard to be halved, if it is still in {@code epoch}. */
   void split(int epoch) {
-    if (splitter != null) {
-      splitter.order(epoch);
-    }
-  }
-
-  /** One change at a time: a split is not over until its upper half has committed an entry. */
-  private boolean mayChange() {
-    return successor == Replica.NOBODY && birth == null && !closing();
-  }
-
-  /** Whether the leader has filled its last batch. */
-  private boolean closing() {
-    return (mover != null && mover.closing()) || (splitter != null && splitter.closing());
+    inOffice(office -> office.splitter().order(epoch));
   }
 
   long applied() {
@@ -188,100 +168,52 @@ final class Shard implements Replica.Owner {
           replica.receive(node, frame);
         }
       }
-      case REQUEST -> {
-        Exchange.Caller caller = Exchange.Caller.read(node, frame);
-        int end = frame.i32();
-        if (leader != null && end <= rangeEnd) {
-          leader.receiveRequests(caller, frame);
-        } else {
-          if (leader != null) {
-            // The gateway has not heard of a split.
-            loop.send(node, env.atlas().about(spec.id()).toFrame());
-          }
-          caller.notLeader(loop, replica.referral(), trouble());
-        }
-      }
+      case REQUEST -> receiveRequests(node, frame);
       case PARCEL, PERMIT_REQUEST -> {
-        if (leader == null) {
+        Office office = office();
+        if (office == null) {
           loop.send(node, Frames.redirect(frame.i32(), spec.id(), replica.referral()));
         } else if (kind == Frames.Kind.PARCEL) {
-          leader.receiveParcel(node, frame);
+          office.leader().receiveParcel(node, frame);
         } else {
-          leader.receivePermitRequest(node, frame);
+          office.leader().receivePermitRequest(node, frame);
         }
       }
-      case PERMIT -> {
-        if (leader != null) {
-          leader.receivePermit(frame);
-        }
+      case PERMIT -> inOffice(office -> office.leader().receivePermit(frame));
+      case RECEIPT -> inOffice(office -> office.leader().receiveReceipt(frame));
+      case REDIRECT -> {
+        int shard = frame.i32();
+        env.leaders().doubt(shard, node, frame.varint() - 1);
+        inOffice(office -> office.leader().redirected(shard, node));
       }
       case ROLL_CALL, PRESENT -> succession.receive(node, kind, frame);
       case CLAIM -> preference.claimedBy(node);
       case SPLIT_NOTICE -> checkpointer.hurry();
-      case RECEIPT -> {
-        if (leader != null) {
-          leader.receiveReceipt(frame);
-        }
-      }
-      case REDIRECT -> {
-        int shard = frame.i32();
-        env.leaders().doubt(shard, node, frame.varint() - 1);
-        if (leader != null) {
-          leader.redirected(shard, node);
-        }
-      }
       default -> throw new MalformedException("a frame of kind " + kind + " is not for a shard");
     }
   }
 
+  private void receiveRequests(int node, Input frame) {
+    Exchange.Caller caller = Exchange.Caller.read(node, frame);
+    int end = frame.i32();
+    Office office = office();
+    if (office != null && end <= office.rangeEnd()) {
+      office.leader().receiveRequests(caller, frame);
+      return;
+    }
+    if (office != null) {
+      // The gateway has not heard of a split.
+      loop.send(node, env.atlas().about(spec.id()).toFrame());
+    }
+    caller.notLeader(loop, replica.referral(), trouble());
+  }
+
   /** Returns whether there is more to do at once. */
   boolean work() {
-    boolean more = leader != null && lead(leader);
+    boolean more = tenure != null && tenure.work(succession.ended());
     replica.flush();
     succession.work();
     return more;
-  }
-
-  private boolean lead(Leader current) {
-    current.release();
-    if (succession.ended()) {
-      return false;
-    }
-    boolean more =
-        !closing()
-            && successor == Replica.NOBODY
-            && !checkpointer.backlogged()
-            && current.runTurns();
-    // A handler may have caught the exception of a damaged read, so its batch must not go out.
-    if (proposing || store.damaged()) {
-      return more;
-    }
-    if (current.wantsCommit()) {
-      byte[] batch = current.seal();
-      propose(mover != null && mover.closing() ? Succession.mark(batch) : batch);
-      // The new batch has room for whatever the last one had to leave.
-      return true;
-    }
-    if (splitter != null && splitter.closing()) {
-      byte[] entry = splitter.entry(state);
-      // The lower half gets a leader of its own when the entry is applied.
-      closeLeader(env.node());
-      propose(entry);
-    } else if (successor != Replica.NOBODY) {
-      int node = successor;
-      stopLeading(node);
-      replica.handOver(node);
-    }
-    return more;
-  }
-
-  private void propose(byte[] batch) {
-    proposing = true;
-    proposedAt = loop.nanos();
-    if (!replica.propose(leadingTerm, batch)) {
-      stopLeading(Replica.NOBODY);
-      replica.stepDown();
-    }
   }
 
   @Override
@@ -312,19 +244,12 @@ final class Shard implements Replica.Owner {
       state.apply(position, Split.isIn(payload) ? divide(position, Split.read(payload)) : payload);
     }
     checkpointer.applied();
-    if (!hung.isEmpty()) {
-      hung.keySet().removeIf(owner -> state.contains(Key.of(Table.QUARANTINE.key(owner))));
-    }
-    if (proposing && payload.length > 0) {
-      proposing = false;
+    hangs.forgetQuarantined(state);
+    if (tenure != null && tenure.proposing() && payload.length > 0) {
       counters.add(Counters.Count.BATCHES, 1);
       counters.add(Counters.Count.BATCH_BYTES, payload.length);
-      env.observer().committed(spec.id(), payload.length, loop.nanos() - proposedAt);
-      if (leader != null) {
-        leader.committed();
-      } else {
-        openLeader();
-      }
+      env.observer().committed(spec.id(), payload.length, tenure.nanosSinceProposal());
+      tenure.committed();
     }
   }
 
@@ -351,18 +276,21 @@ final class Shard implements Replica.Owner {
   @Override
   public void leading(int term) {
     stopLeading(env.node());
-    leadingTerm = term;
-    reportingDamage(this::openLeader);
+    tenure =
+        new Tenure(
+            env.node(), term, loop, replica, store, state, checkpointer, () -> newOffice(term));
+    reportingDamage(tenure::openOffice);
   }
 
-  private void openLeader() {
+  private Office newOffice(int leadingTerm) {
     Context context = new Context(env, spec, loop, state, clock, counters);
-    Leader opened = new Leader(context);
-    hung.keySet().forEach(opened::quarantine);
-    leader = opened;
-    rangeEnd = context.shard.end();
-    splitter = new Splitter(context, replica, checkpointer);
-    mover = new Mover(context, replica, succession, spec, leadingTerm);
+    Leader leader = new Leader(context);
+    hangs.forEach(leader::quarantine);
+    return new Office(
+        leader,
+        new Mover(context, replica, succession, spec, leadingTerm),
+        new Splitter(context, replica, checkpointer),
+        context.shard.end());
   }
 
   @Override
@@ -370,24 +298,15 @@ final class Shard implements Replica.Owner {
     this.term = term;
     preference.leaderChanged();
     env.leaders().observe(spec.id(), node);
-    if (term != leadingTerm || node != env.node()) {
+    if (tenure != null && (term != tenure.term() || node != env.node())) {
       stopLeading(node);
     }
   }
 
   private void stopLeading(int next) {
-    closeLeader(next);
-    leadingTerm = NO_TERM;
-    proposing = false;
-    successor = Replica.NOBODY;
-  }
-
-  private void closeLeader(int next) {
-    if (leader != null) {
-      leader.close(next);
-      leader = null;
-      mover = null;
-      splitter = null;
+    if (tenure != null) {
+      tenure.end(next);
+      tenure = null;
     }
   }
 
@@ -396,19 +315,17 @@ final class Shard implements Replica.Owner {
    * culprit, which it returns.
    */
   @Nullable Address abandonTurn() {
-    Address culprit = leader == null ? null : leader.running();
-    if (culprit != null) {
-      hung.put(culprit, loop.millis());
-      closeLeader(env.node());
-      if (!proposing) {
-        openLeader();
-      }
+    Office office = office();
+    Address culprit = office == null ? null : office.leader().running();
+    if (tenure != null && culprit != null) {
+      hangs.add(culprit, loop.millis());
+      tenure.startOver();
     }
     return culprit;
   }
 
   void forgetHang(Address owner) {
-    hung.remove(owner);
+    hangs.forget(owner);
   }
 
   @Override
@@ -460,20 +377,10 @@ final class Shard implements Replica.Owner {
     if (!retiring && trouble().isEmpty()) {
       preference.tick(spec, replica, checkpointer);
     }
-    if (!hung.isEmpty()) {
-      hung.values().removeIf(since -> loop.millis() - since > HUNG_MEMORY_MILLIS);
-    }
-    if (leader != null) {
-      leader.tick();
-    }
-    if (splitter != null && mayChange() && !retiring && !checkpointer.backlogged()) {
-      splitter.tick();
-    }
-    if (mover != null) {
-      mover.tick(mayChange() && !retiring);
-      if (successor == Replica.NOBODY && !closing()) {
-        successor = chooseSuccessor(retiring);
-      }
+    hangs.forgetOld(loop.millis());
+    if (tenure != null) {
+      // A split is not over until its upper half has committed an entry.
+      tenure.tick(birth == null && !retiring, () -> chooseSuccessor(retiring));
     }
   }
 
@@ -505,6 +412,7 @@ final class Shard implements Replica.Owner {
   }
 
   ShardStatus status() {
+    Office office = office();
     return new ShardStatus(
         spec.id(),
         spec.nodes(),
@@ -516,7 +424,7 @@ final class Shard implements Replica.Owner {
         replica.describe(),
         trouble(),
         counters.totals(),
-        leader == null ? Map.of() : leader.gauges(),
+        office == null ? Map.of() : office.leader().gauges(),
         counters.hot());
   }
 

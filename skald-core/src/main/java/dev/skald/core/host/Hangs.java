@@ -1,0 +1,41 @@
+package dev.skald.core.host;
+
+import dev.skald.core.routing.Address;
+import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Whose code hung on one replica, remembered until any leader has committed its quarantine. */
+final class Hangs {
+  /** Code that no other leader has found to hang in this time is given another chance here. */
+  private static final long MEMORY_MILLIS = 60_000;
+
+  private final Map<Address, Long> hungAt = new LinkedHashMap<>();
+
+  void add(Address owner, long now) {
+    hungAt.put(owner, now);
+  }
+
+  void forEach(Consumer<Address> action) {
+    hungAt.keySet().forEach(action);
+  }
+
+  void forget(Address owner) {
+    hungAt.remove(owner);
+  }
+
+  void forgetQuarantined(CommittedState state) {
+    if (!hungAt.isEmpty()) {
+      hungAt.keySet().removeIf(owner -> state.contains(Key.of(Table.QUARANTINE.key(owner))));
+    }
+  }
+
+  void forgetOld(long now) {
+    if (!hungAt.isEmpty()) {
+      hungAt.values().removeIf(since -> now - since > MEMORY_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package dev.skald.core.host;
+
+import dev.skald.core.leader.Leader;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.Store;
+import dev.skald.core.replication.Replica;
+import dev.skald.core.state.CommittedState;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term in which a replica leads. It proposes its {@link Leader}'s batches one at a time, and
+ * makes way between two of them for a split, a move or a hand-over.
+ */
+final class Tenure {
+  /**
+   * All that runs ahead of the commit, and is made afresh after a split or a hung turn.
+   *
+   * @param rangeEnd where the shard's hashes end
+   */
+  record Office(Leader leader, Mover mover, Splitter splitter, int rangeEnd) {
+    /** Whether the leader has filled its last batch. */
+    boolean closing() {
+      return mover.closing() || splitter.closing();
+    }
+  }
+
+  private final int node;
+  private final int term;
+  private final Loop loop;
+  private final Replica replica;
+  private final Store store;
+  private final CommittedState state;
+  private final Checkpointer checkpointer;
+  private final Supplier<Office> offices;
+
+  /** Null once the tenure is over, and while an entry of the last office is still to commit. */
+  private @Nullable Office office;
+
+  private boolean proposing;
+  private long proposedAt;
+  private int successor = Replica.NOBODY;
+
+  Tenure(
+      int node,
+      int term,
+      Loop loop,
+      Replica replica,
+      Store store,
+      CommittedState state,
+      Checkpointer checkpointer,
+      Supplier<Office> offices) {
+    this.node = node;
+    this.term = term;
+    this.loop = loop;
+    this.replica = replica;
+    this.store = store;
+    this.state = state;
+    this.checkpointer = checkpointer;
+    this.offices = offices;
+  }
+
+  int term() {
+    return term;
+  }
+
+  @Nullable Office office() {
+    return office;
+  }
+
+  /** Starts from the committed state, which must hold every entry proposed so far. */
+  void openOffice() {
+    office = offices.get();
+  }
+
+  /**
+   * Returns whether there is more to do at once. Once the group has {@code ended}, it only lets out
+   * what the last batch held back.
+   */
+  boolean work(boolean ended) {
+    Office current = office;
+    if (current == null) {
+      return false;
+    }
+    Leader leader = current.leader();
+    leader.release();
+    if (ended) {
+      return false;
+    }
+    boolean more =
+        !current.closing()
+            && successor == Replica.NOBODY
+            && !checkpointer.backlogged()
+            && leader.runTurns();
+    // A handler may have caught the exception of a damaged read, so its batch must not go out.
+    if (proposing || store.damaged()) {
+      return more;
+    }
+    if (leader.wantsCommit()) {
+      byte[] batch = leader.seal();
+      propose(current.mover().closing() ? Succession.mark(batch) : batch);
+      // The new batch has room for whatever the last one had to leave.
+      return true;
+    }
+    if (current.splitter().closing()) {
+      byte[] entry = current.splitter().entry(state);
+      // The lower half gets an office of its own when the entry is applied.
+      closeOffice(node);
+      propose(entry);
+    } else if (successor != Replica.NOBODY) {
+      end(successor);
+      replica.handOver(successor);
+    }
+    return more;
+  }
+
+  private void propose(byte[] entry) {
+    proposing = true;
+    proposedAt = loop.nanos();
+    if (!replica.propose(term, entry)) {
+      end(Replica.NOBODY);
+      replica.stepDown();
+    }
+  }
+
+  /** Whether an entry of its own is still to be applied. */
+  boolean proposing() {
+    return proposing;
+  }
+
+  long nanosSinceProposal() {
+    return loop.nanos() - proposedAt;
+  }
+
+  /** The entry that it proposed has been applied. */
+  void committed() {
+    proposing = false;
+    if (office != null) {
+      office.leader().committed();
+    } else {
+      openOffice();
+    }
+  }
+
+  /** Drops the open batch and starts over, once any entry on its way has committed. */
+  void startOver() {
+    closeOffice(node);
+    if (!proposing) {
+      openOffice();
+    }
+  }
+
+  /**
+   * Begins one change at a time, and none unless the replica is {@code free}. {@code successors}
+   * gives the node to hand over to, or nobody.
+   */
+  void tick(boolean free, IntSupplier successors) {
+    Office current = office;
+    if (current == null) {
+      return;
+    }
+    current.leader().tick();
+    if (free && unchanging(current) && !checkpointer.backlogged()) {
+      current.splitter().tick();
+    }
+    current.mover().tick(free && unchanging(current));
+    if (unchanging(current)) {
+      successor = successors.getAsInt();
+    }
+  }
+
+  private boolean unchanging(Office current) {
+    return successor == Replica.NOBODY && !current.closing();
+  }
+
+  /** Drops all that has not committed, and sends callers to {@code nextLeader}. */
+  void end(int nextLeader) {
+    closeOffice(nextLeader);
+    proposing = false;
+  }
+
+  private void closeOffice(int nextLeader) {
+    if (office != null) {
+      office.leader().close(nextLeader);
+      office = null;
+    }
+  }
+}
