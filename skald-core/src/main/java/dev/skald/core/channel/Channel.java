@@ -176,7 +176,7 @@ final class Channel implements Row {
     fillingKey = parcelKey(number);
     fillingBatch = context.rows.batch();
     context.rows.put(key, this);
-    if (circular) {
+    if (circular || lane == Lane.AHEAD) {
       context.hurry();
       return parcel;
     }
@@ -205,6 +205,14 @@ final class Channel implements Row {
 
   private Parcel load(long number) {
     return context.rows.require(parcelKey(number), Parcel::read);
+  }
+
+  void sendAhead() {
+    if (!circular && committed < next) {
+      committed = next;
+      filling = null;
+      sendWhatFits();
+    }
   }
 
   private long sendable() {

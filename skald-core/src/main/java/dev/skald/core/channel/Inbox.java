@@ -79,7 +79,7 @@ public final class Inbox {
   private final Context context;
   private final Consumer<Receipt> ownReceipts;
   private final Map<Long, Source> sources = new HashMap<>();
-  private final Queue[] queues = {new Queue(), new Queue()};
+  private final Queue[] queues = {new Queue(), new Queue(), new Queue()};
   private final Set<Source> owedReceipts = new LinkedHashSet<>();
 
   /** {@code ownReceipts} takes the receipts for what this shard has sent itself. */
@@ -123,7 +123,7 @@ public final class Inbox {
   }
 
   private Source source(int shard, Lane lane) {
-    return sources.computeIfAbsent(2L * shard + lane.ordinal(), id -> new Source(shard, lane));
+    return sources.computeIfAbsent(3L * shard + lane.ordinal(), id -> new Source(shard, lane));
   }
 
   /** Hands over a lane's messages, while the batch has room. */

@@ -7,7 +7,9 @@ public enum Lane {
   /** Undos and steps' replies, which go ahead of new work. */
   URGENT,
   /** Everything else. */
-  ORDINARY;
+  ORDINARY,
+  /** Later steps, sent before their batch commits. Not safe across a change of leader. */
+  AHEAD;
 
   private static final Lane[] ALL = values();
 

@@ -29,7 +29,7 @@ public final class Outbox {
 
   private final Context context;
   private final BatchQuota ownParcels;
-  private final Routes[] routes = {new Routes(), new Routes()};
+  private final Routes[] routes = {new Routes(), new Routes(), new Routes()};
   private final Set<Channel> busy = new LinkedHashSet<>();
   private final Map<Address, Long> crowdedUntil = new HashMap<>();
   private long backlogBytes;
@@ -60,8 +60,16 @@ public final class Outbox {
     return channel;
   }
 
+  public void sendAhead() {
+    routes[Lane.AHEAD.ordinal()].all().forEach(Channel::sendAhead);
+  }
+
   public void post(Envelope envelope) {
-    Channel channel = channel(envelope.destination(), envelope.lane());
+    post(envelope, envelope.lane());
+  }
+
+  public void post(Envelope envelope, Lane lane) {
+    Channel channel = channel(envelope.destination(), lane);
     if (channel.backlogBytes() == 0) {
       busy.add(channel);
     }

@@ -64,6 +64,8 @@ final class Shard implements Replica.Owner {
   private @Nullable Splitter splitter;
   private @Nullable Birth birth;
   private int rangeEnd;
+  private static final long WAIT_MILLIS = Integer.getInteger("batchWait", 0);
+  private boolean waiting;
   private boolean proposing;
   private long proposedAt;
   private int successor = Replica.NOBODY;
@@ -254,6 +256,13 @@ final class Shard implements Replica.Owner {
             && current.runTurns();
     // A handler may have caught the exception of a damaged read, so its batch must not go out.
     if (proposing || store.damaged()) {
+      return more;
+    }
+    if (current.wantsCommit() && loop.nanos() - proposedAt < WAIT_MILLIS * 1_000_000) {
+      if (!waiting) {
+        waiting = true;
+        loop.schedule(1, () -> waiting = false);
+      }
       return more;
     }
     if (current.wantsCommit()) {

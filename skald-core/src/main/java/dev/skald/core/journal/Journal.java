@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes and pages through the journals of one shard. */
 public final class Journal {
+  private static final boolean AS_ROWS = Boolean.getBoolean("journalAsRows");
   private static final int MAX_PAGE_BYTES = 4 << 20;
 
   /** One batch's entries of one retention, after eight bytes of expiry. */
@@ -36,6 +37,12 @@ public final class Journal {
 
   /** Adds an entry after {@code head}, and returns the new head for the owner's row. */
   public Head append(Address owner, Head head, Duration retention, Entry entry) {
+    if (AS_ROWS) {
+      Output row = new Output(128).i64(context.now() + retention.toMillis()).varint(context.now());
+      entry.writeTo(row);
+      context.rows.insert(rowKey(owner, head.number() + 1), new Row.Raw(row.toBytes()));
+      return new Head(head.number() + 1, 0, 0, 0);
+    }
     Block block = openBlock((int) Math.min(Integer.MAX_VALUE, retention.toSeconds() + 1));
     Output out = block.bytes();
     Head appended =
@@ -45,6 +52,10 @@ public final class Journal {
     Bytes.setLong(out.array(), 0, Math.max(expiry, Bytes.getLong(out.array(), 0)));
     context.rows.put(block.key(), block);
     return appended;
+  }
+
+  private static Key rowKey(Address owner, long number) {
+    return Key.of(Table.CLIENT_KEY.key(owner).u8(0xFF).i64(number));
   }
 
   private Block openBlock(int retentionSeconds) {
@@ -84,6 +95,18 @@ public final class Journal {
     Head at = from;
     Block block = null;
     for (int bytes = 0; at.number() > 0 && entries.size() < limit && bytes < MAX_PAGE_BYTES; ) {
+      if (AS_ROWS) {
+        Row.Raw row = context.rows.get(rowKey(owner, at.number()), Row.Raw::read);
+        Input in = row == null ? null : new Input(row.bytes());
+        if (in == null || in.i64() <= context.passed()) {
+          at = Head.NONE;
+          break;
+        }
+        entries.add(describe(at.number(), in.varlong(), Entry.read(in)));
+        bytes += in.position();
+        at = new Head(at.number() - 1, 0, 0, 0);
+        continue;
+      }
       if (block == null
           || block.batch() != at.batch()
           || block.retentionSeconds() != at.retentionSeconds()) {

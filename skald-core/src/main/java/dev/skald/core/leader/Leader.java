@@ -136,6 +136,7 @@ public final class Leader {
     sagas.runDue();
     objects.runDue();
     context.startSlice();
+    inbox.drain(Lane.AHEAD, dispatcher::handle);
     inbox.drain(Lane.ORDINARY, dispatcher::handle);
     context.startSlice();
     others.drain();
@@ -144,6 +145,7 @@ public final class Leader {
     context.startSlice();
     while (outbox.handOwnTo(inbox)) {
       inbox.drain(Lane.URGENT, dispatcher::handle);
+      inbox.drain(Lane.AHEAD, dispatcher::handle);
       inbox.drain(Lane.ORDINARY, dispatcher::handle);
     }
     context.startSlice();
@@ -154,6 +156,7 @@ public final class Leader {
       // The first such commit also tells the followers that the split has committed.
       context.hurry();
     }
+    outbox.sendAhead();
     return context.sliceRanOut();
   }
 

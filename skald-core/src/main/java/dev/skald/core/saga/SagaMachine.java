@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Context;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * #proceed}, which does all that has become possible and saves the saga, within the same batch.
  */
 final class SagaMachine {
+  private static final boolean AHEAD = Boolean.getBoolean("sendAhead");
+
   private final Context context;
   private final SagaStore store;
   private final Planner planner;
@@ -263,7 +266,8 @@ final class SagaMachine {
         case OBJECT -> {
           outbox.post(
               new Envelope.Step(
-                  saga.address, branch.target, saga.keyOf(index), piece.name(), piece.body()));
+                  saga.address, branch.target, saga.keyOf(index), piece.name(), piece.body()),
+              AHEAD && saga.stages > 1 ? Lane.AHEAD : Lane.ORDINARY);
           if (finishing) {
             store.putDetail(
                 saga, index, new SagaStore.Detail(piece.name(), piece.body(), Bytes.EMPTY));
