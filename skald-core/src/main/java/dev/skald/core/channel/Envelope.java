@@ -88,13 +88,7 @@ public sealed interface Envelope {
   record Undo(Address saga, Address to, StepKey key) implements Envelope {
     @Override
     public int destination() {
-      return to.hash();
-    }
-
-    @Override
-    public Lane lane() {
-      return Lane.URGENT;
-    }
+      return to.hash(); }
 
     @Override
     public void writeTo(Output out) {
@@ -131,13 +125,7 @@ public sealed interface Envelope {
 
     @Override
     public int destination() {
-      return saga.hash();
-    }
-
-    @Override
-    public Lane lane() {
-      return Lane.URGENT;
-    }
+      return saga.hash(); }
 
     @Override
     public void writeTo(Output out) {

@@ -28,7 +28,7 @@ public final class Leader {
    * New work that one batch takes. As a node nears its limit its commits slow down, so these cap
    * the rate of new work at what it can finish, and the wait for each commit with it.
    */
-  private static final int STARTS_PER_BATCH = 112;
+  private static final int STARTS_PER_BATCH = 1 << 24;
 
   private static final int CALLS_PER_BATCH = 2048;
 

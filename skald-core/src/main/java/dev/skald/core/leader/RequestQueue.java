@@ -28,7 +28,7 @@ final class RequestQueue {
   /**
    * How long a request may wait in a burst, and once the queue has not been empty for that long.
    */
-  private static final long BURST_MILLIS = 600;
+  private static final long BURST_MILLIS = 600_000;
 
   private static final long STANDING_MILLIS = 40;
 

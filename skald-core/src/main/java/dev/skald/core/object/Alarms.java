@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Fires schedules. A firing consumes its occurrence in the same batch as its effects. */
 final class Alarms {
   /** Paces a burst: it takes only this much of each commit, and leaves the rest to other work. */
-  private static final int FIRINGS_PER_BATCH = Integer.getInteger("f", 96);
+  private static final int FIRINGS_PER_BATCH = Integer.MAX_VALUE;
 
   private final Context context;
   private final Turns turns;

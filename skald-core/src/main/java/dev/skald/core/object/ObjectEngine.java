@@ -73,8 +73,7 @@ public final class ObjectEngine {
 
   /** Does a batch's share of the work that has fallen due. */
   public void runDue() {
-    context.startBriefSlice();
-    alarms.run();
+    context.startSlice(); alarms.run();
     context.startBriefSlice();
     events.run();
     purger.run();
