@@ -31,13 +31,56 @@ It then failed four more times:
   holds during a recovery and otherwise follows demand down at once, and demand behind an old backlog does not count.
 - The pacing then held for 31 s of a drain, until the provider saw 4.4 times normal for two seconds. We put it down to a
   change of leader with no outage, after which the new leader knew of no recovery. A leader that inherits a backlog now paces it.
-  The next run still peaked at 2.8 times, so that was not the whole cause. This is open.
+  The next run still peaked at 2.8 times, so that guess was wrong. The next section has the cause.
 
 Pacing first started on any change of leader. A restarted node taking its shards back is one, and a fourfold burst just
 after that waited 7 s. It now needs a wait of 200 ms as well, on a channel or before the takeover, which also confines it
 to the shards that were held up. It also starts on a second in which a quarter of attempts fail. We considered starting it whenever the window of calls is full, but an ordinary burst does
 that too.
 
+Three later corrections:
+
+- A new cluster has no normal rate, and a cold JVM's first slow commit looked like an outage. It was then held to a floor of 10
+  calls a second for 5 s. There is now no floor: with too little traffic to measure, there is no pacing.
+- Refunds counted as demand, so the clean-up after a brown-out raised the normal rate by 15%, and the peak to 1.66 times.
+- 200 keys that always failed kept a shard of 40 calls a second in recovery for good. A call stops speaking for the
+  service at its sixth failure.
+
+## The herd
+
+Each run of real processes took three minutes and showed only totals, so we built `PacingTest`'s `Market`: one
+simulated shard with its share of the benchmark's load, and clients that retry a 429 for 10 s as the driver's do. It shows
+each second of a bad day in a few seconds of CPU. Both of the open misses appeared in it, and had one cause.
+
+Starts were refused while the oldest call had waited 10 s. By the end of that, ten seconds' worth of clients were waiting
+outside. If the queue emptied first, because its sagas had all missed their deadlines, the recovery ended and they came in
+unpaced: that was the spike (4.1 times normal, in a model of three shards). If it did not, they became a new queue, first in and
+first out, which shrank by only 0.35 s each second: that was the p99 of seconds, long after the fault.
+
+Capacity is fixed at 1.5 times normal, so no order of service saves more work. It only chooses who waits. In the model, after
+a minute's brown-out:
+
+| rule, each added to the last | new sagas' p99 is normal after | missed their deadline |
+| --- | --- | --- |
+| First in, first out; refuse by the oldest call's age | over 40 s | 3,878 |
+| New calls pass the backlog; refuse by its projected end; a refusal prolongs the recovery | 31 s | 4,826 |
+| A refused client's retry needs a much shorter backlog; hope for the service is not reset when the queue empties | 10 s | 2,760 |
+| Retries that are let in join the backlog; calls in doubt count as part of it | 2 s | 2,050 |
+
+With one threshold, the herd filled the queue to it, newcomers were refused, and they were the next herd. Two thresholds
+need a way to know a retry: a Bloom filter of refused saga ids. With one probe into 2^18 bits, its false positives were about 2% of
+newcomers, which is enough to own the p99. It has two probes into 2^20. The same filter keeps retries from passing for new demand,
+which replaced two rules about the age of the backlog and of the recovery.
+
+No scheduler favours old calls as their deadline nears. When the backlog is at risk, starts are refused, and then it has
+the whole rate. The price is that a client refused once is likely to be refused until it gives up, and that in the real
+brown-out 12% of the minute's checkouts finished, against 23% when more were left to queue.
+
+Tokens are taken when a call is marked, but it goes at the commit, so a slow commit bunches calls. That may be the 1.74 times that
+the outside driver once saw; we could not reproduce it. A call is now marked only while the calls made in the last second, plus those
+marked and not yet made, are under a ceiling. That bounds every second, whatever the commits do.
+
+@RESULTS@
 ## The livelock
 
 A call's row moves to the marked queue in the batch that precedes its first attempt. With no backlog that is the batch
@@ -47,12 +90,36 @@ That is not enough by itself: a provider that fails fast lets every call be mark
 while it has too many unsettled ones, which bounds the clean-up after any outage to a constant. Calls that have failed
 six times stop counting, or a few stored 500s would block a shard for a day.
 
+A queue that is served oldest first, and is a whole deadline long, calls only for sagas that are about to expire. That was
+the source of 5,009 refunds in one drain. A call that has waited until its last moments is now passed over. Its saga is not
+undone early, since the deadline is a promise too.
+
 Marks were first to be a flag on the row. An unmarked call could then sit ahead of marked ones with the window full,
 and nothing would move; moving the row removed the case.
 
 ## Cluster-wide limits
 
-Each shard takes its range's share of the limit. Sagas hash evenly, so the shares are used evenly, and no coordinator is
-needed. Every attempt waits for a commit, so a deposed leader can't add its own share. One object that makes all the
-calls gets only its shard's share, and a limit below the number of shards is exceeded; leases from a directory would
-mend both, at the price of putting it on the data path.
+| option | trouble |
+| --- | --- |
+| Each shard takes its range's share | Built first, since it needs no coordinator. With 48 shards and 20 calls a second, 100 sagas on one shard went at 0.4 a second and 88 missed their deadline. A limit in flight below the number of shards was exceeded. |
+| Shares, with credit saved while idle | Every shard can spend its credit in the same second, so the limit holds only on average. Not built. |
+| Leases of a rate | A lease of a fraction of a call a second has the same trouble, and must expire before it can move. Not built. |
+| Permits from one shard | Built. The same 100 sagas took 6 s, and no second had more than 20 calls. |
+
+The keeper is the shard that the service's name hashes to, so the directory stays off the data path and services without limits
+pay nothing. It stores nothing. Reports and grants are running totals, so lost and repeated frames need no handling, and
+a new keeper learns what is in flight from the next reports. A grant waits for a commit, so a deposed keeper can't deal.
+
+If that shard loses its majority, the service is not called at all. Falling back to shares would exceed the limit in a
+partition, and we chose the limit.
+
+A service with a rate limit has no slow start. Its owner has said what it can take, and pacing at 1.38 times normal would make a
+backlog of 300,000 last twelve minutes for nothing.
+
+## The burst that looked throttled
+
+A fourfold burst with no fault had a p99 of 168 ms, and 360 ms in another run. It was not paced. The second and third bursts of that run had 45 and
+64 ms, the third on new connections, so it was neither the load nor the connections. For two seconds the nodes used two more cores
+than in the later bursts, and the JVM's log showed why: the burst brought each replica's first checkpoint, which took branches that the
+compiled read path had never seen. A replica's first four checkpoints now come early, and deoptimisations during a burst fell
+from about 70 to about 20 on a node.
