@@ -103,6 +103,9 @@ public final class HostDeath extends Scenario {
   private void die(Trial trial, Backlog backlog) {
     Engine engine = trial.engine();
     LocalCluster cluster = trial.cluster();
+    if (!Pause.until(60, () -> Insight.leadsItsShards(trial, VICTIM))) {
+      throw new IllegalStateException("The node that is to die has not taken its shards back");
+    }
     List<Job> jobs = backlog == Backlog.CHARGES ? sagasOnVictim(trial) : cartsForVictim(trial);
     Span normal = trial.hold(8);
     mark(trial, "backlog of " + backlog);

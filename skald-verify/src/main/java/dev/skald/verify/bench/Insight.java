@@ -34,6 +34,17 @@ final class Insight {
     return Double.NaN;
   }
 
+  /** Whether that node is again the leader of every shard that prefers it. */
+  static boolean leadsItsShards(Trial trial, int node) {
+    String name = trial.cluster().node(node).name();
+    List<String> paths =
+        IntStream.range(0, 200).mapToObj(key -> "/v1/admin/locate/stock/" + key).toList();
+    return trial.cluster().admin().get(paths).stream()
+        .map(Answer::json)
+        .filter(place -> place.at("/nodes/0").asString(name).equals(name))
+        .allMatch(place -> place.path("leader").asString("").equals(name));
+  }
+
   /** Those of {@code count} numbered keys whose shard's leader is, or is not, that node. */
   static int[] ledBy(
       Trial trial,
