@@ -126,6 +126,20 @@ class PacingTest {
   }
 
   @Test
+  void clientsThatCatchUpDoNotRaiseThePace() {
+    Market market = warm(1, 1, Duration.ofDays(1), 0);
+    long crash = crashWithBacklog(market, 3000);
+    market.rate = RATE * 0.3;
+    market.run(7);
+    market.rate = RATE * 1.6;
+    market.run(8);
+    market.rate = RATE;
+    market.run(3);
+
+    assertNoSurge(market, crash);
+  }
+
+  @Test
   void aBurstWithNoFaultIsNotHeldBack() {
     Market market = warm(1, 1, DEADLINE, 0);
     market.rate = 4 * RATE;

@@ -137,6 +137,8 @@ final class Pacer {
     lastSecond.allowed(1);
     if (retry) {
       retries.take();
+    } else {
+      traffic.firstAttempt();
     }
   }
 

@@ -5,10 +5,13 @@ import java.util.stream.IntStream;
 /** Measures one shard's calls to one service, second by second, and learns their normal rate. */
 final class Traffic {
   /** In a recovery, demand is a new normal once it has been this much higher for five seconds. */
-  private static final double REAL_RISE = 1.15;
+  private static final double REAL_RISE = 1.1;
 
   /** A service keeps up while it settles this share of the normal rate. */
   private static final double KEEPING_UP = 0.9;
+
+  /** The most seconds of missing demand that are expected to come later. */
+  private static final int OWED_SECONDS = 30;
 
   // The last few seconds.
   private final int[] served = new int[3];
@@ -19,11 +22,15 @@ final class Traffic {
   private final Refusals refusals = new Refusals();
 
   private int second;
-  private int normal;
+  private double normal;
+
+  /** Demand that has been missing in this recovery. It was probably held up on its way. */
+  private double owed;
 
   // This second.
   private int added;
   private int demand;
+  private int firstAttempts;
   private int settled;
   private int failed;
 
@@ -34,7 +41,7 @@ final class Traffic {
 
   /** Calls a second. */
   int normal() {
-    return normal;
+    return (int) Math.round(normal);
   }
 
   /** The calls settled so far in this second. */
@@ -58,6 +65,10 @@ final class Traffic {
     return refusals.contains(owner);
   }
 
+  void firstAttempt() {
+    firstAttempts++;
+  }
+
   void ended(boolean wasSettled) {
     if (wasSettled) {
       settled++;
@@ -76,7 +87,10 @@ final class Traffic {
     boolean failing = failed >= 5 && failed > settled / 3;
     boolean keptUp = settled >= KEEPING_UP * normal;
     second++;
-    lasting[second % lasting.length] = recovering && keptUp && !failing ? demand : 0;
+    double repaid = Math.min(owed, demand - normal);
+    owed = recovering ? Math.min(owed - repaid, OWED_SECONDS * normal) : 0;
+    lasting[second % lasting.length] =
+        recovering && keptUp && !failing ? (int) (demand - Math.max(0, repaid)) : 0;
     if (recovering) {
       // What is served is our own doing. Only demand that outlasts the burst after a stall is real.
       int least = IntStream.of(lasting).min().orElseThrow();
@@ -86,18 +100,20 @@ final class Traffic {
       hold();
     } else {
       // It rises with what is served and falls with demand, so a slow service changes nothing.
-      served[second % served.length] = settled;
+      served[second % served.length] = Math.min(settled, firstAttempts);
       offered[second % offered.length] = added + backlog;
-      normal = Math.max(median(served), Math.min(normal, median(offered)));
+      double change = Math.max(median(served), Math.min(normal, median(offered))) - normal;
+      // A change within what chance would give is smoothed.
+      normal += change * change > 4 * normal ? change : change / 4;
     }
     refusals.endSecond();
-    added = demand = settled = failed = 0;
+    added = demand = firstAttempts = settled = failed = 0;
     return failing || (backlog > 0 && !keptUp);
   }
 
   private void hold() {
     for (int i = 0; i < served.length; i++) {
-      served[i] = offered[i] = normal;
+      served[i] = offered[i] = normal();
     }
   }
 
