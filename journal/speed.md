@@ -18,11 +18,12 @@ machine. On quiet ones it gave 5,746, 16,971 and 20,182 (from 12,000, in 6 s ste
 | `583ddaa` | Followers fold batches at the checkpoint; LZ4; slabs; huge pages; one Bloom filter for each store. See [rows and batches](rows-and-batches.md). | 24,000, 24,000, 33,941 (6 s steps) | 305 to 408 |
 | `62992ce` | Three loops on four cores; one checkpoint at a time; a fixed, touched young generation; less work for each row. | 26,908, 26,908, 28,100 | 323 to 355 |
 | `10c5784` | Fixes from the review, some on the hot path. The search began at 7,000, so its steps differ. | 25,676, 23,545, 25,676 | 357 to 386 |
+| `1319ae7` | [Six commits instead of eight](own-messages.md). Alternated with `b26329e`, which gave 28,989, 31,612 and 31,612 on that machine. | 26,583, 31,612, 31,612 | 305 to 348 |
+| `95991aa` | [Paced compaction](background-work.md). Alternated with `719885b`: 28,284, 22,776, 29,536. | 29,536, 36,680, 33,636 | 279 to 335 |
 
-The last row alternated with DBOS (327, 1,625 and 1,427), not with the row above, so we don't know whether its fall is the
-fixes, the steps or the machine. In five of the six searches of the last two rows, one step after more than a million checkouts had a
-p99 of 300 to 930 ms at a rate close to one that passed. We have not found why; the first compactions and the first trimming
-of the log both come at about that point.
+Machines differ by more than most steps do: `b26329e` is `10c5784` with a few fixes. So only alternating runs compare.
+Until `95991aa`, nearly every search had one step, after about a million checkouts, with a p99 of 300 ms or more at a rate
+that had just passed. That was the first compaction.
 
 ## Loops and shards for each core
 
@@ -38,8 +39,6 @@ The p99s overlap, but the medians don't. A checkout crosses some thirty rounds o
 waits for a core delays nearly all of them. Histograms inside a busy run at 25,000 a second showed it: with two
 checkpoints building beside three loops, a round's p99 was 2 to 3 ms and a step's 43 to 52 ms; with one, 1.1 ms and 27 to 32 ms. Four
 loops with the builders at nice 15 were no better than before (p99 161 ms). We took three loops and one builder.
-
-We did not vary the shards apart from the loops. More shards mean more channels, and so smaller parcels.
 
 ## The collector
 
@@ -66,8 +65,10 @@ backed those pages.
   sale's p99 at 20,000 a second only went from 309 to 236 ms. The compiler is the next suspect, since it still uses a third
   of a core when a new kind of load arrives.
 - **Smaller steps for a burst of schedules.** 96 firings a batch instead of 192 took 12.3 s for two million, against 9.8,
-  and checkouts' p99 only fell from 215 to 179 ms. The loops are saturated either way. Reading each schedule's row from
-  RocksDB is 14% of that profile, and could come from the timer's scan instead.
+  and checkouts' p99 only fell from 215 to 179 ms. The loops are saturated either way. What helped was
+  [cheaper firings](background-work.md#bursts-of-schedules).
+- **Allocation.** A checkout allocates 77 KB, and we hoped for one culprit. Jackson's parsers and writers are a quarter,
+  the slabs a sixth and frames an eighth; the rest is under 2% apiece.
 
 ## The floor
 
@@ -89,10 +90,5 @@ undo's p99 was 132 ms. So the quota is now generous (112), and a quarter of that
 These are single runs, and the undo's figure rests on under 300 samples. A refusal is not free: it costs the two socket
 calls that are a quarter of a checkout.
 
-## Not yet built both ways
-
-- **Sending a step ahead of the saga's commit.** With the provider in the middle, which must wait for its mark, it would
-  take eight commits in a row to six. It needs a second kind of fence.
-- **How long a batch waits.** A batch goes as soon as the last has committed. Pacing whole rounds is measured in
-  [threading](threading.md); a wait for each batch is not.
-- **Client keys in time-ordered files.** Journals are, and expire whole; keys are swept.
+The smaller quota used to begin along with the refusals, after 600 ms. That is a twentieth of a 12 s sale, and so enough to
+set its p99. It now begins after 60 ms.
