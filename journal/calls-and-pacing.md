@@ -80,7 +80,33 @@ Tokens are taken when a call is marked, but it goes at the commit, so a slow com
 the outside driver once saw; we could not reproduce it. A call is now marked only while the calls made in the last second, plus those
 marked and not yet made, are under a ceiling. That bounds every second, whatever the commits do.
 
-@RESULTS@
+## With and without the protection
+
+`bench host-death --backlog charges` on three nodes of 4 cores, one run each. The second and third rows are throwaway patches.
+The window of 640 calls in flight stayed on in all.
+
+| | accepted of 300,000 | provider's peak | drained in | missed their deadline | refunds | p99 10 s later |
+| --- | --- | --- | --- | --- | --- | --- |
+| The first design | 285,251 | 2.8 times | 33 s | 232,046 | 5,009 | 6,423 ms |
+| No protection | 300,000 | **13.4 times** | 13 s | 0 | 3,333 | 20 ms |
+| All but early refusal | 300,000 | 1.55 times | 31 s | 244,464 | 1,158 | 78 ms |
+| All | 19,452 | 1.35 times | 19 s | 0 | 614 | 47 ms |
+
+About 1% of checkouts are undeliverable, and are refunded in any case.
+
+With no protection the simulated provider, which has no limit, took 40,000 calls a second, and everyone was better off. A real
+one would not. So a service that can take more should be given a limit that says so.
+
+Under the ceiling, 300,000 charges and a deadline of 30 s can't both be had: 1.5 times 3,000 a second is 135,000 calls in that time,
+of which normal load needs 90,000. We refuse the rest before they hold any stock. To keep a test in which all
+300,000 are really waiting, `--patient` gives checkouts a day.
+
+The third row's 1.55 was a flaw of its own. The driver's connections were all held by waiting checkouts, so its load fell for 7 s and
+then caught up for 5 s, which passed for lasting demand. Demand that goes missing in a recovery is now expected later, and does not count then.
+
+What a shard accepts before it can tell that the provider is slow is a few windows of calls, whatever its normal rate. At
+`--scale 0.15` that was more than a recovery could serve, and 3,494 of 7,481 missed their deadline.
+
 ## The livelock
 
 A call's row moves to the marked queue in the batch that precedes its first attempt. With no backlog that is the batch
