@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that {@code init} and {@code up} share, and the cluster that they describe. */
@@ -40,17 +41,7 @@ final class ClusterOptions {
       description = "Tidewell's payment provider. Default: a simulated one on port BASE.")
   private @Nullable URI provider;
 
-  @Option(
-      names = "--main",
-      paramLabel = "CLASS",
-      description = "Your application's main class. Default: Tidewell.")
-  private @Nullable String mainClass;
-
-  @Option(
-      names = "--classpath",
-      paramLabel = "PATH",
-      description = "Your application's jars and folders, as for java -cp. Skald's are added.")
-  private @Nullable String classpath;
+  @Mixin private ApplicationOptions application = new ApplicationOptions();
 
   @Option(names = "--app", paramLabel = "KEY=VALUE", description = "A setting of the application.")
   private Map<String, String> app = new LinkedHashMap<>();
@@ -99,10 +90,10 @@ final class ClusterOptions {
   ClusterFile create(Path folder, Example example) throws IOException {
     check(folder);
     List<String> jvm = JavaCommand.extraFlags();
-    String main = mainClass == null ? example.mainClass() : mainClass;
-    Libraries libraries = new Libraries(classpath);
+    String main = application.mainClassOr(example);
+    Libraries libraries = new Libraries(application.classpath);
     libraries.requireClass(main);
-    boolean ownProvider = provider == null && mainClass == null;
+    boolean ownProvider = provider == null && application.mainClass == null;
     URI providerUri = ownProvider ? URI.create("http://127.0.0.1:" + basePort()) : provider;
 
     Path dir = Files.createDirectories(folder).toRealPath();
@@ -145,12 +136,12 @@ final class ClusterOptions {
     match("--port", port, config.nodes().getFirst().http().getPort() - 10);
     match("--shards", shards, config.shards());
     match("--provider", provider, config.app().get("provider"));
-    match("--main", mainClass, JavaCommand.mainClassOf(first.command()));
+    match("--main", application.mainClass, JavaCommand.mainClassOf(first.command()));
   }
 
   /** Whether any option was given that only a new cluster heeds. */
   boolean hasSettings() {
-    return classpath != null || !app.isEmpty() || !allSettings().isEmpty();
+    return application.classpath != null || !app.isEmpty() || !allSettings().isEmpty();
   }
 
   boolean separateHosts() {
@@ -172,13 +163,14 @@ final class ClusterOptions {
         !folder.toAbsolutePath().toString().contains(File.pathSeparator),
         "Java can't load code from a folder with " + File.pathSeparator + " in its path");
     require(basePort() > 0, "--port must be a port number, from 1");
-    require(classpath == null || mainClass != null, "--classpath needs --main");
+    require(
+        application.classpath == null || application.mainClass != null, "--classpath needs --main");
     require(!tlsByProxy || separateHosts(), "--tls-by-proxy needs --hosts");
     require(
         !separateHosts() || nodes == null || nodes == hosts.size(),
         "--nodes must equal the number of --hosts");
     require(
-        !separateHosts() || provider != null || mainClass != null,
+        !separateHosts() || provider != null || application.mainClass != null,
         "--hosts needs --provider: for a test, run \"skald provider --listen HOST\" on a machine");
     require(
         provider == null

@@ -5,11 +5,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -28,17 +27,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The node's node.toml.")
   private Path config;
 
-  @Option(
-      names = "--main",
-      paramLabel = "CLASS",
-      description = "Your application's main class. Default: Tidewell.")
-  private @Nullable String mainClass;
-
-  @Option(
-      names = "--classpath",
-      paramLabel = "PATH",
-      description = "Your application's jars and folders, as for java -cp. Skald's are added.")
-  private @Nullable String classpath;
+  @Mixin private ApplicationOptions application = new ApplicationOptions();
 
   @Spec private CommandSpec spec;
 
@@ -48,8 +37,8 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    String main = mainClass == null ? example.mainClass() : mainClass;
-    Libraries libraries = new Libraries(classpath);
+    String main = application.mainClassOr(example);
+    Libraries libraries = new Libraries(application.classpath);
     libraries.requireClass(main);
     PrintWriter out = spec.commandLine().getOut();
     JavaCommand.node(
