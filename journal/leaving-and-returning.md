@@ -64,3 +64,5 @@ The first run of `bench grow` kept every promise and had no gap over 1.04 s, but
 A split's pause counts as an outage, and starts a recovery, in which a shard may call at 1.38 times its normal rate. At 10 calls
 a second that rate is a noisy guess, and a low guess leaves a backlog that prolongs the recovery. The way out was five seconds in
 a row of higher demand, which noise rarely allows. The least of those seconds is now corrected by one standard deviation.
+The second run's p99 over those stages was 2.7 to 3.6 s. What is left was not traced; the normal rate is still a median of
+only three seconds, and a planned pause still starts a recovery.

@@ -82,6 +82,8 @@ Of 18.0 million checkouts, 6,262 were refused and none was dropped. Of 144 milli
   touches half.
 - A minute's absence outran the retained log, so every replica on that host needed a snapshot.
 
+The gap and the return are taken up in [A node leaves, and returns](leaving-and-returning.md).
+
 ## Scaling
 
 At dd400bd: 8-core hosts with 6 shards each, and 1,000 checkouts kept under way for each host. Items were equally
