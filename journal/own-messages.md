@@ -23,6 +23,12 @@ held to 64.
 The price: one key that is busy in several types loads one shard. A journal's cursor was checked against its owner's
 hash, which no longer tells a saga from its order, so entries carry a checksum of the whole address.
 
+## How it is checked
+
+The seeds' relays send themselves chains of up to 400 events, so that own parcels outlast a batch and a leader. The planted bug
+`own-parcel-left-open` fails at seed 1. A new shard whose own messages overtake those that its parent still holds got through
+5,000 seeds, since it needs a chain in progress at the very split. `SplitTest` scripts that case, and fails at once without the rule.
+
 ## What it gave
 
 Less than we expected, at first: `--find-max` stayed at 31,612 a second (28,989, 31,612 and 31,612 before; 26,583, 31,612

@@ -172,6 +172,28 @@ class SplitTest {
   }
 
   @Test
+  void aNewShardsMessagesToItselfWaitForThoseThatItsParentStillHolds() {
+    int hops = 5000;
+    Stage.play(
+        new Layout(3, 2, 1, new Settings(Stage.RETENTION, 1 << 20, 8)),
+        stage -> {
+          String key = keyIn(stage, 7, "relay");
+          Network.Trap fromParent = trapOrdinaryFromFirstShard(stage);
+          stage.call("relay", key, new Relay.Rally(hops));
+          split(stage, 1, 7);
+          stage.call("relay", key, new Relay.Emit(key, 1, Flaw.NONE, 0));
+          stage.time.runFor(2000);
+          assertThat(fromParent.caught()).as("parcels that the split left over").isNotEmpty();
+          fromParent.open();
+          stage.finish();
+
+          Relay relay = stage.client.state("relay", key, Relay.class);
+          assertThat(relay.wrong()).isEmpty();
+          assertThat(relay.heard()).containsEntry(key, hops + 1);
+        });
+  }
+
+  @Test
   void aBatchThroughAGatewayThatMissedTheSplitRunsOnceAndInOrder() {
     Stage.play(
         new Layout(5, 2, 1, new Settings(Stage.RETENTION, 4 << 10, 8)),

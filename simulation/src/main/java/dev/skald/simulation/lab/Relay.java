@@ -22,6 +22,18 @@ public record Relay(Map<String, Integer> sent, Map<String, Integer> heard, List<
     }
   }
 
+  /** Emits to itself {@code left} times in a chain. A long one spans several batches. */
+  @Exposed
+  public record Rally(int left) implements Event<Relay> {
+    @Override
+    public Relay apply(Relay relay, Turn<Relay> turn) {
+      if (left > 1) {
+        turn.send(new Rally(left - 1), turn.key());
+      }
+      return new Emit(turn.key(), 1, Flaw.NONE, 0).apply(relay, turn);
+    }
+  }
+
   /** One numbered event. */
   public record Hear(String from, int number, Flaw flaw, String padding) implements Event<Relay> {
     @Override

@@ -22,6 +22,12 @@ public final class RelayLoad implements Load {
   @Override
   public void act() {
     String from = dice.pick(relays);
+    if (dice.chance(0.05)) {
+      Relay.Rally rally = new Relay.Rally(dice.between(1, 400));
+      emitted.merge(List.of(from, from), rally.left(), Integer::sum);
+      client.persist(client.call("relay", from, rally));
+      return;
+    }
     Relay.Emit emit =
         new Relay.Emit(
             dice.pick(relays),
