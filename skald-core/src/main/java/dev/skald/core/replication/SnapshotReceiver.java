@@ -15,8 +15,8 @@ final class SnapshotReceiver {
   /** The most chunks that are asked for and not yet written. */
   private static final int WINDOW = 4;
 
-  /** With 256 KB chunks and ten ticks a second, 80 MB/s. */
-  private static final int CHUNKS_PER_TICK = 32;
+  /** With 256 KB chunks and ten ticks a second, 120 MB/s. */
+  private static final int CHUNKS_PER_TICK = 48;
 
   private static final long RETRY_MILLIS = 300;
 
