@@ -42,7 +42,7 @@ Three later corrections:
 
 - A new cluster has no normal rate, and a cold JVM's first slow commit looked like an outage. It was then held to a floor of 10
   calls a second for 5 s. There is now no floor: with too little traffic to measure, there is no pacing.
-- Refunds counted as demand, so the clean-up after a brown-out raised the normal rate by 15%, and the peak to 1.66 times.
+- Refunds counted as demand, and retries as calls served, so a clean-up could raise the rate that paced it. Neither counts now.
 - 200 keys that always failed kept a shard of 40 calls a second in recovery for good. A call stops speaking for the
   service at its sixth failure.
 
@@ -68,7 +68,7 @@ a minute's brown-out:
 | Retries that are let in join the backlog; calls in doubt count as part of it | 2 s | 2,050 |
 
 With one threshold, the herd filled the queue to it, newcomers were refused, and they were the next herd. Two thresholds
-need a way to know a retry: a Bloom filter of refused saga ids. With one probe into 2^18 bits, its false positives were about 2% of
+need a way to know a retry: a Bloom filter of refused saga ids. With one probe into 2^18 bits, its false positives work out at about 2% of
 newcomers, which is enough to own the p99. It has two probes into 2^20. The same filter keeps retries from passing for new demand,
 which replaced two rules about the age of the backlog and of the recovery.
 
@@ -77,7 +77,7 @@ the whole rate. The price is that a client refused once is likely to be refused 
 brown-out 12% of the minute's checkouts finished, against 23% when more were left to queue.
 
 Tokens are taken when a call is marked, but it goes at the commit, so a slow commit bunches calls. That may be the 1.74 times that
-the outside driver once saw; we could not reproduce it. A call is now marked only while the calls made in the last second, plus those
+the outside driver once saw, though we never saw that again. With a slow disk the model peaked at 2.6 times. A call is now marked only while the calls made in the last second, plus those
 marked and not yet made, are under a ceiling. That bounds every second, whatever the commits do.
 
 ## With and without the protection
