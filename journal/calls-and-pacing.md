@@ -83,14 +83,15 @@ marked and not yet made, are under a ceiling. That bounds every second, whatever
 ## With and without the protection
 
 `bench host-death --backlog charges` on three nodes of 4 cores, one run each. The second and third rows are throwaway patches.
-The window of 640 calls in flight stayed on in all.
+The window of 640 calls in flight stayed on in all. The last two rows are from a later build, whose normal p99 was 10 ms rather than 30 to 50.
 
 | | accepted of 300,000 | provider's peak | drained in | missed their deadline | refunds | p99 10 s later |
 | --- | --- | --- | --- | --- | --- | --- |
 | The first design | 285,251 | 2.8 times | 33 s | 232,046 | 5,009 | 6,423 ms |
 | No protection | 300,000 | **13.4 times** | 13 s | 0 | 3,333 | 20 ms |
 | All but early refusal | 300,000 | 1.55 times | 31 s | 244,464 | 1,158 | 78 ms |
-| All | 19,452 | 1.35 times | 19 s | 0 | 614 | 47 ms |
+| All | 20,198 | 1.38 times | 20 s | 1 | 709 | 8 ms |
+| All, with `--patient --provider-limit 9000` | 298,846 | 8,671 a second | 63 s | 0 | 4,543 | 11 ms |
 
 About 1% of checkouts are undeliverable, and are refunded in any case.
 
@@ -148,4 +149,5 @@ A fourfold burst with no fault had a p99 of 168 ms, and 360 ms in another run. I
 64 ms, the third on new connections, so it was neither the load nor the connections. For two seconds the nodes used two more cores
 than in the later bursts, and the JVM's log showed why: the burst brought each replica's first checkpoint, which took branches that the
 compiled read path had never seen. A replica's first four checkpoints now come early, and deoptimisations during a burst fell
-from about 70 to about 20 on a node.
+from about 70 to about 20 on a node. The next run's first burst had a p99 of 15 ms, though that build had other
+tuning too.
