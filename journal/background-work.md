@@ -56,3 +56,6 @@ Two million firings took 10.4 s with the loops saturated, and checkouts' p99 was
 Timers due at one instant share their first five bytes, which sent every checkpoint down the sorter's slow path; it now
 sorts five bytes at a time. Firings get 250 µs of each round rather than 2 ms, since every hop of every checkout waits for
 one round.
+
+With the cluster down at the due time, the last firing came 12 s after it was healthy: cold nodes commit slowly, and each
+commit took 96. Schedules that were overdue when their leader took over now get four times the share, which made it 7.3 s.
