@@ -1,0 +1,72 @@
+# Relaying through a grid
+
+## The problem
+
+Throughput for each 8-core host fell from 7,300 checkouts a second at 6 hosts to 3,300 at 25. Every loop wrote to every
+peer, so a write carried less and less. Also, a cut between only two nodes stalled every saga whose messages crossed it.
+
+On 22 hosts of 4 cores, flat out, a host made about 10,600 writes to peers a second, or 3 for each checkout. In one host's
+profile, those writes were 11% of the JVM's samples, and polling and reading sockets 14%. That understates it: the kernel's
+and the tunnels' share of each packet is outside the JVM, which used only 1.5 of about 3 busy cores.
+
+## Options
+
+Flat out on 4-core hosts, as [the sizing guide](../docs/sizing.md#scaling) describes. One audited run each, at 067fafc.
+
+| checkouts a second | 6 hosts | 12 hosts | 22 hosts |
+| --- | --- | --- | --- |
+| Each loop writes to each peer at once | **34,800** | 50,000 | 77,700 |
+| One loop for each peer gathers the node's frames, and paces its writes | 31,800 | **60,600** | 92,800 |
+| The same, through a grid | | | **94,600** |
+
+Bold is what runs now. The three are one mechanism with two thresholds: a single row is a grid, and a small cluster skips
+the gathering. Sizes from 7 to 11 were not measured, so the first threshold is known only to lie between 6 and 12.
+
+**At 22 hosts nearly all of the gain is from gathering and pacing, and not from the grid**, which we had expected to be the
+cure. The grid is no faster there than the noise between runs, and sends most messages twice. It stays because a row's wait
+grows with N and the grid's with √N: by the rule below, a host of three loops among 100 would write to each peer every 20 ms
+in a row, and every 4 ms in a grid. It also bounds connections. That is arithmetic; 100 hosts were not to be had.
+
+With 25 nodes in one JVM on 12 cores, over loopback, the grid took writes from 6.7 a checkout to 3.3, and the rate from
+18,100 to 19,900.
+
+Not built:
+
+| option | why not |
+| --- | --- |
+| A grid for each loop, with no hand-offs between loops | As many times the links as there are loops, so as many times the wait. |
+| Relaying parcels but not requests | Two writes for each forwarded request would remain, and a connection to every node. |
+| Relaying in the transport | The simulation would not test it. A third of its seeds now lay even three nodes out as a grid. |
+| Relaying replication | Its peers are few already, and every commit would wait longer. |
+
+## Pacing
+
+After a loop has written *k* bundles it waits *k* × 0.6 ms. So a quiet loop never waits, and a busy one makes at most about
+1,700 such writes a second at any size. Without a wait, a relay would fan each bundle out at once and save nothing.
+
+We guessed that a shorter wait would help latency where there are cores to spare. At the peak on 12 hosts, 0.15 ms gave a
+third more writes, slower commits, and a median of 80 to 96 ms against 70 to 78. Longer waits were not tried.
+
+## Failures
+
+A relay is a new way to lose a frame between two healthy nodes. A link in use asks for a pong every 150 ms. After 300 ms of
+silence, or a broken connection, frames take another neighbour, preferably one in line with their destination. They may
+visit three relays. The same rule takes a small cluster's frames around a cut link.
+
+- **Both directions use the same relay**, so a gateway that finds it dead knows which of its requests to send again.
+- **That was not enough.** The repeated request arrived by a detour, and its answer went to the dead relay, which the leader
+  had had no reason to doubt. The read took 1.6 s. A link now keeps its bundles until the next pong, and sends them round
+  the other way if none comes, all but requests, which may not repeat.
+- **Pinging idle links** would also have cured that, but an idle node's cost would grow with the cluster.
+- **A node that is stopping** tells its neighbours first, so a rolling restart loses no call.
+- **Silence is counted in ticks**, or a node that had been paused would blame all its neighbours.
+
+What a relay holds when it dies is lost, and is sent again from its source: a parcel after 400 ms. A node that is not a dead
+leader's neighbour no longer sees its connection break, and learns of it from silence.
+
+## What is left
+
+Commits stay as frequent as the cluster grows, but parcels shrink to one message, each with its own rows and receipt. In
+the simulation, at 2,000 checkouts a second for each node, a checkout cost 3.7 parcels and 1.7 receipts on 6 nodes, and 5.2
+and 4.0 on 25. Sending receipts less often is the next thing to try. A closed loop also runs at the pace of its slowest
+host: here one host had 17% of its time idle while others had 36%.
