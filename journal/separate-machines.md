@@ -33,7 +33,8 @@ and 10c5784.
 - **A restarted node is slow.** It takes leadership back before its code is compiled, which causes further gaps of 0.5 to
   1.8 s over the next 10 s or so.
 - **The gap hides the tail.** Checkouts' p99 is 7 to 60 s for those that start around a fault.
-- **A cut between only two nodes** shows no gap, but sagas whose messages cross it wait until it heals.
+- **A cut between only two nodes** shows no gap, but sagas whose messages crossed it waited until it healed. They now
+  [go around it](relaying.md).
 - **While one node was down and another a day fast,** reminders fired on time by the clients' clocks, but recorded a time
   a day ahead: handlers see the later of two clocks.
 - **Filling a disk once did nothing,** because the log gave up its retained segments and the node went on. The disk had
@@ -54,11 +55,11 @@ and 10c5784.
 | Another leader within 2 s | Measured above. Missed at the peak, below. |
 | Memory is bounded by configuration | Only observed: 22 GB resident at the peak, for a 16 GiB setting. |
 
-Not caused here: an old copy of a disk, flipped bits, and moves or splits across machines.
+Not caused here: an old copy of a disk, flipped bits, and splits across machines.
 
-## The peak
+## The peak, on six hosts
 
-At dd400bd: six 8-core hosts with 36 shards and 16 GiB each, six client machines and a provider (median 300 ms, p99 1.5 s).
+The current figures are in [the sizing guide](../docs/sizing.md). At dd400bd: six 8-core hosts with 36 shards and 16 GiB each, six client machines and a provider (median 300 ms, p99 1.5 s).
 40 million wallets, 3 million items and 2 million reminders were written in 74 s. Then came 25,000 checkouts/s and 200,000
 events/s for **12 minutes**; at 18 MB/s a host, the 24 GB disks would not have held 15. One host was killed after 7 minutes,
 and started again a minute later. The audit read back one wallet, item and order in 100, and every reminder.
@@ -84,7 +85,34 @@ Of 18.0 million checkouts, 6,262 were refused and none was dropped. Of 144 milli
 
 The gap and the return are taken up in [A node leaves, and returns](leaving-and-returning.md).
 
-## Scaling
+## The peak, on twelve hosts
+
+At a6ea6b6, before the long run, three runs of a minute at the peak's rates, over a small shop and with no reminders:
+
+| setting | checkouts' p50 | p99, for each 10 s once warm |
+| --- | --- | --- |
+| Defaults: G1, with pauses of 20 to 50 ms | 70 to 78 ms | 137 to 175 ms |
+| A quarter of the wait between [bundles](relaying.md#pacing) | 80 to 96 ms | 170 to 219 ms |
+| ZGC | 78 to 87 ms | 156 to 183 ms |
+
+We expected the collector to be the tail. It is not: without its pauses the p99 was still twice the median. The median is the
+problem. A commit took 3 to 4 ms on most hosts, and up to 8 on one whose cores were being stolen. A checkout makes six in a
+row, each after waiting out the one in flight, and crosses the network between them. A batch of events, with one commit and
+one forwarding, had a median of 31 ms. Hosts were a third to a half idle, so more of them would not help much. The checkout's
+time was not traced hop by hop.
+
+On a new cluster the first 10 to 20 s have a p99 of seconds. At 6d01ae7, one new cluster of 22 hosts also refused starts as
+busy for half a minute while its rate climbed, probably through the calls' slow start. Later runs did not show it.
+
+The audit of 23 million checkouts uses one thread, and takes AUDITMIN minutes.
+
+## Machines that could not be had
+
+The aim was 100 hosts, and then 600 processes on 150. Three requests for 31, 16 and 4 machines were refused, and so was one
+for 140 more. Of 28 and then 14 that were asked for later, 25 and 7 came. That is why the curve ends at 22 hosts, why the
+peak's hosts are unequal, and why the largest cluster has 120 processes on 15 machines.
+
+## Scaling, before bundles
 
 At dd400bd: 8-core hosts with 6 shards each, and 1,000 checkouts kept under way for each host. Items were equally
 popular, and 80% of checkouts needed no card, so that neither a hot item nor the one provider set the limit. The figures
@@ -98,8 +126,8 @@ are for the last 50 s of 70. Every promise held in each run, with one in 50 read
 
 **Scaling is poor beyond a dozen hosts.** At 25, one host made 6.4 socket writes to peers for each checkout of its share,
 of 760 bytes each, against under 2 in a three-node cluster. The likely cause is that every shard talks to every other, so
-parcels shrink as the cluster grows, and each write is dear in these tunnels. That was not profiled. Nor are these
-ceilings: the six hosts were a third idle. 100 machines could not be had, so nothing larger than 25 was run.
+parcels shrink as the cluster grows, and each write is dear in these tunnels. [Relaying](relaying.md) tells what
+was done about it. These are not ceilings: the six hosts were a third idle.
 
 ## Seeds
 
