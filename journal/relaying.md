@@ -5,7 +5,7 @@
 Throughput for each 8-core host fell from 7,300 checkouts a second at 6 hosts to 3,300 at 25. Every loop wrote to every
 peer, so a write carried less and less. Also, a cut between only two nodes stalled every saga whose messages crossed it.
 
-On 22 hosts of 4 cores, flat out, a host made about 10,600 writes to peers a second, or 3 for each checkout. In one host's
+On 22 hosts of 4 cores, flat out, a host made about 10,600 writes to peers a second, or 3 for each checkout (1 with the grid). In one host's
 profile, those writes were 11% of the JVM's samples, and polling and reading sockets 14%. That understates it: the kernel's
 and the tunnels' share of each packet is outside the JVM, which used only 1.5 of about 3 busy cores.
 
@@ -18,6 +18,9 @@ Flat out on 4-core hosts, as [the sizing guide](../docs/sizing.md#scaling) descr
 | Each loop writes to each peer at once | **34,800** | 50,000 | 77,700 |
 | One loop for each peer gathers the node's frames, and paces its writes | 31,800 | **60,600** | 92,800 |
 | The same, through a grid | | | **94,600** |
+
+The first row includes the pings described below, about 0.2 frames each way for a checkout at 25 nodes in the simulation. So it
+is a little slower than the code before relaying, which was not run on these hosts.
 
 Bold is what runs now. The three are one mechanism with two thresholds: a single row is a grid, and a small cluster skips
 the gathering. Sizes from 7 to 11 were not measured, so the first threshold is known only to lie between 6 and 12.
