@@ -106,7 +106,7 @@ busy for half a minute while its rate climbed, probably through the calls' slow 
 
 The long run, at 3c8fb65, had a median of 62 to 92 ms where six hosts had had 130 to 230. The hosts and the code both changed,
 so the gain can't be split between them. The kill's gap fell from 2.7 to 5.0 s to under 1.6 s, and its tail from 50 s to one
-period. The rebuild raised checkouts' p99 to 545 ms. From then on, events' p99 was over a second in six periods, for no known
+period. The rebuild raised checkouts' p99 to 545 ms. From then on, events' p99 was over a second in seven periods, for no known
 cause. For the first five minutes, 17 other machines of the same network ran the 120 processes and their faults.
 
 The audit of 23 million checkouts uses one thread, and takes five minutes.
