@@ -2,7 +2,7 @@
 
 ## The problem
 
-A checkout is about eight commits in a row, so at low load the log's latency is paid eight times. At
+A checkout was then eight commits in a row, so at low load the log's latency was paid eight times. At
 full load a node appends up to 180 MB/s from several loops, and CPU is what runs out. The log must
 also tell a torn tail from damage, and restart quickly while it keeps gigabytes for lagging peers.
 
