@@ -17,7 +17,7 @@ final class Pacer {
   /** A recovery's pace, and its ceiling for any one second, as multiples of the normal rate. */
   private static final double PACE = 1.38;
 
-  private static final double CEILING = 1.46;
+  private static final double CEILING = 1.41;
 
   // In seconds at that pace: what may go at once, and how much of that is kept for new calls.
   private static final double BURST = 0.06;
