@@ -151,3 +151,11 @@ than in the later bursts, and the JVM's log showed why: the burst brought each r
 compiled read path had never seen. A replica's first four checkpoints now come early, and deoptimisations during a burst fell
 from about 70 to about 20 on a node. The next run's first burst had a p99 of 15 ms, though that build had other
 tuning too.
+
+## A peak that we have not explained
+
+The independent driver's `host-death.json`, at three tenths of its size on six cores that other work shared, sent the provider 1.52
+times its normal rate. We guessed that the ceiling left too little room for an error in the normal rate, and lowered it from 1.46 to
+1.41. The same run then gave 1.56, so that was wrong. With each shard's seconds logged, it gave 1.29, and no recovering shard passed
+its pace; at full size it gives 1.26 to 1.32. Only shards that have seen trouble are paced. So we now suspect a starved process, whose
+calls bunch without any change of leader, just as an honest burst's would.

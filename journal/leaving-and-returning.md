@@ -66,3 +66,11 @@ a second that rate is a noisy guess, and a low guess leaves a backlog that prolo
 a row of higher demand, which noise rarely allows. The least of those seconds is now corrected by one standard deviation.
 The second run's p99 over those stages was 2.7 to 3.6 s. What is left was not traced; the normal rate is still a median of
 only three seconds, and a planned pause still starts a recovery.
+
+## With 43 million objects
+
+At 80 MB/s, an empty node took 11 s for each of its nine shards under 20,000 checkouts a second, with a p99 of 117 ms. That outlasted
+the 90 s that the scenario gives a cluster to be healthy, so the run failed. We raised the rate to 120 MB/s, which also shortens the
+time with two copies: 79 s, and a p99 of 195 ms. In that second run, on a machine loaded with tests, taking the shards back had a p99 of
+2,245 ms, against 120 ms in the first. We did not trace it; a cold leader's stall that starts the slow start would fit. The scenario's
+90 s does not grow with the data, so a much larger store would fail it again.

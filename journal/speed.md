@@ -74,7 +74,9 @@ backed those pages.
 
 An in-memory server that stores nothing spends 90 µs on a checkout's two HTTP exchanges. Three replicas' stores add
 about 3.5 rows at 4 µs each, or 42 µs. Handlers' JSON is about 20 µs. So the floor of this design is near 150 µs, and
-flat out we are at 290 to 310. The difference is peers' sockets and TLS, the log, and the rows that die young.
+at the latency limit we are at 280 to 305 on such a machine, about twice that. The difference is peers' sockets and TLS, the log, and
+the rows that die young. No part of a profile is over a tenth, so the aim of 50,000 a second needs many small gains, or a faster host:
+one did 45,000, at 221 µs.
 
 ## Overload
 
