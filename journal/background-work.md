@@ -59,3 +59,8 @@ one round.
 
 With the cluster down at the due time, the last firing came 12 s after it was healthy: cold nodes commit slowly, and each
 commit took 96. Schedules that were overdue when their leader took over now get four times the share, which made it 7.3 s.
+
+## What is left
+
+Two runs of ten minutes with 43 million objects each had one bad minute: the third (360 ms) and the fourth (169 ms). The disk shrinks in
+the third minute of both, so the first large compaction, or the deletion of its inputs, is the suspect. Neither run was instrumented.

@@ -157,5 +157,7 @@ tuning too.
 The independent driver's `host-death.json`, at three tenths of its size on six cores that other work shared, sent the provider 1.52
 times its normal rate. We guessed that the ceiling left too little room for an error in the normal rate, and lowered it from 1.46 to
 1.41. The same run then gave 1.56, so that was wrong. With each shard's seconds logged, it gave 1.29, and no recovering shard passed
-its pace; at full size it gives 1.26 to 1.32. Only shards that have seen trouble are paced. So we now suspect a starved process, whose
-calls bunch without any change of leader, just as an honest burst's would.
+its pace; at full size it gives 1.26 to 1.32. Logged runs with one and two cores for each node gave 1.33 and 1.25. But on
+[slower virtual machines](final-check.md) it is up to 2.2, with no neighbours. Only shards that have seen trouble are paced, so we
+suspect a stall with no change of leader, such as a cold gateway's, whose calls bunch just as an honest burst's would. The next step is
+to log each shard's seconds on those machines.

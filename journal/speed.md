@@ -20,10 +20,14 @@ machine. On quiet ones it gave 5,746, 16,971 and 20,182 (from 12,000, in 6 s ste
 | `10c5784` | Fixes from the review, some on the hot path. The search began at 7,000, so its steps differ. | 25,676, 23,545, 25,676 | 357 to 386 |
 | `1319ae7` | [Six commits instead of eight](own-messages.md). Alternated with `b26329e`, which gave 28,989, 31,612 and 31,612 on that machine. | 26,583, 31,612, 31,612 | 305 to 348 |
 | `95991aa` | [Paced compaction](background-work.md). Alternated with `719885b`: 28,284, 22,776, 29,536. | 29,536, 36,680, 33,636 | 279 to 335 |
+| `4429c9c` | The release. Alternated with the baseline, which gave 6,771, 15,422 and 18,340. The first pair met a busy host. | 23,784, 32,210, 32,210 | 299 to 381 |
 
 Machines differ by more than most steps do: `b26329e` is `10c5784` with a few fixes. So only alternating runs compare.
 Until `95991aa`, nearly every search had one step, after about a million checkouts, with a p99 of 300 ms or more at a rate
 that had just passed. That was the first compaction.
+
+With even keys, `95991aa` gave 33,636, 32,210 and 33,636 against 35,125, 28,284 and 29,536 for `a670e27`. The later commit's slow runs
+met a busier host, so we can't tell whether the rehearsal at start-up, or another change between them, costs anything.
 
 ## Loops and shards for each core
 
