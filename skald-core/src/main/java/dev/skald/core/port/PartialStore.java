@@ -2,11 +2,12 @@ package dev.skald.core.port;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A sound store that can do nothing, for a test to add the parts that it needs. */
+/** A sound store that can do nothing, for a stand-in to add the parts that it needs. */
 public abstract class PartialStore implements Store {
   @Override
-  public byte[] get(byte[] key) {
+  public byte @Nullable [] get(byte[] key) {
     throw new UnsupportedOperationException();
   }
 
@@ -21,7 +22,7 @@ public abstract class PartialStore implements Store {
   }
 
   @Override
-  public void export(Consumer<Export> done) {
+  public void export(Consumer<@Nullable Export> done) {
     throw new UnsupportedOperationException();
   }
 
@@ -46,7 +47,7 @@ public abstract class PartialStore implements Store {
   }
 
   @Override
-  public String trouble() {
+  public @Nullable String trouble() {
     return null;
   }
 }
