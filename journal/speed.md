@@ -72,14 +72,14 @@ backed those pages.
   and checkouts' p99 only fell from 215 to 179 ms. The loops are saturated either way. What helped was
   [cheaper firings](background-work.md#bursts-of-schedules).
 - **Allocation.** A checkout allocates 77 KB, and we hoped for one culprit. Jackson's parsers and writers are a quarter,
-  the slabs a sixth and frames an eighth; the rest is under 2% apiece.
+  the slabs a sixth and frames an eighth; the rest is under 3% apiece.
 
 ## The floor
 
 An in-memory server that stores nothing spends 90 µs on a checkout's two HTTP exchanges. Three replicas' stores add
 about 3.5 rows at 4 µs each, or 42 µs. Handlers' JSON is about 20 µs. So the floor of this design is near 150 µs, and
 at the latency limit we are at 280 to 305 on such a machine, about twice that. The difference is peers' sockets and TLS, the log, and
-the rows that die young. No part of a profile is over a tenth, so the aim of 50,000 a second needs many small gains, or a faster host:
+the rows that die young. Apart from the kernel's 28%, the profile is flat, so the aim of 50,000 a second needs many small gains, or a faster host:
 one did 45,000, at 221 µs.
 
 ## Overload
