@@ -19,28 +19,21 @@ import dev.skald.core.replication.Message.VoteWanted;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A {@link Replica} on MicroRaft. It recovers its log, hears from its peers, and then joins as a
- * {@link Member}. It tells the owner what has changed only once each event is fully handled, so the
- * owner may throw, call back or close it.
+ * A {@link Replica} on MicroRaft. It passes each event to its {@link Entrance}, {@link Member} or
+ * {@link SnapshotInstaller}. It tells the owner what has changed only once the event is fully
+ * handled, so the owner may throw, call back or close it.
  */
 public final class RaftReplica implements Replica {
-  private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
-
   private final Seat seat;
   private final Owner owner;
   private final RestartGuard guard;
-  private final Set<Integer> probedBack = new HashSet<>();
-  private Recovery.@Nullable Result recovered;
+  private final Entrance entrance;
+  private final SnapshotInstaller snapshots;
   private @Nullable Member member;
-  private @Nullable SnapshotReceiver incoming;
   private long applied;
   private long checkpointed;
   private long wanted = -1;
@@ -59,6 +52,8 @@ public final class RaftReplica implements Replica {
     this.guard =
         new RestartGuard(
             seat.learner ? List.of() : seat.peers, loop.random().nextLong(), log.term());
+    entrance = new Entrance(seat, guard);
+    snapshots = new SnapshotInstaller(seat, owner::mayFetch, this::restartFromStore);
   }
 
   @Override
@@ -96,7 +91,7 @@ public final class RaftReplica implements Replica {
             owner,
             from,
             result -> {
-              recovered = result;
+              entrance.recovered(result);
               settle();
             })
         .start();
@@ -118,10 +113,7 @@ public final class RaftReplica implements Replica {
     }
     guard.heard(node);
     if (message instanceof Probe probe) {
-      seat.send(node, report(probe));
-      if (guard.unheard().contains(node) && probedBack.add(node)) {
-        seat.send(node, guard.probe()); // It started later, and missed the first one.
-      }
+      entrance.answer(node, probe, member);
       suspect(node); // A leader that probes has restarted.
       if (newborn && member != null && member.leader() == NOBODY) {
         member.standSoon(); // The peer has only now started, and missed any earlier canvass.
@@ -170,7 +162,7 @@ public final class RaftReplica implements Replica {
 
   @Override
   public boolean fetching() {
-    return installing() || (incoming != null && incoming.flowing());
+    return installing() || snapshots.flowing();
   }
 
   @Override
@@ -265,19 +257,15 @@ public final class RaftReplica implements Replica {
     if (seat.closed()) {
       return "stopped";
     }
-    if (member == null && recovered == null) {
-      return "replaying its log";
-    }
     if (member == null) {
-      return guard.heardAll()
-          ? "its only copy is lost"
-          : "waiting to hear from " + guard.unheard().stream().map(RaftReplica::name).toList();
+      return entrance.obstacle();
     }
     if (member.frozen()) {
       return "installing a snapshot";
     }
-    if (incoming != null && incoming.pulling()) {
-      return "receiving a snapshot, " + incoming.percent() + "% done";
+    String receiving = snapshots.progress();
+    if (receiving != null) {
+      return receiving;
     }
     if (seat.learner) {
       return "taking a copy, at entry " + member.tail().last().index();
@@ -288,7 +276,7 @@ public final class RaftReplica implements Replica {
     if (leader() == NOBODY) {
       return "waiting for an election after term " + member.term();
     }
-    return (leader() == seat.node ? "leading" : "following " + name(leader()))
+    return (leader() == seat.node ? "leading" : "following " + Seat.name(leader()))
         + " in term "
         + member.term();
   }
@@ -296,19 +284,12 @@ public final class RaftReplica implements Replica {
   @Override
   public void close() {
     seat.close();
-    recovered = null;
+    entrance.close();
     if (member != null) {
       member.close();
       member = null;
     }
-    if (incoming != null) {
-      incoming.abandon();
-    }
-  }
-
-  /** As operators count nodes. */
-  private static String name(int node) {
-    return "n" + (node + 1);
+    snapshots.close();
   }
 
   private @Nullable Leadership leadership() {
@@ -325,29 +306,10 @@ public final class RaftReplica implements Replica {
       case TakeOver m -> joined.takeOver(from, m);
       case Resigned m -> joined.resigned(from, m);
       case Pull m -> joined.pulled(from, m);
-      case Offer m -> consider(joined, from, m);
-      case Chunk m -> {
-        if (incoming != null) {
-          incoming.take(m);
-        }
-      }
+      case Offer m -> snapshots.offered(joined, from, m);
+      case Chunk m -> snapshots.take(m);
       default -> throw new IllegalArgumentException("not for a member: " + message);
     }
-  }
-
-  private Report report(Probe probe) {
-    if (member != null) {
-      return new Report(probe.nonce(), member.term(), member.tail().last());
-    }
-    if (recovered != null) {
-      return new Report(
-          probe.nonce(), Math.max(seat.log.term(), recovered.last().term()), recovered.last());
-    }
-    // Where the log will end is not known yet. The peer asks again, so an upper bound will do.
-    Position stored = seat.store.position();
-    int term = Math.max(seat.log.term(), stored.term());
-    return new Report(
-        probe.nonce(), term, new Position(term, Math.max(seat.log.lastIndex(), stored.index())));
   }
 
   private void tick() {
@@ -357,15 +319,11 @@ public final class RaftReplica implements Replica {
           tick();
           settle();
         });
-    if (!guard.caughtUp() && !seat.learner) {
-      seat.broadcast(guard.probe());
-    }
+    entrance.tick();
     if (member != null) {
       member.tick();
     }
-    if (incoming != null) {
-      incoming.tick();
-    }
+    snapshots.tick();
     releaseLog();
   }
 
@@ -376,51 +334,6 @@ public final class RaftReplica implements Replica {
       wanted = needed;
       seat.log.release(checkpointed, wanted);
     }
-  }
-
-  private void consider(Member joined, int from, Offer offer) {
-    if (offer.term() != joined.term()
-        || from != joined.leader()
-        || joined.frozen()
-        || joined.has(offer.position())) {
-      return;
-    }
-    if (incoming != null) {
-      if (offer.term() == incoming.offer.term() && offer.id() <= incoming.offer.id()) {
-        return;
-      }
-      incoming.abandon();
-    }
-    if (owner.mayFetch()) {
-      incoming = new SnapshotReceiver(seat, from, offer, this::install);
-      incoming.advance();
-    }
-  }
-
-  private void install() {
-    Member old = member;
-    if (old == null || incoming == null) {
-      return;
-    }
-    // Another leader may have sent the entries meanwhile, and counted on them and on later ones.
-    if (old.leadership() != null || old.has(incoming.offer.position())) {
-      incoming.abandon();
-      return;
-    }
-    old.freeze(true);
-    incoming.install(
-        installed -> {
-          if (seat.closed()) {
-            return;
-          }
-          if (installed) {
-            old.close();
-            restartFromStore();
-          } else {
-            LOG.warn("Shard {}: a snapshot could not be installed", seat.spec.id());
-            old.freeze(false);
-          }
-        });
   }
 
   private void restartFromStore() {
@@ -451,12 +364,8 @@ public final class RaftReplica implements Replica {
 
   /** Ends every event: joins if it now can, and brings the owner up to date. */
   private void settle() {
-    // A lone member with an empty log has nobody to recover from, and must not start afresh.
-    if (recovered != null
-        && guard.heardAll()
-        && !(seat.peers.isEmpty() && recovered.last().index() == 0)) {
-      Recovery.Result start = recovered;
-      recovered = null;
+    Recovery.Result start = entrance.admit();
+    if (start != null) {
       join(start);
     }
     if (member != null) {

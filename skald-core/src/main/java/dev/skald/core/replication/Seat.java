@@ -36,6 +36,11 @@ final class Seat {
     this.owner = owner;
   }
 
+  /** As operators count nodes. */
+  static String name(int node) {
+    return "n" + (node + 1);
+  }
+
   long now() {
     return loop.millis();
   }

@@ -36,7 +36,7 @@ final class SnapshotReceiver {
   private final Seat seat;
   private final int peer;
   private final Store.Import target;
-  private final Runnable complete;
+  private final Consumer<SnapshotReceiver> complete;
   private final ArrayDeque<Slot> slots = new ArrayDeque<>();
   private int part;
   private long offset;
@@ -48,7 +48,7 @@ final class SnapshotReceiver {
   private boolean pulling = true;
 
   /** {@code complete} runs when all is written, and must {@link #install} or {@link #abandon}. */
-  SnapshotReceiver(Seat seat, int peer, Offer offer, Runnable complete) {
+  SnapshotReceiver(Seat seat, int peer, Offer offer, Consumer<SnapshotReceiver> complete) {
     this.seat = seat;
     this.peer = peer;
     this.offer = offer;
@@ -114,7 +114,7 @@ final class SnapshotReceiver {
       target.append(slots.remove().pull.part(), bytes, this::written);
     }
     if (pulling && writes == 0 && part == offer.parts().size()) {
-      complete.run();
+      complete.accept(this);
     }
   }
 

@@ -1,0 +1,96 @@
+package dev.skald.core.replication;
+
+import dev.skald.core.replication.Message.Chunk;
+import dev.skald.core.replication.Message.Offer;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Chooses which of its leader's snapshots a member fetches, and swaps it for the store. */
+final class SnapshotInstaller {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotInstaller.class);
+
+  private final Seat seat;
+  private final BooleanSupplier mayFetch;
+  private final Runnable installed;
+  private @Nullable SnapshotReceiver incoming;
+
+  /** When {@code installed} runs, the member is closed, and another must start from the store. */
+  SnapshotInstaller(Seat seat, BooleanSupplier mayFetch, Runnable installed) {
+    this.seat = seat;
+    this.mayFetch = mayFetch;
+    this.installed = installed;
+  }
+
+  void offered(Member member, int from, Offer offer) {
+    if (offer.term() != member.term()
+        || from != member.leader()
+        || member.frozen()
+        || member.has(offer.position())) {
+      return;
+    }
+    if (incoming != null) {
+      if (offer.term() == incoming.offer.term() && offer.id() <= incoming.offer.id()) {
+        return;
+      }
+      incoming.abandon();
+    }
+    if (mayFetch.getAsBoolean()) {
+      incoming = new SnapshotReceiver(seat, from, offer, whole -> install(member, whole));
+      incoming.advance();
+    }
+  }
+
+  void take(Chunk chunk) {
+    if (incoming != null) {
+      incoming.take(chunk);
+    }
+  }
+
+  void tick() {
+    if (incoming != null) {
+      incoming.tick();
+    }
+  }
+
+  /** Whether a snapshot is arriving, and has not stalled. */
+  boolean flowing() {
+    return incoming != null && incoming.flowing();
+  }
+
+  /** How far a snapshot has arrived, for an operator, or null if none is awaited. */
+  @Nullable String progress() {
+    return incoming != null && incoming.pulling()
+        ? "receiving a snapshot, " + incoming.percent() + "% done"
+        : null;
+  }
+
+  void close() {
+    if (incoming != null) {
+      incoming.abandon();
+    }
+  }
+
+  private void install(Member member, SnapshotReceiver whole) {
+    // Another leader may have sent the entries meanwhile, and counted on them and on later ones.
+    if (member.leadership() != null || member.has(whole.offer.position())) {
+      whole.abandon();
+      return;
+    }
+    member.freeze(true);
+    whole.install(
+        succeeded -> {
+          if (seat.closed()) {
+            return;
+          }
+          if (succeeded) {
+            member.close();
+            installed.run();
+          } else {
+            LOG.warn("Shard {}: a snapshot could not be installed", seat.spec.id());
+            member.freeze(false);
+          }
+        });
+  }
+}
