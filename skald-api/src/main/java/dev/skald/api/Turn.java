@@ -44,7 +44,9 @@ public interface Turn<S> extends View {
 
   /**
    * Deletes this object as the turn ends: its state, collections, schedules and journal. Its
-   * messages, actions and sagas go ahead.
+   * messages, actions and sagas go ahead. While a saga may still undo a step on this object, the
+   * whole turn is put off, and a client gets 429. A step may delete only after its saga's point of
+   * no return.
    */
   void delete();
 }

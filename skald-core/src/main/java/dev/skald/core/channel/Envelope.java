@@ -28,7 +28,13 @@ public sealed interface Envelope {
           new Event(
               Address.read(in), Address.read(in), in.string(), in.bytes(), in.bool(), in.bytes());
       case 1 ->
-          new Step(Address.read(in), Address.read(in), StepKey.read(in), in.string(), in.bytes());
+          new Step(
+              Address.read(in),
+              Address.read(in),
+              StepKey.read(in),
+              in.string(),
+              in.bytes(),
+              in.bool());
       case 2 -> new Undo(Address.read(in), Address.read(in), StepKey.read(in));
       case 3 -> new Release(in.i32(), StepKey.read(in));
       case 4 ->
@@ -70,8 +76,8 @@ public sealed interface Envelope {
     }
   }
 
-  /** A saga's forward step. */
-  record Step(Address saga, Address to, StepKey key, String handler, byte[] body)
+  /** A saga's forward step, which is {@code undoable} unless it is past the point of no return. */
+  record Step(Address saga, Address to, StepKey key, String handler, byte[] body, boolean undoable)
       implements Envelope {
     @Override
     public int destination() {
@@ -80,7 +86,7 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      key.writeTo(to.writeTo(saga.writeTo(out.u8(1)))).string(handler).bytes(body);
+      key.writeTo(to.writeTo(saga.writeTo(out.u8(1)))).string(handler).bytes(body).bool(undoable);
     }
   }
 
@@ -103,8 +109,8 @@ public sealed interface Envelope {
   }
 
   /**
-   * Frees a step's key or fence. It follows the step on the same lane and is sent once any undo has
-   * been answered, which proves that neither can still arrive.
+   * Frees a step's key or fence. It follows the step on the same lane, and is sent once any undo
+   * has been answered or none will be sent, which proves that neither can still arrive.
    */
   record Release(int destination, StepKey key) implements Envelope {
     @Override

@@ -72,6 +72,11 @@ final class BufferedTurn implements Turn<Object> {
     return deletes;
   }
 
+  /** Takes back {@link #delete}. */
+  void keepObject() {
+    deletes = false;
+  }
+
   @Override
   public String key() {
     return object.address.key();

@@ -30,9 +30,10 @@ public final class ObjectEngine {
     this.journal = journal;
     schedules = new ScheduleBook(context);
     purger = new Purger(context, schedules);
-    Turns turns = new Turns(context, journal, outbox, calls, schedules, purger);
+    StepKeys stepKeys = new StepKeys(context);
+    Turns turns = new Turns(context, journal, outbox, calls, schedules, purger, stepKeys);
     clients = new ClientCalls(context, turns);
-    steps = new Steps(context, turns, outbox);
+    steps = new Steps(context, turns, outbox, stepKeys);
     events = new Events(context, turns, outbox);
     alarms = new Alarms(context, turns, schedules);
   }

@@ -10,14 +10,10 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Handler;
+import dev.skald.core.object.StepKeys.Taken;
 import dev.skald.core.routing.Address;
 import dev.skald.core.state.Key;
-import dev.skald.core.state.Row;
-import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs sagas' steps and undos on objects. Each step's key is recorded with what it did, so that an
@@ -27,58 +23,39 @@ final class Steps {
   /** The most bytes in a step's result. */
   private static final int MAX_RESULT = 64 << 10;
 
-  /** A step's key. One with no handler has nothing to undo: it was refused, undone or fenced. */
-  private record Taken(String handler, byte[] body, byte[] result) implements Row {
-    static final Taken CLOSED = new Taken("", Bytes.EMPTY, Bytes.EMPTY);
-
-    static Taken read(Input in) {
-      return new Taken(in.string(), in.bytes(), in.bytes());
-    }
-
-    @Override
-    public void writeTo(Output out) {
-      out.string(handler).bytes(body).bytes(result);
-    }
-
-    @Override
-    public int weight() {
-      return body.length + result.length;
-    }
-  }
-
   private final Context context;
   private final Turns turns;
   private final Outbox outbox;
+  private final StepKeys keys;
 
-  /** How many keys are recorded, by their hash. Where it is none, the store need not be asked. */
-  private final int[] recorded;
-
-  Steps(Context context, Turns turns, Outbox outbox) {
+  Steps(Context context, Turns turns, Outbox outbox, StepKeys keys) {
     this.context = context;
     this.turns = turns;
     this.outbox = outbox;
-    recorded = new int[2 * context.env.settings().queueWindow()];
-    context.rows.forEachKey(Table.STEP_KEY, key -> recorded[bucket(key)]++);
+    this.keys = keys;
   }
 
   void apply(Envelope.Step step) {
-    Key key = keyOf(step.to().hash(), step.key());
-    if (find(key) != null) {
+    Key key = StepKeys.keyOf(step.to().hash(), step.key());
+    if (keys.find(key) != null) {
       return;
     }
-    recorded[bucket(key)]++;
     ObjectRow object = ObjectRow.load(context.rows, step.to());
     try {
       if (object.parkedEvents > Events.QUOTA) {
         throw new Refusal("the object has too many events waiting");
       }
       Turns.Done done = run(object, step);
-      context.rows.insert(
+      byte[] result = Failure.checkSize("a step's result", done.result(), MAX_RESULT);
+      if (step.undoable() && done.turn().deletes()) {
+        throw new Failure(
+            500, "no undo could bring back what it deletes; put it after pointOfNoReturn()");
+      }
+      keys.add(
           key,
-          new Taken(
-              step.handler(),
-              step.body(),
-              Failure.checkSize("a step's result", done.result(), MAX_RESULT)));
+          step.undoable()
+              ? new Taken(step.to(), step.handler(), step.body(), result, false)
+              : Taken.CLOSED);
       turns.apply(
           object,
           done,
@@ -98,7 +75,7 @@ final class Steps {
               done.result()));
     } catch (Refusal | Failure no) {
       byte[] reason = Failure.reasonOf(no);
-      context.rows.insert(key, Taken.CLOSED);
+      keys.add(key, Taken.CLOSED);
       turns.record(
           object,
           entry(
@@ -129,16 +106,21 @@ final class Steps {
   }
 
   void undo(Envelope.Undo undo) {
-    Key key = keyOf(undo.to().hash(), undo.key());
-    Taken taken = find(key);
+    Key key = StepKeys.keyOf(undo.to().hash(), undo.key());
+    Taken taken = keys.find(key);
     if (taken == null) {
-      recorded[bucket(key)]++;
-    } else if (!taken.handler().isEmpty()) {
+      keys.add(key, Taken.CLOSED); // The step has not arrived, and this is its fence.
+    } else if (taken.object() != null) {
       ObjectRow object = ObjectRow.load(context.rows, undo.to());
       try {
+        Turns.Done done = reverse(object, taken);
+        if (done.turn().deletes()) {
+          spareOtherSteps(undo, key, taken, done.turn());
+        }
+        keys.replace(key, Taken.CLOSED);
         turns.apply(
             object,
-            reverse(object, taken),
+            done,
             entry(
                 undo.saga(),
                 undo.key(),
@@ -157,8 +139,6 @@ final class Steps {
         return;
       }
     }
-    // If the step has not arrived, this row is its fence.
-    context.rows.put(key, Taken.CLOSED);
     outbox.post(
         new Envelope.StepReply(
             undo.saga(), undo.key(), Envelope.StepReply.Kind.UNDONE, "", Bytes.EMPTY));
@@ -167,7 +147,7 @@ final class Steps {
   @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
   private Turns.Done reverse(ObjectRow object, Taken taken) throws Refusal, Failure {
     Handler handler = turns.handler(object.address, taken.handler());
-    return turns.run(
+    return turns.runUnguarded(
         object,
         handler,
         (state, turn) -> {
@@ -179,19 +159,27 @@ final class Steps {
         });
   }
 
+  /**
+   * An undo that would delete waits for other sagas' steps on its object. It must not wait for its
+   * own saga's, or for undos that wait in turn, so it leaves the deletion to the last of those.
+   */
+  private void spareOtherSteps(Envelope.Undo undo, Key key, Taken taken, BufferedTurn turn)
+      throws Failure {
+    StepKey own = undo.key();
+    if (!keys.anyOtherUndoable(undo.to(), own, (step, other) -> true)) {
+      return;
+    }
+    if (keys.anyOtherUndoable(
+        undo.to(), own, (step, other) -> step.nonce() != own.nonce() && !other.awaitsDeletion())) {
+      keys.replace(key, taken.awaitingDeletion());
+      throw Turns.deletionMustWait();
+    }
+    turn.keepObject();
+  }
+
   void release(Envelope.Release release) {
     // Its step came first on the same lane, so the key is there.
-    Key key = keyOf(release.destination(), release.key());
-    recorded[bucket(key)]--;
-    context.rows.delete(key);
-  }
-
-  private @Nullable Taken find(Key key) {
-    return recorded[bucket(key)] == 0 ? null : context.rows.get(key, Taken::read);
-  }
-
-  private int bucket(Key key) {
-    return Math.floorMod(key.hashCode(), recorded.length);
+    keys.remove(StepKeys.keyOf(release.destination(), release.key()));
   }
 
   private static Entry entry(
@@ -203,9 +191,5 @@ final class Steps {
       byte[] detail) {
     return new Entry(
         saga.toString(), handler, Integer.toString(key.branch()), body, verdict, detail);
-  }
-
-  private static Key keyOf(int objectHash, StepKey key) {
-    return Key.of(key.writeTo(Table.STEP_KEY.key().i32(objectHash)));
   }
 }

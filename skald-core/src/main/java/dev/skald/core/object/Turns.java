@@ -40,6 +40,7 @@ final class Turns {
   private final Calls calls;
   private final ScheduleBook schedules;
   private final Purger purger;
+  private final StepKeys stepKeys;
 
   Turns(
       Context context,
@@ -47,13 +48,15 @@ final class Turns {
       Outbox outbox,
       Calls calls,
       ScheduleBook schedules,
-      Purger purger) {
+      Purger purger,
+      StepKeys stepKeys) {
     this.context = context;
     this.journal = journal;
     this.outbox = outbox;
     this.calls = calls;
     this.schedules = schedules;
     this.purger = purger;
+    this.stepKeys = stepKeys;
   }
 
   /** The handler of a stored message, which another build may have sent. */
@@ -75,7 +78,22 @@ final class Turns {
         (state, turn) -> ((Event<Object>) handler.codec().fromStore(body)).apply(state, turn));
   }
 
+  /** Fails a turn that would delete the object from under a saga's undo. */
   Done run(ObjectRow object, Handler handler, Invocation invocation) throws Refusal, Failure {
+    Done done = runUnguarded(object, handler, invocation);
+    if (done.turn().deletes() && stepKeys.anyUndoable(object.address)) {
+      throw deletionMustWait();
+    }
+    return done;
+  }
+
+  static Failure deletionMustWait() {
+    return new Failure(429, "the object can't be deleted while a saga may undo a step on it");
+  }
+
+  /** As {@link #run}, but it is for the caller to say whether the turn may delete. */
+  Done runUnguarded(ObjectRow object, Handler handler, Invocation invocation)
+      throws Refusal, Failure {
     ObjectModel model = model(object);
     BufferedTurn turn = new BufferedTurn(context, object);
     context.counters.turn(object.address);

@@ -177,7 +177,7 @@ final class SagaMachine {
         outbox.post(new Envelope.Release(branch.target.hash(), saga.keyOf(i)));
         outbox.post(
             new Envelope.Step(
-                saga.address, branch.target, saga.keyOf(i), detail.name(), detail.body()));
+                saga.address, branch.target, saga.keyOf(i), detail.name(), detail.body(), false));
         branch.state = Branch.State.PENDING;
       } else if (due) {
         decideToUndo(saga, planner.stepName(saga, branch.step), "its signal did not come in time");
@@ -231,10 +231,13 @@ final class SagaMachine {
         saga.status = SagaRow.Status.FINISHING;
         store.record(
             saga, new Entry("saga", "", "", Bytes.EMPTY, Entry.Verdict.DECIDED, Bytes.EMPTY));
+        release(saga, 0); // They will never be undone, so their objects may now be deleted.
       }
       try {
         if (saga.stages == model.stages()) {
           saga.result = planner.result(saga, model);
+          release(
+              saga, saga.status == SagaRow.Status.FINISHING ? model.saga().firstFinalStage() : 0);
           end(saga, SagaRow.Status.COMPLETED);
         } else {
           launch(saga, model, planner.nextStage(saga, model, parsedInput));
@@ -271,7 +274,12 @@ final class SagaMachine {
         case OBJECT -> {
           outbox.post(
               new Envelope.Step(
-                  saga.address, branch.target, saga.keyOf(index), piece.name(), piece.body()));
+                  saga.address,
+                  branch.target,
+                  saga.keyOf(index),
+                  piece.name(),
+                  piece.body(),
+                  !finishing));
           if (finishing) {
             store.putDetail(
                 saga, index, new SagaStore.Detail(piece.name(), piece.body(), Bytes.EMPTY));
@@ -323,6 +331,7 @@ final class SagaMachine {
       }
     }
     if (openStage < 0) {
+      release(saga, 0);
       end(saga, SagaRow.Status.COMPENSATED);
     }
   }
@@ -361,6 +370,16 @@ final class SagaMachine {
     outbox.post(new Envelope.Undo(saga.address, branch.target, saga.keyOf(index)));
   }
 
+  /** Frees the keys of the steps that have been sent, from that stage on. */
+  private void release(SagaRow saga, int firstStage) {
+    for (int i = 0; i < saga.branches.size(); i++) {
+      Branch branch = saga.branches.get(i);
+      if (branch.kind == Branch.Kind.OBJECT && branch.stage >= firstStage) {
+        outbox.post(new Envelope.Release(branch.target.hash(), saga.keyOf(i)));
+      }
+    }
+  }
+
   private void end(SagaRow saga, SagaRow.Status status) {
     boolean completed = status == SagaRow.Status.COMPLETED;
     saga.status = status;
@@ -373,12 +392,6 @@ final class SagaMachine {
             Bytes.EMPTY,
             completed ? Entry.Verdict.COMPLETED : Entry.Verdict.COMPENSATED,
             saga.result));
-    for (int i = 0; i < saga.branches.size(); i++) {
-      Branch branch = saga.branches.get(i);
-      if (branch.kind == Branch.Kind.OBJECT) {
-        outbox.post(new Envelope.Release(branch.target.hash(), saga.keyOf(i)));
-      }
-    }
     ReplyTo replyTo = saga.hasCallback ? store.origin(saga).replyTo() : null;
     if (replyTo != null) {
       outbox.post(

@@ -28,7 +28,7 @@ class EnvelopeTest {
     for (Envelope envelope :
         List.of(
             new Envelope.Event(from, to, "track", body, true, body),
-            new Envelope.Step(from, to, key, "debit", body),
+            new Envelope.Step(from, to, key, "debit", body, true),
             new Envelope.Undo(from, to, key),
             new Envelope.Release(to.hash(), key),
             new Envelope.StepReply(to, key, Envelope.StepReply.Kind.APPLIED, "debit", body),

@@ -1,0 +1,39 @@
+# Deleting an object that a saga holds
+
+## The problem
+
+A checkout debits a wallet. The customer closes the wallet and is paid what is left. The checkout is then undone, and its
+undo ran on the initial state: it credited a wallet that no longer existed, or the next owner's. The saga said `compensated`,
+and the customer was short. The manual told applications to count the work under way themselves, and the bank example did.
+Six of `DeletionTest`'s nine cases failed before the change, the one under faults at its first seed.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Skip the undo, since its step's effect went with the object | The deleting turn has already acted on that effect, so the money is still lost. An undo's messages would be lost too. |
+| Delete later, when the sagas have ended | It erases the undo's effect, and every write acknowledged in between. |
+| Stall the saga | It could never end, as no command skips an undo. |
+| Refuse the deletion for good (422) | We had rejected this once: a key is released a moment after its saga ends, so it would fail at random. |
+| Discard the deleting turn and put it off | Chosen. A client gets 429, which every client repeats, and other turns are retried as failures are. The handler runs again on the state that the undo left. |
+
+## Knowing who holds an object
+
+A count in the object's row would cost every step a second write of that row, at its release. Instead the step's record names
+its object, and the leader counts records by their object's hash in a fixed array. A deletion whose count is zero asks nothing more.
+Otherwise it scans that hash's records. Work that deletes nothing pays for the object's name in each record, and for one increment.
+
+## Waits that would never end
+
+Each of these would have deadlocked the first design, and has a test.
+
+| case | answer |
+| --- | --- |
+| A saga freezes an object, and deletes it after its point of no return | It releases its steps at that point, not at its end. Later steps say that they can't be undone, and hold nothing. |
+| Two such sagas on one object | The same. |
+| A saga's later undo deletes while its earlier step stands, or two sagas' undos both delete | The undo goes ahead without its deletion, and the last one decides. |
+
+One wait is left: two sagas whose undos delete two objects in opposite orders, each while the other's step stands. Both show
+as stalled, and nothing is lost.
+
+Callbacks hold nothing. One that waited to delete would be parked ahead of the callback that it waited for.
