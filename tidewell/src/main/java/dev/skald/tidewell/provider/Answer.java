@@ -17,6 +17,10 @@ record Answer(int status, byte[] body) {
 
   record Problem(int status, String detail) {}
 
+  boolean settlesNothing() {
+    return status == 0 || status == 409 || status == 429 || status == 500;
+  }
+
   static Answer ok(Object value) {
     return new Answer(200, Json.write(value));
   }

@@ -22,10 +22,13 @@ final class Desk {
       long refunds,
       BigInteger netAmount,
       long badCalls,
+      long throttled,
       long earlyRetries,
       long pending,
       long startMillis,
-      int[] callsPerSecond) {}
+      int[] callsPerSecond,
+      int[] peakPerSecond,
+      int[] failedRetriesPerSecond) {}
 
   private final Ledger ledger = new Ledger();
   private final Traffic traffic = new Traffic();
@@ -53,10 +56,13 @@ final class Desk {
         totals.refunds(),
         totals.netAmount(),
         counts.badCalls(),
+        counts.throttled(),
         counts.earlyRetries(),
         counts.pending(),
         traffic.startMillis(),
-        counts.callsPerSecond());
+        counts.callsPerSecond(),
+        counts.peakPerSecond(),
+        counts.failedRetriesPerSecond());
   }
 
   /** Calls {@code reply} once, now or later on {@code loop}. */
@@ -67,11 +73,7 @@ final class Desk {
       ScheduledExecutorService loop,
       Consumer<Answer> reply) {
     traffic.arrived();
-    Consumer<Answer> finish =
-        answer -> {
-          traffic.finished(answer.status());
-          reply.accept(answer);
-        };
+    Consumer<Answer> finish = finishing(reply);
     if (key == null || key.isEmpty() || key.length() > MAX_KEY_LENGTH) {
       finish.accept(Answer.problem(400, "An Idempotency-Key of 1 to 2,048 characters is required"));
       return;
@@ -90,6 +92,28 @@ final class Desk {
     if (ledger.isEarly(entry, traffic.now())) {
       traffic.cameEarly();
     }
+    attempt(entry, loop, ledger.countCall(entry) > 1 ? countingFailure(reply) : reply);
+  }
+
+  private Consumer<Answer> countingFailure(Consumer<Answer> reply) {
+    return answer -> {
+      if (answer.settlesNothing()) {
+        traffic.retryFailed();
+      }
+      reply.accept(answer);
+    };
+  }
+
+  /** Wraps a reply that ends the call. */
+  private Consumer<Answer> finishing(Consumer<Answer> reply) {
+    return answer -> {
+      traffic.finished(answer.status());
+      reply.accept(answer);
+    };
+  }
+
+  private void attempt(Ledger.Entry entry, ScheduledExecutorService loop, Consumer<Answer> reply) {
+    Consumer<Answer> finish = finishing(reply);
     Behaviour now = behaviour;
     if (now.maxPerSecond() > 0 && !traffic.admit(now.maxPerSecond())) {
       ledger.askToWait(entry, traffic.now() + RETRY_AFTER_SECONDS * 1000L);

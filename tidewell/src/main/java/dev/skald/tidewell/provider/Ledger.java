@@ -18,6 +18,7 @@ final class Ledger {
   static final class Entry {
     private final Payment payment;
     private final int number;
+    private int calls;
     private boolean inProgress;
     private boolean settled;
     private @Nullable Answer refusal;
@@ -75,6 +76,11 @@ final class Ledger {
       table.put(key, entry);
     }
     return entry.payment.equals(payment) ? entry : null;
+  }
+
+  /** Gives how many calls have had that key, with this one. */
+  synchronized int countCall(Entry entry) {
+    return ++entry.calls;
   }
 
   /** False if another call with this key is under way and the key has no answer yet. */

@@ -1,19 +1,27 @@
 package dev.skald.tidewell.provider;
 
-import java.util.Arrays;
-
 /** Counts calls, and limits their rate. Times are milliseconds since {@link #startMillis}. */
 final class Traffic {
   /** The limiter lets a burst of this many seconds' worth through. */
   private static final double BURST_SECONDS = 0.1;
 
-  record Counts(long calls, long badCalls, long earlyRetries, long pending, int[] callsPerSecond) {}
+  record Counts(
+      long calls,
+      long badCalls,
+      long throttled,
+      long earlyRetries,
+      long pending,
+      int[] callsPerSecond,
+      int[] peakPerSecond,
+      int[] failedRetriesPerSecond) {}
 
   private final long startMillis = System.currentTimeMillis();
   private final long startNanos = System.nanoTime();
-  private int[] callsPerSecond = new int[64];
+  private final Seconds arrivals = new Seconds();
+  private final Seconds failedRetries = new Seconds();
   private long calls;
   private long badCalls;
+  private long throttled;
   private long earlyRetries;
   private long pending;
   private double permits = Double.MAX_VALUE;
@@ -28,8 +36,7 @@ final class Traffic {
   }
 
   synchronized void arrived() {
-    int second = currentSecond();
-    callsPerSecond[second]++;
+    arrivals.add(now());
     calls++;
     pending++;
   }
@@ -39,6 +46,10 @@ final class Traffic {
     if (status == 400 || status == 404 || status == 422) {
       badCalls++;
     }
+  }
+
+  synchronized void retryFailed() {
+    failedRetries.add(now());
   }
 
   synchronized void cameEarly() {
@@ -51,6 +62,7 @@ final class Traffic {
     permits = Math.min(permits + earned, Math.max(1, maxPerSecond * BURST_SECONDS));
     refilledAt = now;
     if (permits < 1) {
+      throttled++;
       return false;
     }
     permits--;
@@ -58,16 +70,15 @@ final class Traffic {
   }
 
   synchronized Counts counts() {
-    int seconds = currentSecond() + 1;
+    long now = now();
     return new Counts(
-        calls, badCalls, earlyRetries, pending, Arrays.copyOf(callsPerSecond, seconds));
-  }
-
-  private int currentSecond() {
-    int second = (int) (now() / 1000);
-    if (second >= callsPerSecond.length) {
-      callsPerSecond = Arrays.copyOf(callsPerSecond, second * 2);
-    }
-    return second;
+        calls,
+        badCalls,
+        throttled,
+        earlyRetries,
+        pending,
+        arrivals.counts(now),
+        arrivals.peaks(now),
+        failedRetries.counts(now));
   }
 }

@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -115,8 +116,28 @@ class ProviderTest {
     HttpResponse<String> refused = charge("b");
     assertThat(refused.statusCode()).isEqualTo(429);
     assertThat(refused.headers().firstValue("Retry-After")).hasValue("1");
-    assertThat(summary().path("callsPerSecond").valueStream().mapToInt(JsonNode::asInt).sum())
-        .isEqualTo(2);
+    assertThat(total("callsPerSecond")).isEqualTo(2);
+    assertThat(summary().path("throttled").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void onlyRepeatsThatSettleNothingAreFailedRetries() throws Exception {
+    set("{'failBeforeShare':1}");
+    charge("a");
+    charge("a");
+    charge("a");
+    set("{}");
+    charge("a");
+    assertThat(total("failedRetriesPerSecond")).isEqualTo(2);
+  }
+
+  @Test
+  void aPeakMayStraddleTwoSeconds() {
+    Seconds seconds = new Seconds();
+    LongStream.of(100, 900, 900, 1100, 1100, 1899, 1900, 100_000).forEach(seconds::add);
+    assertThat(seconds.counts(2000)).containsExactly(3, 4, 0);
+    assertThat(seconds.peaks(2000)).containsExactly(3, 5, 0);
+    assertThat(seconds.peaks(100_000)[100]).isEqualTo(1);
   }
 
   @Test
@@ -185,6 +206,10 @@ class ProviderTest {
 
   private JsonNode summary() throws Exception {
     return json(send(at("/admin/summary").build()).body());
+  }
+
+  private int total(String series) throws Exception {
+    return summary().path(series).valueStream().mapToInt(JsonNode::asInt).sum();
   }
 
   private List<JsonNode> ledger() throws Exception {
