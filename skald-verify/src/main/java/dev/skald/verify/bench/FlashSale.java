@@ -3,7 +3,6 @@ package dev.skald.verify.bench;
 import dev.skald.verify.figures.Series;
 import dev.skald.verify.figures.Span;
 import dev.skald.verify.history.Entry.Calls;
-import dev.skald.verify.http.Pause;
 import dev.skald.verify.load.Checkouts;
 import dev.skald.verify.load.Engine;
 import dev.skald.verify.load.Jobs;
@@ -56,17 +55,13 @@ public final class FlashSale extends Scenario {
     mark(trial, "%,.0f/s".formatted(rate));
     engine.atRate(scaled(BYSTANDERS), standardMix().label("bystanders"));
     engine.atRate(rate, buying(item).impatient(overloaded ? 1 : 0));
-    UndoWatch undos = new UndoWatch(trial.cluster().admin(), key);
-    while (engine.now() < (from + SECONDS) * 1_000_000L) {
-      undos.sample();
-      Pause.seconds(0.1);
-    }
+    trial.awaitSecond(from + SECONDS);
     boolean named = Insight.metricsName(trial, key);
     trial.drain();
     Span span = new Span(from, from + SECONDS);
-    Histogram delays = undos.delaysMillis();
     afterAudit(
         card -> {
+          Histogram delays = UndoDelays.inMillis(trial.cluster().admin(), key);
           Series hot = trial.timeline().series("hot item");
           Series others = trial.timeline().series("bystanders");
           card.heading("%,.0f a second, for %,d units".formatted(rate, stock));

@@ -26,8 +26,13 @@ import picocli.CommandLine.Option;
 public final class HostDeath extends Scenario {
   private static final int VICTIM = 0;
   private static final int STEPS = 300_000;
-  private static final int NORMAL_RATE = 3000;
   private static final int CART_LINES = 100;
+  private static final int DEADLINE_SECONDS = 30;
+  private static final int RECOVERY_SECONDS = 10;
+  private static final int DRAIN_PATIENCE_SECONDS = 400;
+
+  /** What every scenario may leave unfinished, since a p99 says nothing of it. */
+  private static final double MISSED_PERCENT = 1;
 
   /** What the backlog is made of. */
   enum Backlog {
@@ -50,10 +55,30 @@ public final class HostDeath extends Scenario {
 
   @Option(
       names = "--patient",
-      description = "Gives checkouts a day, so that none of the backlog is refused as too late.")
+      description =
+          "Gives checkouts a day, so that none of the backlog is refused as too late. With no"
+              + " limit, the normal load is 12,000 a second, so that it drains in minutes.")
   private boolean patient;
 
   private final AtomicInteger unfinished = new AtomicInteger();
+
+  /**
+   * What is known of one death before the audit.
+   *
+   * @param inFlight the steps that were under way when the node was killed
+   * @param draining ends with the second in which the last of the backlog ended
+   * @param refundPercent refunds as a share of charges, from the backlog's start to its end
+   */
+  private record Death(
+      Backlog backlog,
+      Span normal,
+      long stoppedMicros,
+      double inFlight,
+      Span draining,
+      boolean drained,
+      double refundPercent,
+      Span after,
+      Span whole) {}
 
   @Override
   List<String> prepare() {
@@ -62,34 +87,38 @@ public final class HostDeath extends Scenario {
         "--app",
         "providerMaxPerSecond=" + providerLimit,
         "--app",
-        "checkoutDeadlineSeconds=" + (patient ? 86_400 : 30));
+        "checkoutDeadlineSeconds=" + (patient ? 86_400 : DEADLINE_SECONDS));
   }
 
-  /** With no deadline and no limit, 100,000 calls on a shard go at a third of its normal rate. */
-  private int drainLimitSeconds() {
-    return patient && providerLimit == 0 ? 1200 : 120;
+  /** With no limit, a backlog drains on what the normal rate leaves under its ceiling. */
+  private int normalRate() {
+    return scaled(patient && providerLimit == 0 ? 12_000 : 3000);
   }
 
   @Override
   void drive(Trial trial) {
     Checkouts mix = openShop(trial);
-    warmUp(trial, scaled(NORMAL_RATE), mix);
+    warmUp(trial, normalRate(), mix);
     trial.engine().probe(Trial.PROBES, 200);
+    trial.hold(RECOVERY_SECONDS);
     burst(trial, mix, "with no fault");
     for (Backlog backlog : backlogs.isEmpty() ? List.of(Backlog.values()) : backlogs) {
-      die(trial, backlog);
+      Death death = die(trial, backlog);
+      afterAudit(card -> score(trial, card, death));
     }
     burst(trial, mix, "10 s after the node was healthy again");
   }
 
-  /** What protects the provider after a fault must not hold back ordinary traffic. */
+  /**
+   * What protects the provider after a fault must not hold back ordinary traffic. A limit would,
+   * and four times a patient run's load is more than the nodes can take.
+   */
   private void burst(Trial trial, Checkouts mix, String when) {
-    if (providerLimit > 0) {
+    if (providerLimit > 0 || patient) {
       return;
     }
-    trial.hold(10);
     mark(trial, "burst");
-    Engine.Flow burst = trial.engine().atRate(3.0 * scaled(NORMAL_RATE), mix);
+    Engine.Flow burst = trial.engine().atRate(3.0 * normalRate(), mix);
     Span span = trial.hold(3);
     burst.stop();
     trial.hold(3);
@@ -100,73 +129,121 @@ public final class HostDeath extends Scenario {
         });
   }
 
-  private void die(Trial trial, Backlog backlog) {
+  private Death die(Trial trial, Backlog backlog) {
     Engine engine = trial.engine();
     LocalCluster cluster = trial.cluster();
     if (!Pause.until(60, () -> Insight.leadsItsShards(trial, VICTIM))) {
       throw new IllegalStateException("The node that is to die has not taken its shards back");
     }
     List<Job> jobs = backlog == Backlog.CHARGES ? sagasOnVictim(trial) : cartsForVictim(trial);
-    Span normal = trial.hold(8);
+    Span normal = trial.hold(10);
+    ProviderTraffic before = new ProviderTraffic(trial);
     mark(trial, "backlog of " + backlog);
     long began = engine.now();
-    if (backlog == Backlog.CHARGES) {
-      cluster.provider().set(Map.of("latencyMedianMs", 15_000, "latencyP99Ms", 15_000));
-      launch(engine, jobs, 10);
-    } else {
-      // Frozen first, so that steps pile up for it until another node takes over.
-      cluster.node(VICTIM).pause();
-      launch(engine, jobs, 0.3);
-    }
-    long killed = backlog == Backlog.CHARGES ? engine.now() : began;
+    double inFlight =
+        backlog == Backlog.CHARGES ? pileUpCharges(trial, jobs) : pileUpSteps(trial, jobs);
+    long stopped = backlog == Backlog.CHARGES ? engine.now() : began;
     cluster.node(VICTIM).kill();
     mark(trial, "kill");
     cluster.provider().set(ProviderControl.USUAL);
     int from = (int) (engine.now() / 1_000_000);
-    long refundsBefore = cluster.provider().summary().path("refunds").asLong();
-    boolean drained = Pause.until(drainLimitSeconds(), () -> unfinished.get() == 0);
+    boolean drained = Pause.until(DRAIN_PATIENCE_SECONDS, () -> unfinished.get() == 0);
+    Span draining = new Span(from, (int) (engine.now() / 1_000_000) + 1);
     mark(trial, "drained");
-    Span draining = new Span(from, trial.nextSecond());
-    long refunds = cluster.provider().summary().path("refunds").asLong() - refundsBefore;
-    trial.hold(9);
-    Span after = trial.hold(5);
+    double refundPercent = new ProviderTraffic(trial).refundPercentSince(before);
+    int recovered = draining.to() - 1 + RECOVERY_SECONDS;
+    Span after = new Span(recovered, trial.awaitSecond(recovered + 5));
     trial.mend();
     mark(trial, "back");
-    afterAudit(
-        card -> {
-          Series load = trial.timeline().series("checkout");
-          Series pile = trial.timeline().series("backlog");
-          Span whole = new Span(normal.to(), after.to());
-          long accepted = pile.offeredCount(whole) - pile.refusedCount(whole);
-          long steps = accepted * (backlog == Backlog.CHARGES ? 1 : CART_LINES);
-          double gap = trial.timeline().longestGapMillis(killed, after.to() * 1_000_000L);
-          card.heading("A backlog of " + backlog);
-          card.figure(
-              "steps accepted, of %,d offered".formatted(scaled(STEPS)), (double) steps, "");
-          card.atMost("longest gap in service", gap, "ms", 2000);
-          card.atMost(
-              "a node's memory", trial.usage().peakMebibytes(whole), "MiB", memoryMebibytes());
-          scoreProvider(trial, card, normal, new Span(from, after.to()));
-          double took = drained ? draining.seconds() : Double.POSITIVE_INFINITY;
-          card.atMost("the backlog drained in", took, "s", drainLimitSeconds());
-          double missed = (double) pile.droppedCount(whole);
-          card.atMost("its sagas that missed their deadline", missed, "", accepted / 20.0);
-          card.figure("others that missed theirs", (double) load.droppedCount(whole), "");
-          card.figure("refunds meanwhile", (double) refunds, "");
-          card.figure("new checkouts finished meanwhile", load.finishedPercent(draining), "%");
-          card.figure("normal p99", load.waitMillis(normal, 99), "ms");
-          double usual = 2 * load.waitMillis(normal, 99);
-          card.atMost("p99 10 s after the drain", load.waitMillis(after, 99), "ms", usual);
-        });
+    Span whole = new Span(normal.to(), trial.hold(RECOVERY_SECONDS - 1).to() - 1);
+    return new Death(
+        backlog, normal, stopped, inFlight, draining, drained, refundPercent, after, whole);
   }
 
-  private void scoreProvider(Trial trial, Scorecard card, Span normal, Span span) {
-    if (providerLimit == 0) {
-      card.atMost("provider's peak over normal", providerSurge(trial, span, normal), "x", 1.5);
-    } else {
-      double peak = span.each().mapToDouble(providerCalls(trial)).max().orElse(Double.NaN);
-      card.atMost("provider's peak", peak, "/s", providerLimit);
+  /** Gives how many more sagas are then open on the node, by its own count. */
+  private double pileUpCharges(Trial trial, List<Job> jobs) {
+    double before = Insight.openSagas(trial, VICTIM);
+    trial.cluster().provider().set(Map.of("latencyMedianMs", 15_000, "latencyP99Ms", 15_000));
+    launch(trial.engine(), jobs, 10);
+    if (patient) {
+      Pause.until(5, () -> Insight.openSagas(trial, VICTIM) - before >= jobs.size());
     }
+    return Insight.openSagas(trial, VICTIM) - before;
+  }
+
+  /** The node is frozen first, so that steps pile up for it until another takes over. */
+  private double pileUpSteps(Trial trial, List<Job> jobs) {
+    trial.cluster().node(VICTIM).pause();
+    launch(trial.engine(), jobs, 0.2);
+    return (double) unfinished.get() * CART_LINES;
+  }
+
+  private void score(Trial trial, Scorecard card, Death death) {
+    Series load = trial.timeline().series("checkout");
+    Series pile = trial.timeline().series("backlog");
+    Span whole = death.whole();
+    long accepted = pile.offeredCount(whole) - pile.refusedCount(whole);
+    boolean takesAll = patient || death.backlog() == Backlog.STEPS;
+    double due = takesAll ? scaled(STEPS) : servableInTime(trial);
+    card.heading("A backlog of %s, under %,d a second".formatted(death.backlog(), normalRate()));
+    card.atLeast(
+        "steps accepted, of %,d offered".formatted(scaled(STEPS)),
+        (double) accepted * (death.backlog() == Backlog.CHARGES ? 1 : CART_LINES),
+        "",
+        due);
+    card.atLeast("steps in flight at the kill", death.inFlight(), "", due);
+    double gap = trial.timeline().longestGapMillis(death.stoppedMicros(), whole.to() * 1_000_000L);
+    card.atMost("longest gap in service", gap, "ms", 2000);
+    card.atMost("a node's memory", trial.usage().peakMebibytes(whole), "MiB", memoryMebibytes());
+    ProviderTraffic provider = new ProviderTraffic(trial);
+    if (providerLimit == 0) {
+      // Until the provider is seen to be slow, those starts are a burst, which must not be paced.
+      Span burst =
+          new Span(whole.from(), whole.from() + (death.backlog() == Backlog.CHARGES ? 2 : 0));
+      provider.scoreSurge(card, new Span(burst.to(), whole.to()), death.normal());
+    } else {
+      Span always = new Span(0, load.span().to());
+      card.atMost("provider's peak in the whole run", provider.peak(always), "/s", providerLimit);
+    }
+
+    double took = death.drained() ? death.draining().seconds() : Double.POSITIVE_INFINITY;
+    card.atMost("the backlog drained in", took, "s", DRAIN_PATIENCE_SECONDS);
+    double missable = takesAll ? 0 : MISSED_PERCENT / 100;
+    double others = load.offeredCount(whole) - load.refusedCount(whole);
+    card.atMost(
+        "its sagas that missed their deadline",
+        (double) pile.droppedCount(whole),
+        "",
+        Math.floor(missable * accepted));
+    card.atMost(
+        "others that missed theirs",
+        (double) load.droppedCount(whole),
+        "",
+        Math.floor(missable * others));
+    card.atMost(
+        "refunds, of the charges meanwhile",
+        death.refundPercent(),
+        "%",
+        ProviderTraffic.USUAL_REFUND_PERCENT + MISSED_PERCENT);
+    double finished = load.finishedPercent(death.draining());
+    if (takesAll) {
+      card.atLeast("new checkouts finished meanwhile", finished, "%", 100 - MISSED_PERCENT);
+    } else {
+      card.figure("new checkouts finished meanwhile", finished, "%");
+    }
+    card.figure("their p99", load.finishedWaitMillis(death.draining(), 99), "ms");
+    card.figure("normal p99", load.waitMillis(death.normal(), 99), "ms");
+    card.atMost(
+        "p99 10 s after the drain",
+        load.waitMillis(death.after(), 99),
+        "ms",
+        normalP99Limit(load, death.normal()));
+  }
+
+  /** The calls that one node's share of the spare rate can make within a deadline. */
+  private double servableInTime(Trial trial) {
+    double spare = (ProviderTraffic.MOST_OVER_NORMAL - 1) * normalRate();
+    return Math.floor(DEADLINE_SECONDS * spare / trial.cluster().size());
   }
 
   /** Starts every job over about so many seconds. */
@@ -194,7 +271,9 @@ public final class HostDeath extends Scenario {
   }
 
   private List<Job> sagasOnVictim(Trial trial) {
-    Checkouts mix = standardMix().label("backlog").duplicated(0, 0).impatient(1).detached();
+    // The sample is polled, since waiting for it would take the normal load's connections.
+    Checkouts mix = standardMix().label("backlog").duplicated(0, 0).detached().polled(1);
+    mix.impatient(patient ? 0 : 1);
     int candidates = scaled(STEPS * 1.1) * trial.cluster().size();
     int first = trial.engine().takeCheckoutNumbers(candidates);
     Names names = trial.engine().names();

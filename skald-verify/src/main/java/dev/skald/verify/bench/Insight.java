@@ -17,10 +17,32 @@ final class Insight {
     return Names.objectPath(type, key) + "/journal?limit=" + limit;
   }
 
-  static boolean metricsName(Trial trial, String key) {
+  /** Each node's metrics. */
+  static List<String> metrics(Trial trial) {
     Reader admin = trial.cluster().admin();
     return IntStream.range(0, trial.cluster().size())
-        .anyMatch(node -> admin.send(node, Call.get("/metrics")).text().contains(key + '"'));
+        .mapToObj(node -> admin.send(node, Call.get("/metrics")).text())
+        .toList();
+  }
+
+  static boolean metricsName(Trial trial, String key) {
+    return metrics(trial).stream().anyMatch(text -> text.contains(key + '"'));
+  }
+
+  /** The sagas that a node has started, less those that it has ended. */
+  static double openSagas(Trial trial, int node) {
+    String metrics = metrics(trial).get(node);
+    return sum(metrics, "skald_shard_sagas_started_total")
+        - sum(metrics, "skald_shard_sagas_completed_total")
+        - sum(metrics, "skald_shard_sagas_compensated_total");
+  }
+
+  private static double sum(String metrics, String name) {
+    return metrics
+        .lines()
+        .filter(line -> line.startsWith(name + "{"))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
   }
 
   /** An item's available units, or NaN if no node will say. */

@@ -1,6 +1,7 @@
 package dev.skald.verify.bench;
 
 import dev.skald.verify.cluster.Child;
+import dev.skald.verify.figures.Scorecard;
 import dev.skald.verify.figures.Series;
 import dev.skald.verify.figures.Span;
 import dev.skald.verify.figures.Timeline;
@@ -22,6 +23,13 @@ import picocli.CommandLine.Option;
 public final class NineOClock extends Scenario {
   private static final int REMINDERS = 2_000_000;
   private static final int SECONDS_TO_FIRE = 10;
+  private static final int RATE = 5000;
+  private static final int KILL_AFTER_SECONDS = 1;
+
+  /** What a failover may take. Checkouts sent in that time are reported, but have no target. */
+  private static final int FAILOVER_SECONDS = 2;
+
+  private static final String SENT_IN_OUTAGE = "sent while down";
 
   /** What else happens at the due time. */
   enum Variant {
@@ -46,7 +54,7 @@ public final class NineOClock extends Scenario {
   @Override
   void drive(Trial trial) {
     Checkouts mix = openShop(trial);
-    warmUp(trial, scaled(5000), mix);
+    warmUp(trial, scaled(RATE), mix);
     trial.drain();
     // A first, small round shows how fast reminders can be set, and so when the rest can be due.
     long began = trial.engine().now();
@@ -73,11 +81,11 @@ public final class NineOClock extends Scenario {
     for (int i = 1; i <= Math.min(200, sleepers); i++) {
       engine.start(Jobs.peek(sleepers - i, dueAt));
     }
-    engine.atRate(scaled(5000), mix);
-    int from = variant == Variant.DOWN ? outage(trial, due) : trial.awaitSecond(due);
+    Engine.Flow load = engine.atRate(scaled(RATE), mix);
+    int from = variant == Variant.DOWN ? outage(trial, due, load, mix) : trial.awaitSecond(due);
     mark(trial, variant == Variant.DOWN ? "up" : "due");
     if (variant == Variant.KILL) {
-      Pause.seconds(1);
+      Pause.seconds(KILL_AFTER_SECONDS);
       trial.cluster().node(0).kill();
       mark(trial, "kill");
     }
@@ -99,11 +107,14 @@ public final class NineOClock extends Scenario {
           if (variant == Variant.CALM) {
             card.atMost("checkouts' wait, p99", checkouts.waitMillis(span, 99), "ms", P99_MILLIS);
           } else {
-            // A failover may take 2 s, and is scored by other scenarios.
-            Span settled = new Span(from + 3, span.to());
+            int skipped = FAILOVER_SECONDS + (variant == Variant.KILL ? KILL_AFTER_SECONDS : 0);
+            double settled = checkouts.waitMillis(new Span(from + skipped, span.to()), 99);
             card.figure("checkouts' wait, p99", checkouts.waitMillis(span, 99), "ms");
-            card.atMost(
-                "the same from 3 s on", checkouts.waitMillis(settled, 99), "ms", P99_MILLIS);
+            card.atMost("the same from %d s on".formatted(skipped), settled, "ms", P99_MILLIS);
+          }
+          card.atLeast("checkouts finished", checkouts.finishedPercent(span), "%", 99);
+          if (variant == Variant.DOWN) {
+            scoreOutage(card, trial.timeline().series(SENT_IN_OUTAGE), new Span(start, span.to()));
           }
           Usage usage = trial.usage();
           double disk = (usage.diskBytes(ready) - usage.diskBytes(start)) / scaled(REMINDERS);
@@ -113,18 +124,36 @@ public final class NineOClock extends Scenario {
         });
   }
 
-  /** Keeps the cluster down across the due second, and gives the second when it is healthy. */
-  private int outage(Trial trial, int due) {
+  /** No wait of these can be short. They may be refused, but not accepted and then dropped. */
+  private static void scoreOutage(Scorecard card, Series sent, Span span) {
+    card.figure("checkouts sent while it was down", (double) sent.offeredCount(span), "");
+    card.figure("those that finished", sent.finishedPercent(span), "%");
+    card.figure("their p99 wait", sent.finishedWaitMillis(span, 99), "ms");
+    card.atMost("those accepted, and not finished", (double) sent.droppedCount(span), "", 0);
+  }
+
+  /**
+   * Keeps the cluster down across the due second, and gives the second when it is healthy. The load
+   * goes on, and its retries all arrive then. Few are waited for, or they would hold every one of
+   * this client's connections.
+   */
+  private int outage(Trial trial, int due, Engine.Flow load, Checkouts mix) {
+    Engine engine = trial.engine();
     trial.awaitSecond(due - 2);
+    load.stop();
+    Engine.Flow meanwhile =
+        engine.atRate(scaled(RATE), standardMix().label(SENT_IN_OUTAGE).detached());
     trial.cluster().nodes().forEach(Child::kill);
     mark(trial, "down");
     trial.awaitSecond(due + 2);
     trial.mend();
-    return (int) (trial.engine().now() / 1_000_000);
+    meanwhile.stop();
+    engine.atRate(scaled(RATE), mix);
+    return (int) (engine.now() / 1_000_000);
   }
 
   @Override
   List<String> plotted() {
-    return List.of("checkout", Timeline.FIRED);
+    return List.of("checkout", SENT_IN_OUTAGE, Timeline.FIRED);
   }
 }

@@ -28,13 +28,11 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
 
 /** What all scenarios share: a cluster, a warm-up, the audit, a scorecard and a plot. */
 public abstract class Scenario extends Checking {
@@ -180,12 +178,17 @@ public abstract class Scenario extends Checking {
     return Checkouts.standard(scaled(Checkouts.CUSTOMERS), scaled(Checkouts.ITEMS));
   }
 
-  /** Climbs to {@code rate} while the nodes' code is compiled, and leaves that flow running. */
+  /**
+   * Climbs to {@code rate} while the nodes' code is compiled, and leaves that flow running. It
+   * reads their metrics as monitoring would, since a node's first such request discards compiled
+   * code.
+   */
   final Engine.Flow warmUp(Trial trial, double rate, Job job) {
     say(trial, "warming up");
     for (double share : new double[] {0.1, 0.25, 0.5, 0.75}) {
       Engine.Flow flow = trial.engine().atRate(rate * share, job);
       Pause.seconds(warmUpSeconds / 5.0);
+      Insight.metrics(trial);
       flow.stop();
     }
     Engine.Flow flow = trial.engine().atRate(rate, job);
@@ -228,19 +231,14 @@ public abstract class Scenario extends Checking {
     }
   }
 
-  /** The provider's calls in each second of the client's clock, to the nearest second. */
-  static IntToDoubleFunction providerCalls(Trial trial) {
-    JsonNode summary = trial.cluster().provider().summary();
-    long lead = trial.engine().epochMillis() - summary.path("startMillis").asLong();
-    int offset = (int) Math.round(lead / 1e3);
-    return second -> summary.path("callsPerSecond").path(second + offset).asDouble(0);
-  }
-
-  /** The provider's busiest second in one span, over its mean in another. */
-  static double providerSurge(Trial trial, Span span, Span normal) {
-    IntToDoubleFunction calls = providerCalls(trial);
-    return span.each().mapToDouble(calls).max().orElse(Double.NaN)
-        / normal.each().mapToDouble(calls).average().orElse(Double.NaN);
+  /**
+   * A p99 varies from one second to the next with no fault. So normal is no worse than the worst
+   * calm second, though a chance stall in that second can't make it more than half as high again.
+   */
+  static double normalP99Limit(Series series, Span calm) {
+    double worst =
+        calm.each().mapToDouble(at -> series.waitMillis(new Span(at, at + 1), 99)).max().orElse(0);
+    return Math.min(worst, 1.5 * series.waitMillis(calm, 99));
   }
 
   /** The slowest write to a probe that was under way in the span. */
@@ -269,9 +267,9 @@ public abstract class Scenario extends Checking {
     for (String label : plotted()) {
       plot.line(label, i -> trial.timeline().series(label).finishedRate(at.apply(i)));
     }
-    IntToDoubleFunction calls = providerCalls(trial);
-    if (whole.each().mapToDouble(calls).sum() > 0) {
-      plot.line("provider calls", i -> at.apply(i).each().mapToDouble(calls).sum() / step);
+    ProviderTraffic provider = new ProviderTraffic(trial);
+    if (provider.rate(whole) > 0) {
+      plot.line("provider calls", i -> provider.rate(at.apply(i)));
     }
     plot.panel("p99 wait of the finished, ms", true);
     for (String label : plotted()) {
