@@ -95,7 +95,7 @@ class BadDisksTest {
           full.disk().setFull(true);
           stage.append("t", 1, 20);
           assertThat(stage.cluster.status(full).getFirst().trouble()).isNotEmpty();
-          assertThat(full.healthy()).isFalse();
+          assertThat(full.saysHealthy()).isFalse();
 
           full.disk().setFull(false);
           stage.finish();

@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
-/** A node's health is the word on which the next disk may be lost, so it must never come early. */
+/**
+ * A node's health is the word on which the next disk may be lost, so it must never come early. It
+ * also steers clients, so it must not fail while the node serves.
+ */
 class HealthTest {
   private static final Layout FIVE_NODES =
       new Layout(5, 1, 2, new Settings(Stage.RETENTION, 4 << 10, 8));
@@ -78,6 +81,57 @@ class HealthTest {
           assertThat(stage.time.runUntil(node.host()::healthy, 10_000)).isTrue();
           assertThat(stage.cluster.status(node)).anyMatch(ShardStatus::caughtUp);
         });
+  }
+
+  @Test
+  void twoNodesThatAreCutFromEachOtherStayHealthyButAreNotSteady() {
+    Stage.play(
+        3,
+        stage -> {
+          stage.time.runFor(10_000);
+          stage.network.cut(List.of(0), List.of(1));
+          stage.network.cut(List.of(1), List.of(0));
+
+          assertThat(stage.time.runUntil(() -> !allSayHealthy(stage), 20_000)).isFalse();
+
+          assertThat(stage.cluster.nodes()).anyMatch(node -> !node.host().steady());
+        });
+  }
+
+  @Test
+  void aNodeThatIsCutFromBothOthersIsUnhealthyWithinFourSeconds() {
+    Stage.play(
+        3,
+        stage -> {
+          stage.network.cut(List.of(0), List.of(1, 2));
+          stage.network.cut(List.of(1, 2), List.of(0));
+          stage.time.runFor(4000);
+
+          assertThat(stage.time.runUntil(stage.cluster.node(0)::saysHealthy, 20_000)).isFalse();
+          assertThat(stage.others(stage.cluster.node(0))).allMatch(Node::saysHealthy);
+        });
+  }
+
+  @Test
+  void aChangeOfLeaderDoesNotFailAnyonesHealth() {
+    Stage.play(
+        12,
+        stage -> {
+          Node node = stage.cluster.node(0);
+          for (int i = 0; i < 3; i++) {
+            node.losePower();
+            assertThat(stage.time.runUntil(() -> !stage.cluster.node(1).saysHealthy(), 5000))
+                .isFalse();
+            node.start();
+            stage.await(node::saysHealthy);
+            // Meanwhile it is handed back the shards that it should lead.
+            assertThat(stage.time.runUntil(() -> !allSayHealthy(stage), 15_000)).isFalse();
+          }
+        });
+  }
+
+  private static boolean allSayHealthy(Stage stage) {
+    return stage.cluster.nodes().stream().allMatch(Node::saysHealthy);
   }
 
   /** Of two shards, node 3 is founded with the upper, and is then given the lower. */

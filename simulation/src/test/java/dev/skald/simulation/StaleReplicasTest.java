@@ -64,7 +64,7 @@ class StaleReplicasTest {
       for (Node node : List.of(b, c)) {
         assertThat(stage.cluster.ask(node, Request.of(Request.Op.READ, "tape", "t")).status())
             .isIn(429, 503);
-        assertThat(node.healthy()).isFalse();
+        assertThat(node.saysHealthy()).isFalse();
         stage.time.runFor(2000);
       }
     }

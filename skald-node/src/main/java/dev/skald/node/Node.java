@@ -151,6 +151,10 @@ final class Node {
     return !stopping && host.healthy();
   }
 
+  boolean steady() {
+    return !stopping && host.steady();
+  }
+
   int abandonedThreads() {
     return reactors.stream().mapToInt(Reactor::abandonedThreads).sum();
   }
@@ -236,6 +240,7 @@ final class Node {
 
   private void addMeters(Transport.Counters peers, Instant certificateEnd) {
     metrics.gauge("skald.healthy", () -> healthy() ? 1 : 0);
+    metrics.gauge("skald.steady", () -> steady() ? 1 : 0);
     metrics.gauge("skald.http.connections", server::connections);
     metrics.gauge("skald.http.open.requests", server::openRequests);
     metrics.gauge("skald.certificate.expiry.seconds", certificateEnd::getEpochSecond);

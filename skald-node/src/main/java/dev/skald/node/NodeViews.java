@@ -69,6 +69,11 @@ final class NodeViews implements Views {
   }
 
   @Override
+  public boolean steady() {
+    return node.steady();
+  }
+
+  @Override
   public CompletableFuture<Answer> openApi() {
     return CompletableFuture.supplyAsync(
         () -> {
@@ -86,7 +91,7 @@ final class NodeViews implements Views {
     return fromStatus(
         shards -> {
           var latency = node.metrics.requests().latency();
-          ObjectNode view = heading(self, true).put("healthy", healthy());
+          ObjectNode view = heading(self, true).put("healthy", healthy()).put("steady", steady());
           Runtime runtime = Runtime.getRuntime();
           Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
           view.putObject("stats")
@@ -115,7 +120,10 @@ final class NodeViews implements Views {
           ArrayNode nodes = view.putArray("nodes");
           for (int i : answers.keySet()) {
             ObjectNode absent =
-                heading(i, false).put("healthy", false).putPOJO("shards", List.of());
+                heading(i, false)
+                    .put("healthy", false)
+                    .put("steady", false)
+                    .putPOJO("shards", List.of());
             nodes.add(answers.getOrDefault(i, Optional.empty()).map(Json::tree).orElse(absent));
           }
           return Answer.json(view);

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
-/** Waits until a cluster can spare a node: all are healthy, and each leads what it should. */
+/** Waits until a cluster can spare a node: all are steady, and each leads what it should. */
 final class Steadiness {
   private static final Duration POLL = Duration.ofMillis(500);
 
@@ -72,8 +72,11 @@ final class Steadiness {
 
   private static Optional<String> unsteady(List<JsonNode> nodes) {
     for (JsonNode node : nodes) {
-      if (!node.path("healthy").asBoolean(false)) {
-        return Optional.of(node.path("name").asString() + " is not healthy");
+      if (!node.path("steady").asBoolean(false)) {
+        boolean serves = node.path("healthy").asBoolean(false);
+        return Optional.of(
+            node.path("name").asString()
+                + (serves ? " has a replica that hears no leader" : " is not healthy"));
       }
     }
     for (JsonNode node : nodes) {

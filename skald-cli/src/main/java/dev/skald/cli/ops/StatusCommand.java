@@ -15,7 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 @CommandLine.Command(
     name = "status",
-    description = "Show the nodes and shards. Exits with 1 unless all are healthy.")
+    description = "Show the nodes and shards. Exits with 1 unless all are healthy and steady.")
 final class StatusCommand extends ClusterCommand {
   @Option(names = "--shards", description = "List every replica, and not only those in trouble.")
   private boolean everyReplica;
@@ -27,7 +27,7 @@ final class StatusCommand extends ClusterCommand {
 
   @Override
   int exitCode(JsonNode cluster) {
-    return cluster.path("nodes").valueStream().allMatch(StatusCommand::healthy) ? OK : FAILED;
+    return cluster.path("nodes").valueStream().allMatch(StatusCommand::steady) ? OK : FAILED;
   }
 
   @Override
@@ -55,9 +55,7 @@ final class StatusCommand extends ClusterCommand {
         nodes,
         Column.field("NODE", "name"),
         Column.field("URL", "http"),
-        new Column(
-            "STATE",
-            node -> healthy(node) ? "healthy" : reachable(node) ? "not ready" : "unreachable"),
+        new Column("STATE", StatusCommand::state),
         ifReachable(
             "LEADS",
             node -> node.path("shards").valueStream().filter(shard -> leads(node, shard)).count()),
@@ -116,6 +114,17 @@ final class StatusCommand extends ClusterCommand {
 
   private static boolean reachable(JsonNode node) {
     return node.path("reachable").asBoolean();
+  }
+
+  private static String state(JsonNode node) {
+    if (healthy(node)) {
+      return steady(node) ? "healthy" : "unsteady";
+    }
+    return reachable(node) ? "not ready" : "unreachable";
+  }
+
+  private static boolean steady(JsonNode node) {
+    return node.path("steady").asBoolean(false);
   }
 
   private static boolean healthy(JsonNode node) {

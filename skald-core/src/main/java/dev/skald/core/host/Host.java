@@ -100,7 +100,7 @@ public final class Host {
     return Math.floorMod(forLoop ? target : env.topology().shardOf(target).slot(), workers.size());
   }
 
-  /** Whether it has all the replicas that it should, each caught up and knowing its leader. */
+  /** Whether it has all the replicas that it should, each caught up, and serves their shards. */
   public boolean healthy() {
     // Until then, an empty or old disk could be missing anything. The map must be read after this.
     if (!agent.vouched()) {
@@ -111,6 +111,11 @@ public final class Host {
     return (self == null || self.state() != NodeSpec.State.REMOVED)
         && workers.stream().allMatch(Worker::healthy)
         && topology.shards().stream().allMatch(this::accountsFor);
+  }
+
+  /** Whether it is healthy and each replica hears its leader, so that a peer may be stopped. */
+  public boolean steady() {
+    return healthy() && workers.stream().allMatch(Worker::allLed);
   }
 
   /** A count would not do: a replica just dropped could stand in for one not yet opened. */

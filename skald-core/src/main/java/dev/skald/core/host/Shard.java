@@ -394,12 +394,15 @@ final class Shard implements Replica.Owner {
     return preference.successor(spec, replica);
   }
 
-  boolean healthy() {
+  /** Whether it holds all that it should, and can take more. A learner owes nothing. */
+  boolean sound() {
     return !spec.isOn(env.node())
-        || (replica.caughtUp()
-            && replica.leader() != Replica.NOBODY
-            && log.trouble() == null
-            && !succession.ended());
+        || (replica.caughtUp() && log.trouble() == null && !succession.ended());
+  }
+
+  /** Whether it knows its leader, if it needs one. */
+  boolean led() {
+    return !spec.isOn(env.node()) || replica.leader() != Replica.NOBODY;
   }
 
   boolean leads() {

@@ -9,6 +9,7 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
 import dev.skald.core.replication.Replica;
+import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.ShardSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,7 @@ final class ShardSlot {
   private final Birth.Nursery nursery;
   private final Counters counters = new Counters();
   private final Set<Integer> assumedLost = new TreeSet<>();
+  private final Contact contact;
   private ShardSpec spec;
   private @Nullable Shard shard;
 
@@ -53,6 +55,7 @@ final class ShardSlot {
     this.loop = loop;
     log = storage.openLog(spec.id(), loop);
     store = storage.openStore(spec.id(), loop);
+    contact = new Contact(loop, spec.id());
     invitedAt = loop.millis();
   }
 
@@ -142,6 +145,11 @@ final class ShardSlot {
       follow(pending);
     }
     with(open -> open.tick(retiring));
+  }
+
+  /** Call it at each tick. Whether the replica is sound, and its shard's requests are served. */
+  boolean checkHealth(Gateway gateway) {
+    return test(Shard::sound) && contact.check(test(Shard::led), gateway);
   }
 
   void endSecond() {

@@ -50,6 +50,7 @@ public final class Worker {
 
   // For other threads, as of the last tick.
   private volatile boolean healthy;
+  private volatile boolean allLed;
   private volatile int leading;
   private volatile List<ShardSpec> sound = List.of();
   private volatile List<Integer> takingOrders = List.of();
@@ -209,13 +210,15 @@ public final class Worker {
     replicas.newborns().tick();
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
     boolean allHealthy = true;
+    boolean leaderless = false;
     int led = 0;
     List<ShardSpec> held = new ArrayList<>();
     List<Integer> taking = new ArrayList<>();
     for (ShardSlot slot : replicas.all()) {
       slot.tick(retiring);
-      boolean fit = slot.test(Shard::healthy);
+      boolean fit = slot.checkHealth(gateway());
       allHealthy &= fit;
+      leaderless |= !slot.test(Shard::led);
       led += slot.test(Shard::leads) ? 1 : 0;
       if (fit && slot.spec().isOn(env.node())) {
         held.add(slot.spec());
@@ -231,6 +234,7 @@ public final class Worker {
       replicas.tidy();
     }
     healthy = allHealthy;
+    allLed = !leaderless;
     leading = led;
     sound = held;
     takingOrders = taking;
@@ -238,6 +242,11 @@ public final class Worker {
 
   boolean healthy() {
     return healthy;
+  }
+
+  /** Whether each of its replicas knows its leader. */
+  boolean allLed() {
+    return allLed;
   }
 
   int leading() {

@@ -86,6 +86,7 @@ public final class Api implements Router {
     add(GET, "v1/routes", CLIENT, in -> now(views.routes()));
 
     add(GET, "health", ANYONE, in -> now(health()));
+    add(GET, "health/steady", ANYONE, in -> now(steadiness()));
     add(GET, "", ANYONE, in -> now(new Answer(302, new byte[0], Map.of("location", "/console"))));
     add(GET, "console", ANYONE, Api::console);
     add(GET, "console/*", ANYONE, Api::console);
@@ -209,6 +210,12 @@ public final class Api implements Router {
     return views.healthy()
         ? Answer.json(Map.of("healthy", true))
         : Answer.problem(503, "This node is catching up, cut off or stopping");
+  }
+
+  private Answer steadiness() {
+    return views.steady()
+        ? Answer.json(Map.of("steady", true))
+        : Answer.problem(503, "This node is not healthy, or has a replica that hears no leader");
   }
 
   private static Action console(Incoming in) throws Rejection {

@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 public interface Views {
   boolean healthy();
 
+  boolean steady();
+
   CompletableFuture<Answer> openApi();
 
   CompletableFuture<Answer> node();

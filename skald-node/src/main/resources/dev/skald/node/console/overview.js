@@ -14,7 +14,7 @@ export function overviewPage({ cluster, history, stalled }) {
   const shards = shardsOf(cluster);
   const led = shards.filter((shard) => shard.leader).map((shard) => shard.leader.shard);
   const healthy = cluster.nodes.filter((node) => node.healthy).length;
-  const health = led.length < shards.length ? "bad" : healthy < cluster.nodes.length ? "warn" : "good";
+  const health = led.length < shards.length ? "bad" : cluster.nodes.some((node) => !node.steady) ? "warn" : "good";
   const now = history.samples.at(-1);
   const graph = (title, format, ...series) =>
     card(title, series.map(([, tone, name]) => legend(tone, name)), chart(title, history.samples, series, format));

@@ -27,7 +27,8 @@ function condition(node, shard) {
 
 function nodeState(node) {
   if (!node.reachable) return badge("bad", "unreachable");
-  return node.healthy ? badge("good", "healthy") : badge("warn", "not ready");
+  if (!node.healthy) return badge("warn", "not ready");
+  return node.steady ? badge("good", "healthy") : badge("warn", "unsteady");
 }
 
 export function nodesCard(cluster, history) {

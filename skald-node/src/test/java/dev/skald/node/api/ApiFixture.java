@@ -53,7 +53,7 @@ abstract class ApiFixture {
                 getClass().getClassLoader(),
                 new Class<?>[] {Views.class},
                 (proxy, method, args) ->
-                    method.getName().equals("healthy")
+                    method.getReturnType() == boolean.class
                         ? true
                         : CompletableFuture.completedFuture(Answer.json(method.getName())));
     Core fake =

@@ -92,6 +92,7 @@ class RoutesTest extends ApiFixture {
       assertThat(reply.headers()).containsEntry("www-authenticate", "Bearer");
     }
     assertThat(ask("GET /health", token, "").status()).isEqualTo(200);
+    assertThat(ask("GET /health/steady", token, "").status()).isEqualTo(200);
     assertThat(ask("GET /", token, "").headers()).containsEntry("location", "/console");
     assertThat(seen).isEmpty();
   }

@@ -74,9 +74,10 @@ public final class Node {
     return host != null && !paused && host.healthy();
   }
 
-  /** Whether it says that it is healthy, and has also heard of the very latest changes. */
+  /** Whether it says that it is steady, and has also heard of the very latest changes. */
   public boolean healthy() {
     return saysHealthy()
+        && host().steady()
         && host().atlas().topology().shardsOn(index).equals(cluster.topology().shardsOn(index));
   }
 

@@ -36,7 +36,7 @@ public final class Reader implements AutoCloseable {
   }
 
   public boolean healthy(int node) {
-    return send(node, Call.get("/health").timeout(1000)).status() == 200;
+    return send(node, Call.get("/health/steady").timeout(1000)).status() == 200;
   }
 
   /** One attempt at each path, many at a time, spread over the nodes at random. */

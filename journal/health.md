@@ -1,0 +1,32 @@
+# Two kinds of health
+
+## The problem
+
+`/health` needed each replica to know its leader. On separate machines, two nodes that were cut from each other both answered 503
+for all 12 s, while they served every request by way of the third. A load balancer would have sent everything to that third.
+A restarted node once went 200, 503, 200. `HealthTest` reproduced the first, and showed a cause for the second: any change of leader failed
+the health of the nodes that took part, for as long as no leader was known.
+
+One answer served three readers, who need different things.
+
+| reader | asks |
+| --- | --- |
+| A load balancer | Are requests served here? |
+| Whoever replaces disks | Does this node hold all that it has acknowledged? |
+| Whoever restarts nodes in turn | Could the others serve without the next one? |
+
+During the cut the answers are yes, yes and no.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Drop the leader from health | A node that is cut from everyone would stay healthy. |
+| Count a peer's refusal of a pre-vote as a sign of a leader | A peer also refuses while it catches up, when there may be none. |
+| Send replication around the cut too | It would hide the cut from `skald restart`, which would then stop the only node between the two. |
+| Try a request | Chosen. A replica that has known no leader for 300 ms sends its shard a listing of one row, as a client would. An answer counts for 2.5 s, and so does a known leader. |
+
+The old rule is `/health/steady`, on which `skald restart`, `upgrade` and `status` rely. The price is that a node which is cut from
+everyone says so 2.5 s later than it did. The simulation loses its next disk on the looser word, which tests the second question.
+
+A move still fails the health of its members for a moment, since the new group has not yet caught up.
