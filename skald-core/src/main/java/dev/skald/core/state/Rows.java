@@ -3,6 +3,8 @@ package dev.skald.core.state;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,7 +12,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,10 @@ public final class Rows {
   private final Output batchBuffer = new Output(1024);
   private final Output rowBuffer = new Output(256);
   private Map<Key, Slot> open = new LinkedHashMap<>();
-  private Map<Key, Slot> sealed = Map.of();
+
+  /** The batches that await their commit, the latest first. */
+  private final List<Map<Key, Slot>> sealed = new ArrayList<>();
+
   private long batch;
   private long weight;
   private @Nullable Predicate<Key> foreign;
@@ -81,7 +85,10 @@ public final class Rows {
 
   private @Nullable Slot uncommitted(Key key) {
     Slot slot = open.get(key);
-    return slot != null ? slot : sealed.get(key);
+    for (int i = 0; slot == null && i < sealed.size(); i++) {
+      slot = sealed.get(i).get(key);
+    }
+    return slot;
   }
 
   /** Makes it quicker to {@link #get} these rows of one table soon. */
@@ -135,11 +142,10 @@ public final class Rows {
   private List<Key> keys(Key from, Key to, int limit, Predicate<Key> hidden) {
     FirstKeys keys = new FirstKeys(from, to, limit);
     committed.collect(keys, hidden);
-    for (Slot slot :
-        Stream.concat(
-                sealed.values().stream().filter(older -> !open.containsKey(older.key)),
-                open.values().stream())
-            .toList()) {
+    Map<Key, Slot> latest = new HashMap<>();
+    sealed.reversed().forEach(latest::putAll);
+    latest.putAll(open);
+    for (Slot slot : latest.values()) {
       if (slot.row != null && keys.wants(slot.key.bytes(), 0, slot.key.bytes().length)) {
         keys.offer(slot.key);
       }
@@ -177,10 +183,7 @@ public final class Rows {
     }
   }
 
-  /**
-   * Closes the open batch, once the one before it has committed, and returns its log entry. {@code
-   * time} has certainly passed.
-   */
+  /** Closes the open batch, and returns its log entry. {@code time} has certainly passed. */
   public byte[] seal(long time) {
     Output out = batchBuffer.clear();
     for (Slot slot : open.values()) {
@@ -192,14 +195,14 @@ public final class Rows {
         out.u8(BatchFormat.DELETE).bytes(slot.key.bytes());
       }
     }
-    sealed = open;
+    sealed.addFirst(open);
     open = LinkedHashMap.newLinkedHashMap(2 * open.size());
     weight = 0;
     return BatchFormat.pack(new BatchFormat.Header(batch++, time), out, rowBuffer);
   }
 
-  /** The sealed batch is now in the committed state. */
+  /** The oldest sealed batch is now in the committed state. */
   public void committed() {
-    sealed = Map.of();
+    sealed.removeLast();
   }
 }
