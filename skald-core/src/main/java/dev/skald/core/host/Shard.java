@@ -248,7 +248,8 @@ final class Shard implements Replica.Owner {
     if (tenure != null && tenure.proposing() && payload.length > 0) {
       counters.add(Counters.Count.BATCHES, 1);
       counters.add(Counters.Count.BATCH_BYTES, payload.length);
-      env.observer().committed(spec.id(), payload.length, tenure.committed());
+      env.observer().committed(spec.id(), payload.length, tenure.nanosSinceProposal());
+      tenure.committed();
     }
   }
 

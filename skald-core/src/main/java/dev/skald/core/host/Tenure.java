@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One term in which a replica leads. It proposes its {@link Leader}'s batches, and
+ * One term in which a replica leads. It proposes its {@link Leader}'s batches one at a time, and
  * makes way between two of them for a split, a move or a hand-over.
  */
 final class Tenure {
@@ -28,16 +28,18 @@ final class Tenure {
 
   private final int node;
   private final int term;
+  private final Loop loop;
   private final Replica replica;
   private final Store store;
   private final CommittedState state;
   private final Checkpointer checkpointer;
   private final Supplier<Office> offices;
-  private final Pipeline pipeline;
 
   /** Null once the tenure is over, and while an entry of the last office is still to commit. */
   private @Nullable Office office;
 
+  private boolean proposing;
+  private long proposedAt;
   private int successor = Replica.NOBODY;
 
   Tenure(
@@ -51,12 +53,12 @@ final class Tenure {
       Supplier<Office> offices) {
     this.node = node;
     this.term = term;
+    this.loop = loop;
     this.replica = replica;
     this.store = store;
     this.state = state;
     this.checkpointer = checkpointer;
     this.offices = offices;
-    pipeline = new Pipeline(loop);
   }
 
   int term() {
@@ -92,10 +94,7 @@ final class Tenure {
             && !checkpointer.backlogged()
             && leader.runTurns();
     // A handler may have caught the exception of a damaged read, so its batch must not go out.
-    if (store.damaged()) {
-      return more;
-    }
-    if (proposing() && !(unchanging(current) && leader.wantsCommit() && pipeline.hasRoom())) {
+    if (proposing || store.damaged()) {
       return more;
     }
     if (leader.wantsCommit()) {
@@ -117,7 +116,8 @@ final class Tenure {
   }
 
   private void propose(byte[] entry) {
-    pipeline.proposed();
+    proposing = true;
+    proposedAt = loop.nanos();
     if (!replica.propose(term, entry)) {
       end(Replica.NOBODY);
       replica.stepDown();
@@ -126,24 +126,27 @@ final class Tenure {
 
   /** Whether an entry of its own is still to be applied. */
   boolean proposing() {
-    return !pipeline.isEmpty();
+    return proposing;
   }
 
-  /** The oldest entry that it proposed has been applied. Returns the nanoseconds that it took. */
-  long committed() {
-    long nanos = pipeline.committed();
+  long nanosSinceProposal() {
+    return loop.nanos() - proposedAt;
+  }
+
+  /** The entry that it proposed has been applied. */
+  void committed() {
+    proposing = false;
     if (office != null) {
       office.leader().committed();
-    } else if (!proposing()) {
+    } else {
       openOffice();
     }
-    return nanos;
   }
 
-  /** Drops the open batch and starts over, once the entries on their way have committed. */
+  /** Drops the open batch and starts over, once any entry on its way has committed. */
   void startOver() {
     closeOffice(node);
-    if (!proposing()) {
+    if (!proposing) {
       openOffice();
     }
   }
@@ -174,7 +177,7 @@ final class Tenure {
   /** Drops all that has not committed, and sends callers to {@code nextLeader}. */
   void end(int nextLeader) {
     closeOffice(nextLeader);
-    pipeline.clear();
+    proposing = false;
   }
 
   private void closeOffice(int nextLeader) {

@@ -14,15 +14,13 @@ import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Request;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.wire.Input;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a shard's turns ahead of the commit, in batches. Nothing that a batch does is seen
+ * Runs a shard's turns ahead of the commit, one batch at a time. Nothing that a batch does is seen
  * outside until it has committed, and all that has not is dropped along with this object.
  */
 public final class Leader {
@@ -56,11 +54,8 @@ public final class Leader {
   private final RequestQueue starts;
   private final RequestQueue others;
 
-
-  // The outputs of each sealed batch, oldest first.
-  private final Queue<List<Runnable>> awaitingCommit = new ArrayDeque<>();
-  private final Queue<List<Runnable>> released = new ArrayDeque<>();
-
+  private List<Runnable> awaitingCommit = List.of();
+  private List<Runnable> released = List.of();
   private boolean ticked;
   private int leaderChanges;
   private long leaderChangedAt;
@@ -120,11 +115,11 @@ public final class Leader {
     outbox.redirected(shard, node);
   }
 
-  /** Lets out what the committed batches had held back. */
+  /** Lets out what the last committed batch had held back. */
   public void release() {
-    while (!released.isEmpty()) {
-      released.remove().forEach(Runnable::run);
-    }
+    List<Runnable> outputs = released;
+    released = List.of();
+    outputs.forEach(Runnable::run);
   }
 
   /**
@@ -169,17 +164,16 @@ public final class Leader {
     return context.pressing() || (ticked && !context.batchIsEmpty());
   }
 
-  /** Closes the open batch. */
+  /** Closes the open batch. The one before it must have committed and been released. */
   public byte[] seal() {
     ticked = false;
-    awaitingCommit.add(context.takeOutputs());
+    awaitingCommit = context.takeOutputs();
     return context.rows.seal(context.passed());
   }
 
-  /** The oldest sealed batch has committed. */
   public void committed() {
     context.rows.committed();
-    released.add(awaitingCommit.remove());
+    released = awaitingCommit;
   }
 
   public void tick() {

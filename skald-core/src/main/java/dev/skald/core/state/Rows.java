@@ -3,8 +3,6 @@ package dev.skald.core.state;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +10,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +44,7 @@ public final class Rows {
   private final Output batchBuffer = new Output(1024);
   private final Output rowBuffer = new Output(256);
   private Map<Key, Slot> open = new LinkedHashMap<>();
-
-  /** The batches that await their commit, the latest first. */
-  private final List<Map<Key, Slot>> sealed = new ArrayList<>();
-
+  private Map<Key, Slot> sealed = Map.of();
   private long batch;
   private long weight;
   private @Nullable Predicate<Key> foreign;
@@ -85,10 +81,7 @@ public final class Rows {
 
   private @Nullable Slot uncommitted(Key key) {
     Slot slot = open.get(key);
-    for (int i = 0; slot == null && i < sealed.size(); i++) {
-      slot = sealed.get(i).get(key);
-    }
-    return slot;
+    return slot != null ? slot : sealed.get(key);
   }
 
   /** Makes it quicker to {@link #get} these rows of one table soon. */
@@ -142,10 +135,11 @@ public final class Rows {
   private List<Key> keys(Key from, Key to, int limit, Predicate<Key> hidden) {
     FirstKeys keys = new FirstKeys(from, to, limit);
     committed.collect(keys, hidden);
-    Map<Key, Slot> latest = new HashMap<>();
-    sealed.reversed().forEach(latest::putAll);
-    latest.putAll(open);
-    for (Slot slot : latest.values()) {
+    for (Slot slot :
+        Stream.concat(
+                sealed.values().stream().filter(older -> !open.containsKey(older.key)),
+                open.values().stream())
+            .toList()) {
       if (slot.row != null && keys.wants(slot.key.bytes(), 0, slot.key.bytes().length)) {
         keys.offer(slot.key);
       }
@@ -183,7 +177,10 @@ public final class Rows {
     }
   }
 
-  /** Closes the open batch, and returns its log entry. {@code time} has certainly passed. */
+  /**
+   * Closes the open batch, once the one before it has committed, and returns its log entry. {@code
+   * time} has certainly passed.
+   */
   public byte[] seal(long time) {
     Output out = batchBuffer.clear();
     for (Slot slot : open.values()) {
@@ -195,14 +192,14 @@ public final class Rows {
         out.u8(BatchFormat.DELETE).bytes(slot.key.bytes());
       }
     }
-    sealed.addFirst(open);
+    sealed = open;
     open = LinkedHashMap.newLinkedHashMap(2 * open.size());
     weight = 0;
     return BatchFormat.pack(new BatchFormat.Header(batch++, time), out, rowBuffer);
   }
 
-  /** The oldest sealed batch is now in the committed state. */
+  /** The sealed batch is now in the committed state. */
   public void committed() {
-    sealed.removeLast();
+    sealed = Map.of();
   }
 }
