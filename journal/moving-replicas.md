@@ -107,7 +107,10 @@ Each move adds 10,000 to the shard's term, so a shard can move about 200,000 tim
 not hold 10,000 elections without committing an entry, which at its back-off would take about nine hours.
 
 Two faults can still stall a move: a member that restarts or misses the last batch is no founder, and waits if another is
-dead. That is the guard's usual price.
+dead. That is the guard's usual price. `MovingTest.anOperatorsWordEndsAMoveThatWaitsForALostNode` loses each of the four nodes for
+good while others restart, at 120 moments, and requires that one `assume-lost` is enough. At first it was not: a restarted newcomer has no
+replica until it is invited again, so it missed the word, and then waited for the lost node in the next group. The word now also covers replicas
+opened in the next minute, unless that node speaks.
 
 The argument assumes that a node with a lost disk relearns the map before the next disk is lost, as it must its log. A
 gap remains in theory: if A forgets a vote in the old group's last moments, C may hold an empty entry in a term that the new

@@ -14,6 +14,7 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.storage.SimStorage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -158,15 +159,7 @@ class MovingTest {
           stage -> {
             stage.append("t", 1, 3);
             Node node = stage.cluster.node(victim);
-            stage.network.watch(
-                frame -> {
-                  if (carriesBatch(frame) && frame.to() == 1) {
-                    stage.network.watch(later -> {});
-                    stage.time.afterMicros(delayMicros, node::losePower);
-                  }
-                });
-            order(stage, place);
-            stage.await(() -> !node.up());
+            strikeDuringMove(stage, place, delayMicros, node::losePower);
             long died = stage.time.micros();
 
             Request call = stage.client.call("tape", "t", new Tape.Append(4, false, Flaw.NONE, ""));
@@ -179,6 +172,77 @@ class MovingTest {
             stage.finish();
           });
     }
+  }
+
+  /** One of the four dies for good, and one or all of the others restart, at each moment. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void anOperatorsWordEndsAMoveThatWaitsForALostNode(int victim) {
+    List<Integer> stalledGenerations = new ArrayList<>();
+    for (int moment = 0; moment < 120; moment++) {
+      List<Integer> place = moment % 2 == 0 ? List.of(0, 1, 3) : List.of(3, 1, 2);
+      int restarts = (victim + moment / 2 % 4) % 4;
+      long delayMicros = moment / 8 * 1500L;
+      Stage.play(
+          LAYOUT,
+          moment,
+          stage -> {
+            stage.append("t", 1, 3);
+            Node lost = stage.cluster.node(victim);
+            List<Node> restarting =
+                restarts == victim ? stage.others(lost) : List.of(stage.cluster.node(restarts));
+            strikeDuringMove(
+                stage,
+                place,
+                delayMicros,
+                () -> {
+                  lost.losePower();
+                  restarting.forEach(Node::losePower);
+                });
+            restarting.forEach(Node::start);
+            Node gateway = stage.cluster.node(4);
+            Request call = stage.client.call("tape", "t", new Tape.Append(4, false, Flaw.NONE, ""));
+            stage.time.runFor(3000);
+            if (stage.cluster.ask(gateway, call).status() != 200) {
+              stalledGenerations.add(shard(stage).generation());
+            }
+
+            stage.others(lost).forEach(node -> node.host().assumeLost(victim));
+
+            stage.time.runFor(3000);
+            assertThat(stage.cluster.ask(gateway, call).status())
+                .as(stage.cluster.describe())
+                .isEqualTo(200);
+            assertThat(stage.marks("t")).isEqualTo(Stage.upTo(4));
+            lost.start(); // The operator was wrong, which must do no harm.
+            stage.append("t", 5, 5);
+            stage.finish();
+            assertThat(stage.marks("t")).isEqualTo(Stage.upTo(5));
+          });
+    }
+    assertThat(stalledGenerations).as("the groups that waited").contains(1);
+  }
+
+  /**
+   * Orders a move, and returns once {@code fault} has struck, so long after its last batch left.
+   */
+  private static void strikeDuringMove(
+      Stage stage, List<Integer> place, long delayMicros, Runnable fault) {
+    AtomicBoolean struck = new AtomicBoolean();
+    stage.network.watch(
+        frame -> {
+          if (carriesBatch(frame) && frame.to() == 1) {
+            stage.network.watch(later -> {});
+            stage.time.afterMicros(
+                delayMicros,
+                () -> {
+                  fault.run();
+                  struck.set(true);
+                });
+          }
+        });
+    order(stage, place);
+    stage.await(struck::get);
   }
 
   @Test

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 final class Replicas {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
+  /** How long an operator's word also covers replicas yet to be opened, as in a stalled move. */
+  private static final long WORD_MILLIS = 60_000;
+
   private final Environment env;
   private final Loop loop;
   private final Storage storage;
@@ -30,6 +33,7 @@ final class Replicas {
   private final Newborns newborns;
   private final Map<Integer, ShardSlot> byId = new TreeMap<>();
   private final Set<Integer> dropping = new HashSet<>();
+  private final Map<Integer, Long> assumedLostAt = new TreeMap<>();
   private List<ShardSlot> all = List.of();
 
   /** The shards that were on the disk at the start, and have been neither opened nor dropped. */
@@ -144,7 +148,21 @@ final class Replicas {
     ShardSlot slot = new ShardSlot(env, spec, loop, storage, nursery);
     byId.put(spec.id(), slot);
     all = List.copyOf(byId.values());
+    assumedLostAt.values().removeIf(at -> loop.millis() - at > WORD_MILLIS);
+    assumedLostAt.keySet().forEach(slot::assumeLost);
     slot.open(newborns.opening(spec.id()));
+  }
+
+  void assumeLost(int node) {
+    assumedLostAt.put(node, loop.millis());
+    all.forEach(slot -> slot.assumeLost(node));
+  }
+
+  /** A node that speaks was not lost after all. */
+  void heard(int node) {
+    if (!assumedLostAt.isEmpty()) {
+      assumedLostAt.remove(node);
+    }
   }
 
   Newborns newborns() {

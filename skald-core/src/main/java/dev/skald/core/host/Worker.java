@@ -81,6 +81,7 @@ public final class Worker {
 
   /** Takes a frame. It runs none of the application's code. */
   public void receive(int node, byte[] frame) {
+    replicas.heard(node);
     try {
       Input in = new Input(frame);
       Frames.Kind kind = Frames.kind(in);
@@ -291,7 +292,7 @@ public final class Worker {
   }
 
   void assumeLost(int node) {
-    replicas.all().forEach(slot -> slot.assumeLost(node));
+    replicas.assumeLost(node);
   }
 
   void retire() {
