@@ -17,6 +17,9 @@ public interface Disk {
     /** Makes earlier writes durable. After a failure they may be lost, whatever later calls say. */
     void sync() throws IOException;
 
+    /** Whether reads may show what a failed sync has dropped, even to a later process. */
+    boolean cached();
+
     /** Writes zeros up to {@code size}, so that later syncs have no metadata to save. */
     void fill(long size) throws IOException;
 

@@ -2,6 +2,7 @@ package dev.skald.core.log;
 
 import dev.skald.core.port.DamagedException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -127,15 +128,30 @@ final class Recovery {
   private void replay(Catalog catalog) throws IOException {
     used.forEach(each -> catalog.restore(each.segment(), each.opening()));
     Segment newest = used.getLast().segment();
-    // The last process may have died between a write and its sync.
-    newest.file.sync();
     SegmentScanner scanner = new SegmentScanner(newest, disk.blockSize());
+    int lastStart = 0;
+    int lastEnd = scanner.offset();
     for (List<Write> frame = scanner.next(); frame != null; frame = scanner.next()) {
-      catalog.apply(newest, frame, scanner.offset());
+      lastStart = lastEnd;
+      lastEnd = scanner.offset();
+      catalog.apply(newest, frame, lastEnd);
     }
     if (scanner.findsLaterFrame()) {
       found(newest.name(), scanner.offset());
     }
+    makeDurable(newest.file, lastStart, lastEnd);
+  }
+
+  /**
+   * The last process may have died before it synced its last frame, or after that sync failed. A
+   * cache then counts the frame as clean, and only writing it again gets it to the disk.
+   */
+  private void makeDurable(Disk.File file, int from, int to) throws IOException {
+    if (file.cached()) {
+      ByteBuffer frame = disk.allocate(to - from).put(file.read(from, to - from));
+      file.write(from, frame.flip());
+    }
+    file.sync();
   }
 
   /** Takes out the files that are not kept, in an order that a crash can't turn into a gap. */

@@ -58,11 +58,10 @@ final class Checkpointer {
         journalFiles.add(file.toString());
       }
       if (!journalFiles.isEmpty()) {
-        database.rocks.ingestExternalFile(database.journal, journalFiles, settings.ingestion);
+        Ingestion.run(database, database.journal, journalFiles, settings);
       }
       // The position is in this file, so taking it in is the commit.
-      database.rocks.ingestExternalFile(
-          database.rows, List.of(files.rowFile().toString()), settings.ingestion);
+      Ingestion.run(database, database.rows, List.of(files.rowFile().toString()), settings);
     }
     settings.pace.report(database.sortedRuns(), System.nanoTime());
   }

@@ -48,7 +48,9 @@ final class FileDisk implements Disk {
   public File open(String name) throws IOException {
     Path path = folder.resolve(name);
     FileChannel direct = openDirect(path);
-    return new OpenFile(direct != null ? direct : FileChannel.open(path, CREATE, READ, WRITE));
+    return direct != null
+        ? new OpenFile(direct, false)
+        : new OpenFile(FileChannel.open(path, CREATE, READ, WRITE), true);
   }
 
   @Override
@@ -94,9 +96,16 @@ final class FileDisk implements Disk {
 
   private final class OpenFile implements File {
     private final FileChannel channel;
+    private final boolean cached;
 
-    OpenFile(FileChannel channel) {
+    OpenFile(FileChannel channel, boolean cached) {
       this.channel = channel;
+      this.cached = cached;
+    }
+
+    @Override
+    public boolean cached() {
+      return cached;
     }
 
     @Override

@@ -219,6 +219,7 @@ final class LiveDatabase {
           damaged = false;
         }
         empty = false;
+        Ingestion.withdrawIfFailed(folder.path, settings);
         openBestWay();
       }
     } finally {

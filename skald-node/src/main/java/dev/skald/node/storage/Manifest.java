@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -27,17 +30,34 @@ final class Manifest {
 
   /** Allows the unfinished end that a crash can leave. */
   static void requireReadable(Path folder) throws RocksDBException {
-    endsCleanly(folder);
+    walk(read(folder), new ArrayList<>());
   }
 
   static void requireComplete(Path folder) throws RocksDBException {
-    if (!endsCleanly(folder)) {
+    if (!walk(read(folder), new ArrayList<>())) {
       throw failure(Status.Code.Corruption, "the manifest is missing or cut short");
     }
   }
 
-  private static boolean endsCleanly(Path folder) throws RocksDBException {
-    byte[] bytes = read(folder);
+  /** The manifest in use, or null if there is none. */
+  static @Nullable Path in(Path folder) throws IOException {
+    try {
+      String name = Files.readString(folder.resolve("CURRENT"), ISO_8859_1).strip();
+      boolean exists = name.matches("MANIFEST-[0-9]{1,20}") && Files.exists(folder.resolve(name));
+      return exists ? folder.resolve(name) : null;
+    } catch (NoSuchFileException e) {
+      return null;
+    }
+  }
+
+  static List<Integer> recordEnds(byte[] manifest) throws RocksDBException {
+    List<Integer> ends = new ArrayList<>();
+    walk(manifest, ends);
+    return ends;
+  }
+
+  /** Adds where each record ends, and says whether the last one does. */
+  private static boolean walk(byte[] bytes, List<Integer> ends) throws RocksDBException {
     boolean clean = true;
     int type = UNWRITTEN;
     for (int block = 0; block < bytes.length; block += BLOCK) {
@@ -50,6 +70,9 @@ final class Manifest {
         }
         clean &= type != UNWRITTEN;
         at += HEADER + (bytes[at + 4] & 0xFF) + ((bytes[at + 5] & 0xFF) << 8);
+        if (type == WHOLE || type == LAST_FRAGMENT) {
+          ends.add(at);
+        }
       }
       // Only a block that others follow ends in padding.
       clean &= at == end || (at < end && end < bytes.length);
@@ -60,12 +83,8 @@ final class Manifest {
   /** Gives nothing if there is no manifest, which RocksDB reports in its own words. */
   private static byte[] read(Path folder) throws RocksDBException {
     try {
-      String name = Files.readString(folder.resolve("CURRENT"), ISO_8859_1).strip();
-      return name.matches("MANIFEST-[0-9]{1,20}")
-          ? Files.readAllBytes(folder.resolve(name))
-          : new byte[0];
-    } catch (NoSuchFileException e) {
-      return new byte[0];
+      Path manifest = in(folder);
+      return manifest == null ? new byte[0] : Files.readAllBytes(manifest);
     } catch (IOException e) {
       throw failure(Status.Code.IOError, e.toString());
     }

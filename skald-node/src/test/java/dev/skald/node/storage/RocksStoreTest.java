@@ -65,6 +65,50 @@ class RocksStoreTest extends StoreContract {
   }
 
   @Test
+  void aCheckpointWhoseManifestCouldNotBeSyncedIsWithdrawnAtTheNextStart() throws IOException {
+    Position before = leaveAFailedIngestion();
+    onlyCopy = true;
+
+    restart();
+
+    assertThat(store.position()).isEqualTo(before);
+    assertThat(store.get(key(4, 7))).isEqualTo(value(7, 100));
+    assertThat(store.get(key(5, 1))).isNull();
+    save(store, new Rows().put(key(5, 1), value(2, 8)), 0);
+    restart();
+    assertThat(store.get(key(5, 1))).isEqualTo(value(2, 8));
+    assertThat(Folders.names(data.resolve("stores/0"))).noneMatch(n -> n.startsWith("INGESTING"));
+  }
+
+  @Test
+  void aFailedCheckpointDoesNotExcuseAnotherMissingTable() throws IOException {
+    leaveAFailedIngestion();
+    Files.delete(tables().getFirst());
+    Path manifest = Manifest.in(data.resolve("stores/0"));
+    byte[] before = Files.readAllBytes(manifest);
+    onlyCopy = true;
+
+    assertThatThrownBy(this::restart).hasMessageContaining("no peer to repair it");
+
+    assertThat(manifest).hasBinaryContent(before);
+  }
+
+  /** Leaves the mark, and a record whose table is deleted. Gives the position before them. */
+  private Position leaveAFailedIngestion() throws IOException {
+    fill();
+    Position before = store.position();
+    Path folder = data.resolve("stores/0");
+    Ingestion.mark(folder);
+    List<String> marks =
+        Folders.names(folder).stream().filter(n -> n.startsWith("INGESTING")).toList();
+    save(store, new Rows().put(key(5, 1), value(1, 8)), 0);
+    stop();
+    Files.createFile(folder.resolve(marks.getFirst()));
+    Files.delete(tables().getLast());
+    return before;
+  }
+
+  @Test
   void aManifestThatWouldHangRocksDbIsDamage() throws IOException {
     fill();
     stop();

@@ -21,6 +21,9 @@ final class MemoryDisk implements Disk {
   private final Map<String, MemoryFile> files = new TreeMap<>();
   boolean full;
 
+  /** Whether what a failed sync drops can still be read until the power fails, as from a cache. */
+  boolean cached;
+
   /** Runs before each change to the disk, so that a test can strike between any two. */
   Runnable beforeChange = () -> {};
 
@@ -80,6 +83,7 @@ final class MemoryDisk implements Disk {
         }
       }
       file.unsynced.clear();
+      file.revert(file.onlyCached);
     }
   }
 
@@ -125,6 +129,7 @@ final class MemoryDisk implements Disk {
 
   private final class MemoryFile implements File {
     final List<Overwritten> unsynced = new ArrayList<>();
+    final List<Overwritten> onlyCached = new ArrayList<>();
     byte[] bytes = Bytes.EMPTY;
     int size;
     int written;
@@ -152,13 +157,28 @@ final class MemoryDisk implements Disk {
       beforeChange.run();
       if (full && !unsynced.isEmpty()) {
         // As on Linux, a failed sync forgets the data, and the next one reports success.
-        for (Overwritten write : unsynced.reversed()) {
-          System.arraycopy(write.before(), 0, bytes, write.offset(), write.before().length);
+        if (cached) {
+          onlyCached.addAll(unsynced);
+          unsynced.clear();
+        } else {
+          revert(unsynced);
         }
-        unsynced.clear();
         throw new IOException("No space left on device");
       }
+      unsynced.forEach(write -> onlyCached.removeIf(lost -> lost.offset() == write.offset()));
       unsynced.clear();
+    }
+
+    @Override
+    public boolean cached() {
+      return cached;
+    }
+
+    void revert(List<Overwritten> writes) {
+      for (Overwritten write : writes.reversed()) {
+        System.arraycopy(write.before(), 0, bytes, write.offset(), write.before().length);
+      }
+      writes.clear();
     }
 
     @Override

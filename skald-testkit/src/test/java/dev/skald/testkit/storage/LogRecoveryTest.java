@@ -87,6 +87,7 @@ class LogRecoveryTest {
       this.damage = damage;
       disk = new SimStorage(time, new SplittableRandom(seed), 4096);
       disk.format(SHARDS);
+      disk.logDisk().cached = seed % 2 != 0;
       Storage storage = disk.start(true);
       for (int shard : SHARDS) {
         Model model = new Model();

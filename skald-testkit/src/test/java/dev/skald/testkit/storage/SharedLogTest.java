@@ -101,6 +101,26 @@ class SharedLogTest {
   }
 
   @Test
+  void whatARestartReadsFromTheCacheAfterAFailedSyncIsMadeDurable() {
+    disk.logDisk().cached = true;
+    append(busy, 1);
+    busy.append(new Log.Entry(3, 1, 1, new byte[10]), 0);
+    int[] changes = {0};
+    disk.logDisk().beforeChange = () -> disk.setFull(++changes[0] > 1); // The write, then its sync.
+    time.settle();
+    assertThat(busy.trouble()).contains("No space left");
+    disk.logDisk().beforeChange = () -> {};
+    disk.setFull(false);
+
+    start(true);
+    assertThat(busy.lastIndex()).isEqualTo(3);
+    disk.powerLoss();
+    start(true);
+
+    assertThat(busy.lastIndex()).isEqualTo(3);
+  }
+
+  @Test
   void damageStopsTheOnlyCopyAndShortensAnyOther() throws IOException {
     append(busy, 40);
     disk.crash();

@@ -1,0 +1,118 @@
+package dev.skald.node.storage;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adds tables to a database so that a failure can't damage it. If the manifest's sync fails,
+ * RocksDB deletes the tables, though the record that names them may stay. So an empty file marks
+ * where the manifest ended, until the ingestion has succeeded.
+ */
+final class Ingestion {
+  private static final Logger LOG = LoggerFactory.getLogger(Ingestion.class);
+
+  /** The manifest's name and length follow. */
+  private static final String MARK = "INGESTING-";
+
+  private Ingestion() {}
+
+  static void run(
+      Database database, ColumnFamilyHandle family, List<String> tables, RocksSettings settings)
+      throws IOException, RocksDBException {
+    Path folder = Path.of(database.rocks.getName());
+    mark(folder); // RocksDB syncs the folder before it names the tables.
+    database.rocks.ingestExternalFile(family, tables, settings.ingestion);
+    for (String mark : marks(folder, "")) {
+      Files.delete(folder.resolve(mark));
+    }
+  }
+
+  static void mark(Path folder) throws IOException {
+    Path manifest = Manifest.in(folder);
+    if (manifest != null) {
+      String name = MARK + manifest.getFileName() + "-" + Files.size(manifest);
+      Files.write(folder.resolve(name), new byte[0]);
+    }
+  }
+
+  /**
+   * If a closed database lacks a table only because an ingestion failed, cuts that from its
+   * manifest. Nothing was trimmed from the log for it. Any other database is left as it is.
+   */
+  static void withdrawIfFailed(Path folder, RocksSettings settings)
+      throws IOException, RocksDBException {
+    Path manifest = Manifest.in(folder);
+    if (manifest == null) {
+      return;
+    }
+    String prefix = manifest.getFileName() + "-";
+    long marked =
+        marks(folder, prefix).stream()
+            .mapToLong(name -> Long.parseLong(name.substring(name.lastIndexOf('-') + 1)))
+            .min()
+            .orElse(-1);
+    if (marked < 0 || !lacksAFile(folder, settings)) {
+      return;
+    }
+    byte[] whole = Files.readAllBytes(manifest);
+    boolean cured = false;
+    try {
+      cured = cutUntilItOpens(manifest, Manifest.recordEnds(whole), marked, settings);
+    } finally {
+      if (!cured) {
+        int kept = (int) Files.size(manifest);
+        Files.write(manifest, Arrays.copyOfRange(whole, kept, whole.length), APPEND, SYNC);
+      }
+    }
+  }
+
+  /** A compaction may have succeeded since the mark, so it cuts no more than it must. */
+  private static boolean cutUntilItOpens(
+      Path manifest, List<Integer> recordEnds, long marked, RocksSettings settings)
+      throws IOException, RocksDBException {
+    Path folder = manifest.resolveSibling(".");
+    for (int end : recordEnds.reversed()) {
+      if (end >= marked) {
+        try (FileChannel channel = FileChannel.open(manifest, WRITE)) {
+          channel.truncate(end);
+        }
+        if (!lacksAFile(folder, settings)) {
+          LOG.warn("{} named the table of a failed checkpoint, which is withdrawn", manifest);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean lacksAFile(Path folder, RocksSettings settings) throws RocksDBException {
+    try {
+      new Database(folder, settings, Database.Mode.READ).close();
+      return false;
+    } catch (RocksDBException e) {
+      if (Database.isMissingFile(e)) {
+        return true;
+      }
+      throw e;
+    }
+  }
+
+  private static List<String> marks(Path folder, String prefix) throws IOException {
+    return Folders.names(folder).stream()
+        .filter(name -> name.matches(MARK + "MANIFEST-[0-9]+-[0-9]{1,18}"))
+        .filter(name -> name.startsWith(MARK + prefix))
+        .toList();
+  }
+}
