@@ -37,7 +37,7 @@ two shapes: a failure that nobody hears of, or a failure taken for something wor
 | A store that opens is as new as we left it | Recovery accepts a manifest that is cut short; a missing folder is made afresh | **Not for an only copy.** With peers, an old store is an old disk. Alone, the node dropped the log that no longer joined on, and served the old rows. It now refuses, as it does when the log is old or gone (`RestartTest.theOnlyCopy…`, `NodeStorageTest`) |
 | Damage is found in time | Checksums are checked on reading only | **Not in cold rows.** `Scrubber` now reads every table (`RocksStoreTest.scrubbing…`) |
 | Ingestion is atomic, and durable when it returns | `Prepare`, `CommitFileIngestionHandles` | Yes: it syncs the file, the folder and the manifest |
-| A failed ingestion can be tried again | `ExternalSstFileIngestionJob::Cleanup`, `VersionSet::Close` | We expected not: if the manifest's sync fails, it deletes the table that the record names. Failing that sync with EIO and with ENOSPC lost nothing, because closing writes a new manifest. A crash before that close would leave a damaged store |
+| A failed ingestion can be tried again | `ExternalSstFileIngestionJob::Cleanup`, `VersionSet::Close` | We expected not: if the manifest's sync fails, it deletes the table that the record names. Failing that sync with EIO and with ENOSPC lost nothing, because closing writes a new manifest. A crash before that close left a damaged store. A mark now says where the manifest ended, and the next opening cuts the failed record (`RocksStoreTest.aCheckpointWhoseManifest…`). RocksDB's own best-efforts recovery would also hide a table that was really lost, and roll the journal back alone |
 | A checkpoint is a whole, synced database, whose tables never change | `CreateCheckpointImpl`; `write_global_seqno` is off | Yes, so the halves of a split can share hard links |
 | `deleteFilesInRanges` deletes only files that lie wholly inside | `DBImpl::DeleteFilesInRanges` | Yes. It skips level 0, which a journal file reaches only if six earlier ones overlap it. That would cost space, and is not mended |
 | `CompactionOptions` chooses the compression | `DBImpl::CompactFiles` | Deprecated, with a warning at each use. Removed: the family's setting applies |
@@ -66,7 +66,7 @@ deletes old ones. No mismatch.
 | We assume | Found |
 |---|---|
 | A rename is durable once the folder is synced | We synced only the new name's folder. Now both. Also each new folder's parent, the set-up's secrets and certificates, and `log/` and `stores/` at each start, in case the last process died before its sync |
-| A failed sync may drop the data | The log, the map and checkpoints all write again first. One gap is left: without direct I/O, a restart straight after a failed sync reads the frame from the cache, and takes it as synced |
+| A failed sync may drop the data | The log, the map and checkpoints all write again first. Without direct I/O, a restart after a failed sync read the frame from the cache, and took it as synced. Recovery now writes its last frame again there (`SharedLogTest.whatARestartReads…`). Earlier frames need nothing, as each was durable before the next was written |
 | A torn write harms only its own frame | Yes: frames start on 4 KiB blocks, one at a time |
 | A recycled segment's old frames can't pass for new | Yes: the new salt is synced before the rename |
 | Zeroing first is only for speed | Yes: `fdatasync` also saves a file's new length |
@@ -86,10 +86,8 @@ Each of these had a note or a warning, or nothing, where it needed another defau
 | The client sent its token over plain HTTP to any host | Off loopback, that must be asked for |
 | `retention = "6M"` was six minutes | Refused |
 | `data = …` at the end of the file landed in `[app]`, and was ignored | Refused |
-
-Two were left. An undo that arrives after its object's deletion runs on the initial state: sagas are not isolated, and
-refusing the deletion until the step's key is released would fail at random just after a saga has ended. A secret that
-someone has made readable to all gets a warning, because some container platforms mount secrets that way.
+| An undo that came after its object's deletion ran on the initial state | [The deletion waits](deleting.md) |
+| A secret that all could read got a warning, because some container platforms mount secrets that way. An HTTPS key of its own, the authority's key and `cluster.json` got none | Refused, unless a folder above keeps others out. Those platforms have a setting for the mode |
 
 We also saved `node.toml`, token files, a certificate and `cluster.json` in 79 ways that editors and people do. None was
 misread. Each of the 13 that were refused was empty or not valid, and got a message that gave the line, the key or the cause.

@@ -79,7 +79,7 @@ record ClusterFile(
     }
     ClusterFile file;
     try {
-      byte[] json = TextFiles.read(in(dir)).getBytes(UTF_8);
+      byte[] json = TextFiles.readSecret(in(dir)).getBytes(UTF_8);
       if (Json.tree(json).path("version").asInt(0) != VERSION) {
         throw new BadJsonException("this release reads only \"version\": " + VERSION);
       }

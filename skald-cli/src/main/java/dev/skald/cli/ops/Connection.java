@@ -81,7 +81,7 @@ final class Connection {
   private static JsonNode describedIn(Path dir) {
     Path file = dir.resolve("cluster.json");
     try {
-      return Json.tree(TextFiles.read(file).getBytes(UTF_8));
+      return Json.tree(TextFiles.readSecret(file).getBytes(UTF_8));
     } catch (BadJsonException e) {
       // The parser's message could quote a token.
       throw new IllegalArgumentException(file + " is not valid JSON", e);
@@ -89,7 +89,7 @@ final class Connection {
   }
 
   private static String firstToken(Path file) {
-    return TextFiles.read(file)
+    return TextFiles.readSecret(file)
         .lines()
         .filter(line -> !line.isBlank() && !line.strip().startsWith("#"))
         .findFirst()

@@ -7,16 +7,11 @@ import dev.skald.node.storage.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
 import java.security.SecureRandom;
 import java.util.HexFormat;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Makes secrets, and keeps their files private. */
 public final class Secrets {
-  private static final Logger LOG = LoggerFactory.getLogger(Secrets.class);
-
   private Secrets() {}
 
   public static String randomHex(int bytes) {
@@ -30,15 +25,5 @@ public final class Secrets {
     Path fresh = Files.createTempFile(file.toAbsolutePath().getParent(), "new", null);
     Files.writeString(fresh, text, WRITE, SYNC);
     Folders.move(fresh, file);
-  }
-
-  static void warnIfPublic(Path file) {
-    try {
-      if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
-        LOG.warn("Every user of this machine can read the secret {}; chmod 600 it", file);
-      }
-    } catch (IOException | UnsupportedOperationException e) {
-      LOG.debug("Can't check who may read {}: {}", file, e.toString());
-    }
   }
 }

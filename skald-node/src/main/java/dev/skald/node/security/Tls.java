@@ -47,7 +47,6 @@ public final class Tls {
     Identity identity = config.peer().identity();
     X509Certificate own = certificate(identity.certificate());
     NodeName self = NodeName.of(config);
-    Secrets.warnIfPublic(identity.key());
     try {
       own.verify(certificate(config.peer().authority()).getPublicKey());
       own.checkValidity();
@@ -92,7 +91,9 @@ public final class Tls {
   /** For the HTTP API. */
   public static SslContext clients(Identity identity) {
     try {
-      return SslContextBuilder.forServer(pem(identity.certificate()), pem(identity.key()))
+      return SslContextBuilder.forServer(
+              pem(TextFiles.read(identity.certificate())),
+              pem(TextFiles.readSecret(identity.key())))
           .keyStoreType(KEY_STORE)
           .protocols("TLSv1.3", "TLSv1.2")
           .applicationProtocolConfig(
@@ -111,7 +112,7 @@ public final class Tls {
   public static X509Certificate certificate(Path file) {
     try {
       return (X509Certificate)
-          CertificateFactory.getInstance("X.509").generateCertificate(pem(file));
+          CertificateFactory.getInstance("X.509").generateCertificate(pem(TextFiles.read(file)));
     } catch (CertificateException e) {
       throw new ConfigException(file + " is not a PEM certificate: " + e.getMessage(), e);
     }
@@ -119,7 +120,7 @@ public final class Tls {
 
   /** Netty would read it with Bouncy Castle, whose 800 signed classes take 0.4 s to load. */
   private static PrivateKey peerKey(Path file, String algorithm) throws GeneralSecurityException {
-    Matcher body = PKCS8.matcher(TextFiles.read(file));
+    Matcher body = PKCS8.matcher(TextFiles.readSecret(file));
     if (!body.find()) {
       throw new InvalidKeyException("the key is not in PKCS #8 form (BEGIN PRIVATE KEY)");
     }
@@ -127,8 +128,8 @@ public final class Tls {
         .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(body.group(1))));
   }
 
-  private static InputStream pem(Path file) {
-    return new ByteArrayInputStream(TextFiles.read(file).getBytes(UTF_8));
+  private static InputStream pem(String text) {
+    return new ByteArrayInputStream(text.getBytes(UTF_8));
   }
 
   private static ConfigException unusable(Identity identity, Exception e) {

@@ -26,11 +26,10 @@ public final class TokenFile {
   private volatile List<String> tokens;
   private String trouble = "";
 
-  /** Throws {@link ConfigException} if the file is missing or wrong. */
+  /** Throws {@link ConfigException} if the file is missing, wrong or readable by all. */
   public TokenFile(Path file) {
     this.file = file;
     tokens = read(file);
-    Secrets.warnIfPublic(file);
   }
 
   public String first() {
@@ -88,7 +87,7 @@ public final class TokenFile {
 
   private static List<String> read(Path file) {
     List<String> tokens = new ArrayList<>();
-    List<String> lines = TextFiles.read(file).lines().map(String::strip).toList();
+    List<String> lines = TextFiles.readSecret(file).lines().map(String::strip).toList();
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i);
       if (TOKEN.matcher(line).matches()) {

@@ -77,7 +77,8 @@ final class Authority {
 
   static Authority load(Path dir) throws IOException {
     X509Certificate own = Tls.certificate(dir.resolve(CERTIFICATE));
-    try (PEMParser parser = new PEMParser(new StringReader(TextFiles.read(dir.resolve(KEY))))) {
+    try (PEMParser parser =
+        new PEMParser(new StringReader(TextFiles.readSecret(dir.resolve(KEY))))) {
       if (!(parser.readObject() instanceof PrivateKeyInfo key)) {
         throw new ConfigException(dir.resolve(KEY) + " is not a PKCS #8 private key");
       }

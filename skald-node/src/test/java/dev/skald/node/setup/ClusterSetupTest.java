@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.security.Tls;
@@ -11,6 +12,7 @@ import dev.skald.node.security.TokenFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -41,6 +43,41 @@ class ClusterSetupTest {
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dir.resolve(secret))))
           .isEqualTo("rw-------");
     }
+  }
+
+  @Test
+  void aSecretThatEveryUserCanReadIsRefused() throws IOException {
+    var hosts = List.of("a.example", "b.example", "c.example");
+    NodeConfig config =
+        NodeConfig.load(ClusterSetup.onHosts(hosts, 9000).write(dir).nodes().getFirst().config());
+    Map<String, Runnable> users = new LinkedHashMap<>();
+    users.put("n1/admin.tokens", () -> new TokenFile(config.http().adminTokens()));
+    users.put("n1/node.key", () -> Tls.peers(config));
+    users.put("n1/../n1/node.key", () -> Tls.clients(config.http().tls()));
+    users.put("authority/authority.key", () -> ClusterSetup.renewCertificates(dir));
+    // Whether others can get as far as the temporary folder is up to the machine.
+    for (Path above = dir.toRealPath().getParent(); above != null; above = above.getParent()) {
+      assumeThat(Files.getPosixFilePermissions(above)).contains(PosixFilePermission.OTHERS_EXECUTE);
+    }
+    chmod(dir, "rwxr-xr-x");
+
+    for (var user : users.entrySet()) {
+      Path secret = dir.resolve(user.getKey());
+      chmod(secret, "rw-r--r--");
+      chmod(secret.getParent(), "rwxr-xr-x");
+      assertThatThrownBy(user.getValue()::run).hasMessageContaining("chmod o-r");
+
+      chmod(secret.getParent(), "rwx------");
+      user.getValue().run();
+
+      chmod(secret, "rw-r-----");
+      chmod(secret.getParent(), "rwxr-xr-x");
+      user.getValue().run();
+    }
+  }
+
+  private static void chmod(Path path, String mode) throws IOException {
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(mode));
   }
 
   @Test
