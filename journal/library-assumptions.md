@@ -37,7 +37,7 @@ two shapes: a failure that nobody hears of, or a failure taken for something wor
 | A store that opens is as new as we left it | Recovery accepts a manifest that is cut short; a missing folder is made afresh | **Not for an only copy.** With peers, an old store is an old disk. Alone, the node dropped the log that no longer joined on, and served the old rows. It now refuses, as it does when the log is old or gone (`RestartTest.theOnlyCopy…`, `NodeStorageTest`) |
 | Damage is found in time | Checksums are checked on reading only | **Not in cold rows.** `Scrubber` now reads every table (`RocksStoreTest.scrubbing…`) |
 | Ingestion is atomic, and durable when it returns | `Prepare`, `CommitFileIngestionHandles` | Yes: it syncs the file, the folder and the manifest |
-| A failed ingestion can be tried again | `ExternalSstFileIngestionJob::Cleanup`, `VersionSet::Close` | We expected not: if the manifest's sync fails, it deletes the table that the record names. Failing that sync with EIO and with ENOSPC lost nothing, because closing writes a new manifest. A crash before that close left a damaged store. A mark now says where the manifest ended, and the next opening cuts the failed record (`RocksStoreTest.aCheckpointWhoseManifest…`). RocksDB's own best-efforts recovery would also hide a table that was really lost, and roll the journal back alone |
+| A failed ingestion can be tried again | `ExternalSstFileIngestionJob::Cleanup`, `VersionSet::Close` | We expected not: if the manifest's sync fails, it deletes the table that the record names. Failing that sync with EIO and with ENOSPC lost nothing, because closing writes a new manifest. A crash before that close left a damaged store. A mark now says where the manifest ended, and the next opening cuts the failed record (`RocksStoreTest.aCheckpointWhoseManifest…`). With EIO injected by `strace` and a halt straight after, the store was damaged without the mark and opened with it. RocksDB's own best-efforts recovery would also hide a table that was really lost, and roll the journal back alone |
 | A checkpoint is a whole, synced database, whose tables never change | `CreateCheckpointImpl`; `write_global_seqno` is off | Yes, so the halves of a split can share hard links |
 | `deleteFilesInRanges` deletes only files that lie wholly inside | `DBImpl::DeleteFilesInRanges` | Yes. It skips level 0, which a journal file reaches only if six earlier ones overlap it. That would cost space, and is not mended |
 | `CompactionOptions` chooses the compression | `DBImpl::CompactFiles` | Deprecated, with a warning at each use. Removed: the family's setting applies |
