@@ -2,9 +2,12 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a service and its callers see on bad days. One shard has its share of the benchmarks. */
 class PacingTest {
@@ -39,6 +42,21 @@ class PacingTest {
     long crash = market.run(0.8);
     market.cluster.node(0).start();
     return crash;
+  }
+
+  /** Gives the time at which the pause began. */
+  private static long pauseAll(Market market, int millis) {
+    market.cluster.nodes().forEach(Node::pause);
+    long began = market.run(millis / 1000.0);
+    market.cluster.nodes().forEach(Node::resume);
+    return began;
+  }
+
+  private static void climb(Market market, double seconds) {
+    for (int i = 0; i < 10 * seconds; i++) {
+      market.rate += RATE / 20.0;
+      market.run(0.1);
+    }
   }
 
   @Test
@@ -125,6 +143,81 @@ class PacingTest {
     assertNoSurge(market, crash);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 300, 450, 650})
+  void aPauseThatChangesNoLeaderCausesNoSurge(int millis) {
+    Market market = warm(3, 3, DEADLINE, 0);
+    long began = pauseAll(market, millis);
+    market.run(4);
+
+    assertNoSurge(market, began);
+    assertNormal(market);
+  }
+
+  @Test
+  void slowCommitsThatChangeNoLeaderCauseNoSurge() {
+    Market market = warm(3, 3, DEADLINE, 0);
+    market.cluster.nodes().forEach(node -> node.disk().setSlowdown(600));
+    long began = market.run(1.5);
+    market.cluster.nodes().forEach(node -> node.disk().setSlowdown(1));
+    market.run(4);
+
+    assertNoSurge(market, began);
+    assertNormal(market);
+  }
+
+  @Test
+  void quietShardsThatStallTogetherCauseNoSurge() {
+    Market market = warm(3, 36, DEADLINE, 0);
+    market.run(10);
+    long began = pauseAll(market, 650);
+    market.run(5);
+
+    assertNoSurge(market, began);
+  }
+
+  @Test
+  void aBurstIsNotHeldToTheNormalRateByAStallBeforeIt() {
+    Market market = warm(1, 1, DEADLINE, 0);
+    pauseAll(market, 400);
+    market.rate = 4 * RATE;
+    market.run(0.5);
+    assertNormal(market);
+  }
+
+  @Test
+  void aBurstAfterALullIsNotHeldBack() {
+    Market market = warm(1, 1, DEADLINE, 0);
+    market.rate = 0;
+    market.run(0.8);
+    market.rate = 4 * RATE;
+    assertNormal(market);
+  }
+
+  @Test
+  void aLoadThatIsStillClimbingIsNotHeldToItsRateByAStall() {
+    Market market = new Market(3, 6, DEADLINE, 0, 0);
+    climb(market, 5);
+    market.cluster.node(0).pause();
+    climb(market, 0.6);
+    market.cluster.node(0).resume();
+    climb(market, 3);
+    assertNormal(market);
+  }
+
+  @Test
+  void aShardThatWasIdleWhenItStoppedIsNotPaced() {
+    Market market = warm(1, 1, DEADLINE, 0);
+    market.rate = 0;
+    market.run(4);
+    market.cluster.node(0).crash();
+    market.run(1);
+    market.cluster.node(0).start();
+    market.run(0.5);
+    market.rate = 4 * RATE;
+    assertNormal(market);
+  }
+
   @Test
   void clientsThatCatchUpDoNotRaiseThePace() {
     Market market = warm(1, 1, Duration.ofDays(1), 0);
@@ -133,6 +226,24 @@ class PacingTest {
     market.run(7);
     market.rate = RATE * 1.6;
     market.run(8);
+    market.rate = RATE;
+    market.run(3);
+
+    assertNoSurge(market, crash);
+  }
+
+  @Test
+  void clientsThatWaitedOutAnOutageDoNotRaiseThePaceOfAnyLaterLeader() {
+    Market market = warm(1, 1, Duration.ofDays(1), 0);
+    market.cluster.node(0).crash();
+    market.rate = 0;
+    long crash = market.run(14);
+    market.cluster.node(0).start();
+    market.rate = 2 * RATE;
+    market.run(3);
+    market.cluster.node(0).crash();
+    market.cluster.node(0).start();
+    market.run(10);
     market.rate = RATE;
     market.run(3);
 

@@ -116,9 +116,14 @@ public final class Calls {
     }
   }
 
-  /** Work has been held up by a failure, and its calls must not all come at once. */
-  public void slowStart() {
-    queues.values().forEach(ServiceQueue::trouble);
+  /** Some work has been held up for that long, so its calls may be about to come all at once. */
+  public void stalled(long millis) {
+    queues.values().forEach(queue -> queue.stalled(millis));
+  }
+
+  /** Work has been held up by a failure, and there is no telling how much. */
+  public void outage() {
+    queues.values().forEach(ServiceQueue::outage);
   }
 
   /** Marks the calls that may go now. They are made once the batch commits. */
@@ -302,7 +307,7 @@ public final class Calls {
   }
 
   public boolean pacing() {
-    return queues.values().stream().anyMatch(ServiceQueue::recovering);
+    return queues.values().stream().anyMatch(ServiceQueue::paced);
   }
 
   public long nextDue() {

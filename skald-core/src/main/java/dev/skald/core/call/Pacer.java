@@ -1,8 +1,9 @@
 package dev.skald.core.call;
 
 /**
- * Decides how fast one shard may call one service. New calls are held back only in a recovery, when
- * a backlog would otherwise hit the service all at once.
+ * Decides how fast one shard may call one service. New calls are held back only when a backlog
+ * would otherwise hit the service all at once: in a recovery from a failure, and in the shorter
+ * catching up after a stall.
  */
 final class Pacer {
   /** What an attempt is, as far as pacing goes. */
@@ -14,7 +15,7 @@ final class Pacer {
     RETRY
   }
 
-  /** A recovery's pace, and its ceiling for any one second, as multiples of the normal rate. */
+  /** The pace, and the ceiling for any one second, as multiples of the normal rate. */
   private static final double PACE = 1.38;
 
   private static final double CEILING = 1.41;
@@ -22,6 +23,9 @@ final class Pacer {
   // In seconds at that pace: what may go at once, and how much of that is kept for new calls.
   private static final double BURST = 0.06;
   private static final double RESERVE = 0.025;
+
+  /** A quiet shard's calls come in clumps by chance, and would otherwise wait for each other. */
+  private static final double LEAST_BURST = 3;
 
   /** A recovery ends after this long with no trouble, backlog or refusal. */
   private static final long QUIET_MILLIS = 3000;
@@ -45,6 +49,7 @@ final class Pacer {
   private final Bucket calls;
   private final Bucket retries;
   private final LastSecond lastSecond;
+  private final Shortfall shortfall;
   private long secondEnd;
   private boolean recovering;
   private long troubledAt;
@@ -53,9 +58,12 @@ final class Pacer {
   /**
    * @param share the shard's part of all hashes
    * @param limit the service's own limit a second, or 0. It takes the place of pacing.
+   * @param idleMillis how long the shard has gone without a leader's work
    */
-  Pacer(double share, int limit, int normal, long now) {
+  Pacer(double share, int limit, int normal, long now, long idleMillis) {
     traffic = new Traffic(normal);
+    traffic.owe(idleMillis / 1000.0);
+    shortfall = new Shortfall(now - idleMillis);
     leastNormal = Math.max(LEAST_FOR_A_SHARD, share * LEAST_FOR_THE_CLUSTER);
     limitShare = share * limit;
     calls = new Bucket(now, 0);
@@ -69,6 +77,10 @@ final class Pacer {
     return recovering;
   }
 
+  boolean paced() {
+    return recovering || shortfall.catchingUp();
+  }
+
   /** The calls a second that the service can be expected to settle. */
   double capacity() {
     return capacity;
@@ -80,19 +92,41 @@ final class Pacer {
     troubledAt = now;
   }
 
+  /** A load that was still climbing has no normal rate to be held to, so it only catches up. */
+  void outage(long now) {
+    if (recovering || !traffic.climbing()) {
+      trouble(now);
+    }
+  }
+
+  void stalled(long now, long millis) {
+    shortfall.stalled(now, millis);
+  }
+
   /** The client will be back, so the recovery is not over. */
   void refused(long now, int owner) {
     traffic.refused(owner);
-    troubledAt = now;
+    if (paced()) {
+      trouble(now);
+    }
   }
 
-  /** {@code backlog} is how many calls have been kept waiting. */
-  void advance(long now, int backlog) {
+  /**
+   * @param waiting how many calls have never been made
+   * @param backlog how many calls have been kept waiting
+   * @param crowded whether the service has so many calls that it may be what they wait for
+   */
+  void advance(long now, int waiting, int backlog, boolean crowded) {
+    if (recovering || !hasPace()) {
+      shortfall.forget();
+    } else {
+      shortfall.advance(now, traffic.normal(), waiting);
+    }
     troubledAt = backlog > 0 ? now : troubledAt;
     if (now >= secondEnd) {
       secondEnd = now + 1000;
       int settled = traffic.settled();
-      boolean troubled = traffic.endSecond(recovering, backlog);
+      boolean troubled = traffic.endSecond(paced(), backlog, crowded);
       if (troubled) {
         trouble(now);
       }
@@ -101,7 +135,7 @@ final class Pacer {
       capacity = Math.max(settled, hope);
     }
     double retryRate = RETRY_TRICKLE + RETRY_SHARE * traffic.normal();
-    calls.fill(now, pace(), 1 + BURST * pace());
+    calls.fill(now, pace(), Math.max(LEAST_BURST, 1 + BURST * pace()));
     retries.fill(now, retryRate, retryRate);
     lastSecond.advance(now);
   }
@@ -124,9 +158,9 @@ final class Pacer {
    */
   int room(Kind kind, boolean usesReserve) {
     double room = kind == Kind.RETRY ? retries.tokens() : Integer.MAX_VALUE;
-    if (recovering || (kind == Kind.RETRY && hasPace())) {
-      double underCeiling = CEILING * traffic.normal() - lastSecond.count();
-      double reserve = usesReserve ? 0 : RESERVE * pace();
+    if (paced() || (kind == Kind.RETRY && hasPace())) {
+      double underCeiling = Math.rint(CEILING * traffic.normal()) - lastSecond.count();
+      int reserve = usesReserve ? 0 : (int) (RESERVE * pace());
       room = Math.min(room, Math.min(calls.tokens(), underCeiling) - reserve);
     }
     return (int) Math.max(0, room);
@@ -142,8 +176,11 @@ final class Pacer {
     }
   }
 
-  void launched(long now) {
+  void launched(long now, boolean retry) {
     lastSecond.made(now, 1);
+    if (!retry) {
+      shortfall.made(now);
+    }
   }
 
   void ended(boolean retry, boolean settled) {

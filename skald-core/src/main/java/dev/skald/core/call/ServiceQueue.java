@@ -27,6 +27,9 @@ final class ServiceQueue implements Row {
   /** A call that has waited this long is part of a backlog. */
   private static final long NEW_MILLIS = 250;
 
+  /** New calls pass a backlog of any size once it is this old. */
+  private static final long OLD_MILLIS = 2000;
+
   /** Older work gets a turn after this many new calls. */
   private static final int NEW_IN_A_ROW = 7;
 
@@ -44,6 +47,8 @@ final class ServiceQueue implements Row {
 
   /** A shard that has had nothing to do for this long has no normal rate. */
   private static final long STALE_MILLIS = 60_000;
+
+  private static final int NOT_PACED = -1;
 
   /** A call that may go now. */
   record Choice(DueQueue from, Key key, Pacer.Kind kind) {}
@@ -75,7 +80,8 @@ final class ServiceQueue implements Row {
   private final SequencedSet<Key> newcomers = new LinkedHashSet<>();
 
   private int savedNormal;
-  private boolean savedRecovering;
+  private int savedOwedSeconds = NOT_PACED;
+  private boolean wasRecovering;
   private int inFlight;
   private int turn;
   private int newInARow;
@@ -111,15 +117,17 @@ final class ServiceQueue implements Row {
     maxInFlight = atOnce == 0 ? DEFAULT_IN_FLIGHT : atOnce;
     fairInFlight = atOnce == 0 ? DEFAULT_IN_FLIGHT : (int) (atOnce * context.shard.share());
     permits = perSecond == 0 && atOnce == 0 ? null : new Permits(context, name);
-    pacer = new Pacer(context.shard.share(), perSecond, savedNormal, context.loop.millis());
-    if (savedRecovering) {
-      trouble();
+    long now = context.loop.millis();
+    pacer = new Pacer(context.shard.share(), perSecond, savedNormal, now, context.idleMillis());
+    if (savedOwedSeconds != NOT_PACED) {
+      pacer.traffic.owe(savedOwedSeconds);
+      pacer.trouble(now);
     }
   }
 
   private ServiceQueue restore(Input in) {
     savedNormal = in.varint();
-    savedRecovering = in.u8() != 0;
+    savedOwedSeconds = in.varint() - 1;
     waiting = in.varint();
     unsettled = in.varint();
     double kept = (double) hashes() / in.varint();
@@ -145,7 +153,7 @@ final class ServiceQueue implements Row {
 
   @Override
   public void writeTo(Output out) {
-    out.varint(savedNormal).u8(savedRecovering ? 1 : 0);
+    out.varint(savedNormal).varint(savedOwedSeconds + 1);
     out.varint(waiting).varint(unsettled).varint(hashes());
   }
 
@@ -153,12 +161,16 @@ final class ServiceQueue implements Row {
     return inFlight;
   }
 
-  boolean recovering() {
-    return pacer.recovering();
+  boolean paced() {
+    return pacer.paced();
   }
 
-  void trouble() {
-    pacer.trouble(context.loop.millis());
+  void stalled(long millis) {
+    pacer.stalled(context.loop.millis(), millis);
+  }
+
+  void outage() {
+    pacer.outage(context.loop.millis());
   }
 
   /** Adds a call that has never been made, and returns its due time. */
@@ -221,7 +233,7 @@ final class ServiceQueue implements Row {
     }
     long waited = waitedMillis(fresh.firstDue(context.passed()));
     // In a burst, all that is in flight may be about to end.
-    double perMilli = Math.max(pacer.capacity() / 1000, recovering() ? 0 : 1.0 * inFlight / waited);
+    double perMilli = Math.max(pacer.capacity() / 1000, paced() ? 0 : 1.0 * inFlight / waited);
     double share = pacer.traffic.wasRefused(saga) ? RETRIED_DEADLINE_SHARE : DEADLINE_SHARE;
     int ahead = backlog + Math.max(0, unsettled - inFlight);
     if (waited + ahead / (LEFT_OVER * perMilli) <= share * deadlineMillis) {
@@ -236,9 +248,8 @@ final class ServiceQueue implements Row {
    * probably be made only to be undone.
    */
   long marginMillis(Choice choice) {
-    return choice.from == fresh && choice.kind == Pacer.Kind.LATE
-        ? Math.min(waitedMillis(choice.key) / 4, 500 + (long) (3 * usualMillis))
-        : 0;
+    long waited = choice.from == fresh ? waitedMillis(choice.key) : 0;
+    return waited > NEW_MILLIS ? Math.min(waited / 4, 500 + (long) (3 * usualMillis)) : 0;
   }
 
   long nextDue() {
@@ -248,7 +259,11 @@ final class ServiceQueue implements Row {
   /** Begins a round of choices. */
   void advance() {
     boolean undosWait = undos.firstDue(context.passed() - NEW_MILLIS) != null;
-    pacer.advance(context.loop.millis(), backlog() + (undosWait ? 1 : 0));
+    pacer.advance(
+        context.loop.millis(),
+        fresh.firstDue(context.passed()) == null ? 0 : ready(),
+        backlog() + (undosWait ? 1 : 0),
+        permits != null || inFlight >= maxInFlight / 2 || !mayMark());
     while (!newcomers.isEmpty() && waitedMillis(newcomers.getFirst()) > NEW_MILLIS) {
       newcomers.removeFirst();
     }
@@ -259,7 +274,7 @@ final class ServiceQueue implements Row {
       return null;
     }
     Key first = mayMark() ? fresh.firstDue(context.passed()) : null;
-    boolean firstIsLate = waitedMillis(first) > NEW_MILLIS;
+    boolean firstIsLate = shouldBePassed(waitedMillis(first));
     Key newCall = !firstIsLate ? first : newcomers.isEmpty() ? null : newcomers.getFirst();
     if (newCall == null || newInARow >= NEW_IN_A_ROW) {
       Choice older = nextOlder(firstIsLate ? first : null, newCall != null);
@@ -270,6 +285,13 @@ final class ServiceQueue implements Row {
     return newCall != null && pacer.room(Pacer.Kind.NEW, true) > 0
         ? new Choice(fresh, newCall, Pacer.Kind.NEW)
         : null;
+  }
+
+  /**
+   * A backlog of under a second's work goes in order. Being passed would nearly triple its wait.
+   */
+  private boolean shouldBePassed(long waited) {
+    return waited > OLD_MILLIS || (waited > NEW_MILLIS && ready() > pacer.capacity());
   }
 
   /** The backlog, undos and retries take turns, so that none starves. */
@@ -311,8 +333,8 @@ final class ServiceQueue implements Row {
     }
   }
 
-  void launched() {
-    pacer.launched(context.loop.millis());
+  void launched(boolean retry) {
+    pacer.launched(context.loop.millis(), retry);
     if (permits != null) {
       permits.launched();
     }
@@ -342,12 +364,16 @@ final class ServiceQueue implements Row {
   }
 
   /**
-   * A fall in the normal rate is saved with the next call, so that an idle shard writes nothing.
+   * Saves what the next leader must know. Lesser changes wait for the next call, so that an idle
+   * shard soon writes nothing.
    */
   void tick() {
-    boolean changed = pacer.traffic.normal() > savedNormal || recovering() != savedRecovering;
-    savedNormal = pacer.traffic.normal();
-    savedRecovering = recovering();
+    int normal = pacer.traffic.normal();
+    boolean changed =
+        normal > savedNormal || normal < savedNormal / 2 || pacer.recovering() != wasRecovering;
+    savedNormal = normal;
+    savedOwedSeconds = paced() ? pacer.traffic.owedSeconds() : NOT_PACED;
+    wasRecovering = pacer.recovering();
     if (changed) {
       context.rows.put(key, this);
     }

@@ -1,5 +1,6 @@
 package dev.skald.core.call;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** Measures one shard's calls to one service, second by second, and learns their normal rate. */
@@ -13,16 +14,28 @@ final class Traffic {
   /** The most seconds of missing demand that are expected to come later. */
   private static final int OWED_SECONDS = 30;
 
+  /** A steady rate is an average over so many calls, or so many seconds if that is longer. */
+  private static final int CALLS_AVERAGED = 200;
+
+  private static final int LEAST_SECONDS = 4;
+
+  /** So many more calls may begin than end in a second, with no sign that the service is slow. */
+  private static final int SETTLING = 2;
+
   // The last few seconds.
   private final int[] served = new int[3];
   private final int[] offered = new int[3];
   private final int[] lasting = new int[5];
+
+  /** The normal rate at the start of each of the last calm seconds. */
+  private final int[] earlier = new int[3];
 
   /** A client's retry is not new demand. */
   private final Refusals refusals = new Refusals();
 
   private int second;
   private double normal;
+  private int steadySeconds;
 
   /** Demand that has been missing in this recovery. It was probably held up on its way. */
   private double owed;
@@ -36,12 +49,28 @@ final class Traffic {
 
   Traffic(int normal) {
     this.normal = normal;
+    Arrays.fill(earlier, normal);
     hold();
   }
 
   /** Calls a second. */
   int normal() {
     return (int) Math.round(normal);
+  }
+
+  /** Whether the normal rate has lately risen by more than chance would give. */
+  boolean climbing() {
+    int least = IntStream.of(earlier).min().orElseThrow();
+    return normal > REAL_RISE * least + Math.sqrt(least);
+  }
+
+  int owedSeconds() {
+    return (int) Math.ceil(owed / Math.max(1, normal));
+  }
+
+  /** So many seconds of demand went missing before this leader began. */
+  void owe(double seconds) {
+    owed += Math.min(seconds, OWED_SECONDS) * normal;
   }
 
   /** The calls settled so far in this second. */
@@ -79,11 +108,12 @@ final class Traffic {
 
   /**
    * Returns whether the service was in trouble: a quarter of the attempts failed, or it fell behind
-   * its normal rate while calls waited.
+   * its normal rate while calls waited for it.
    *
    * @param backlog how many calls have been kept waiting
+   * @param crowded whether they may have waited for the service, and not only for the shard
    */
-  boolean endSecond(boolean recovering, int backlog) {
+  boolean endSecond(boolean recovering, int backlog, boolean crowded) {
     boolean failing = failed >= 5 && failed > settled / 3;
     boolean keptUp = settled >= KEEPING_UP * normal;
     second++;
@@ -99,16 +129,29 @@ final class Traffic {
       normal = usual > REAL_RISE * normal ? usual : normal;
       hold();
     } else {
-      // It rises with what is served and falls with demand, so a slow service changes nothing.
-      served[second % served.length] = Math.min(settled, firstAttempts);
-      offered[second % offered.length] = added + backlog;
-      double change = Math.max(median(served), Math.min(normal, median(offered))) - normal;
-      // A change within what chance would give is smoothed.
-      normal += change * change > 4 * normal ? change : change / 4;
+      learn(Math.min(settled + SETTLING, firstAttempts), added + backlog);
     }
     refusals.endSecond();
     added = demand = firstAttempts = settled = failed = 0;
-    return failing || (backlog > 0 && !keptUp);
+    return failing || (backlog > 0 && crowded && !keptUp);
+  }
+
+  /**
+   * The rate rises with what is served and falls with demand, so a slow service changes nothing.
+   */
+  private void learn(int nowServed, int nowOffered) {
+    earlier[second % earlier.length] = normal();
+    served[second % served.length] = nowServed;
+    offered[second % offered.length] = nowOffered;
+    double change = Math.max(median(served), Math.min(normal, median(offered))) - normal;
+    if (change * change > 4 * normal) {
+      normal += change;
+      steadySeconds = 0;
+    } else {
+      // It is within what chance would give, so it joins an average.
+      double seconds = Math.min(LEAST_SECONDS + steadySeconds++, CALLS_AVERAGED / (normal + 1));
+      normal += change / Math.max(LEAST_SECONDS, seconds);
+    }
   }
 
   private void hold() {

@@ -32,14 +32,6 @@ public final class Leader {
 
   private static final int CALLS_PER_BATCH = 2048;
 
-  /**
-   * A change of leader with a wait this long is a failure, which builds a backlog. A planned
-   * hand-over has no such wait, and a busy moment has no change of leader.
-   */
-  private static final long OUTAGE_MILLIS = 200;
-
-  private static final long RECENT_MILLIS = 1000;
-
   /** The most rows that are looked at in a tick, to remove those that a split has taken away. */
   private static final int SWEPT_PER_TICK = 512;
 
@@ -53,12 +45,11 @@ public final class Leader {
   private final Dispatcher dispatcher;
   private final RequestQueue starts;
   private final RequestQueue others;
+  private final StallWatch stalls;
 
   private List<Runnable> awaitingCommit = List.of();
   private List<Runnable> released = List.of();
   private boolean ticked;
-  private int leaderChanges;
-  private long leaderChangedAt;
   private boolean maySweep = true;
 
   public Leader(Context context) {
@@ -73,11 +64,7 @@ public final class Leader {
     dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, directory);
     starts = new RequestQueue(context, STARTS_PER_BATCH, dispatcher);
     others = new RequestQueue(context, CALLS_PER_BATCH, dispatcher);
-    leaderChanges = context.env.leaders().changes();
-    leaderChangedAt = context.loop.millis();
-    if (context.idleMillis() > OUTAGE_MILLIS) {
-      calls.slowStart();
-    }
+    stalls = new StallWatch(context, calls);
   }
 
   public void receiveRequests(Exchange.Caller caller, Input frame) {
@@ -147,6 +134,7 @@ public final class Leader {
       inbox.drain(Lane.ORDINARY, dispatcher::handle);
     }
     context.startSlice();
+    stalls.look(outbox.silenceMillis());
     calls.dispatch(dispatcher);
     if (maySweep && context.sweep.underWay() && context.hasRoom()) {
       maySweep = false;
@@ -167,11 +155,13 @@ public final class Leader {
   /** Closes the open batch. The one before it must have committed and been released. */
   public byte[] seal() {
     ticked = false;
+    stalls.sealed();
     awaitingCommit = context.takeOutputs();
     return context.rows.seal(context.passed());
   }
 
   public void committed() {
+    stalls.committed();
     context.rows.committed();
     released = awaitingCommit;
   }
@@ -188,18 +178,6 @@ public final class Leader {
     }
     starts.shed();
     others.shed();
-    watchForOutage();
-  }
-
-  private void watchForOutage() {
-    if (leaderChanges != context.env.leaders().changes()) {
-      leaderChanges = context.env.leaders().changes();
-      leaderChangedAt = context.loop.millis();
-    }
-    if (outbox.silenceMillis() > OUTAGE_MILLIS
-        && context.loop.millis() - leaderChangedAt < RECENT_MILLIS) {
-      calls.slowStart();
-    }
   }
 
   /** Whose code the loop's thread is in, if any. */
