@@ -33,8 +33,21 @@ As rows, a checkout's eleven entries go through every replica's sort, compaction
 30,000 a second, before any had even expired. They stay in blocks that expire whole, at the price of one read for each entry of a
 quiet object's page.
 
-Clients' keys stay beside the state, and the other way was not built for them. They are looked up by key on every call, so
-time-ordered files would each have to be asked. [Sweeping them](store-layout.md#expiry-of-keys) adds a third to the store's work.
+Clients' keys were tried the other way in `530499b`, in the store alone: one file for each checkpoint in a family of their own, with the
+oldest dropped whole. A variant let RocksDB join the small files. `StorageBench store` added 3,750 keys a round among other rows, one run each on a busy machine.
+The key filter was too small for the store, as it is after hours at the peak.
+
+| | CPU-ms a round | MB written a round | looking up a new key, µs | a repeated one |
+| --- | --- | --- | --- | --- |
+| 600 rounds, keys kept for 300: **beside the state** | 53 | 9.4 | 15 | 26 |
+| Time-ordered files | 51 | 7.5 | 221 | 133 |
+| The same, with small files joined | 52 | 8.2 | 17 | 24 |
+| 1,500 rounds, all kept: **beside the state** | 66 | 10.9 | 21 | 37 |
+| Time-ordered, with small files joined | 62 | 9.1 | 88 | 72 |
+
+Files that expire whole save a fifth of the writes at most. But every call looks up its key, on the loop, and must ask each
+file. That cost grows with the retention, and a day is 86,400 rounds. With a filter that fitted, a new key took about 1 µs in all three
+layouts. Keys stay beside the state, and are [swept](store-layout.md#expiry-of-keys).
 
 ## Shards for each core
 

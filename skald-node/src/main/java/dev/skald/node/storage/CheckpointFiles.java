@@ -37,7 +37,6 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
   private final KeyFilter filter;
   private final List<TableWriter> writers = new ArrayList<>();
   private final TableWriter rows;
-  @Nullable TableWriter keys;
 
   /** Keys to delete, in order, unless this checkpoint writes them. */
   private final ArrayDeque<byte[]> expired = new ArrayDeque<>();
@@ -88,9 +87,6 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
       }
     }
     rows.finish();
-    if (keys != null) {
-      keys.finish();
-    }
   }
 
   Path rowFile() {
@@ -98,7 +94,7 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
   }
 
   List<Path> journalFiles() {
-    return writers.stream().skip(1).filter(writer -> !writer.equals(keys)).map(writer -> writer.path).toList();
+    return writers.stream().skip(1).map(writer -> writer.path).toList();
   }
 
   @Override
@@ -113,10 +109,6 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
         if (valueLength >= 8) {
           journalExpiry = Math.max(journalExpiry, Bytes.getLong(bytes, valueAt));
         }
-      } else if (bytes[keyAt] == Database.KEY_TABLE) {
-        keys = keys == null ? newWriter(settings.rowFiles) : keys;
-        keys.write(bytes, keyAt, keyLength, valueAt, valueLength);
-        filter.add(bytes, keyAt, keyLength);
       } else if (bytes[keyAt] == Database.OWN_TABLE) {
         throw new IllegalArgumentException("table 255 is the store's own");
       } else {

@@ -60,11 +60,6 @@ final class Checkpointer {
       if (!journalFiles.isEmpty()) {
         Ingestion.run(database, database.journal, journalFiles, settings);
       }
-      if (files.keys != null) {
-        warm(files.keys.path);
-        database.rocks.ingestExternalFile(
-            database.keys, List.of(files.keys.path.toString()), settings.ingestion);
-      }
       // The position is in this file, so taking it in is the commit.
       Ingestion.run(database, database.rows, List.of(files.rowFile().toString()), settings);
     }

@@ -26,8 +26,6 @@ final class Database implements AutoCloseable {
   /** The table of the store's own rows, which its user can't see. */
   static final byte OWN_TABLE = (byte) 0xFF;
 
-  static final boolean KEYS_APART = Boolean.getBoolean("keysApart");
-  static final int KEY_TABLE = KEYS_APART ? 2 : -2;
   static final byte[] POSITION_KEY = {OWN_TABLE, 0};
 
   private static final byte[] JOURNAL_START = {Store.JOURNAL_TABLE};
@@ -45,15 +43,13 @@ final class Database implements AutoCloseable {
   final RocksDB rocks;
   final ColumnFamilyHandle rows;
   final ColumnFamilyHandle journal;
-  final ColumnFamilyHandle keys;
 
   Database(Path folder, RocksSettings settings, Mode mode) throws RocksDBException {
     Manifest.requireReadable(folder);
     List<ColumnFamilyDescriptor> families =
         List.of(
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, settings.rows),
-            new ColumnFamilyDescriptor("journal".getBytes(US_ASCII), settings.journal),
-            new ColumnFamilyDescriptor("keys".getBytes(US_ASCII), settings.keys));
+            new ColumnFamilyDescriptor("journal".getBytes(US_ASCII), settings.journal));
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try (DBOptions options = new DBOptions(settings.database)) {
       options.setCreateIfMissing(mode == Mode.CREATE);
@@ -65,7 +61,6 @@ final class Database implements AutoCloseable {
     }
     rows = handles.get(0);
     journal = handles.get(1);
-    keys = handles.get(2);
   }
 
   /** Whether a failure lies in the files, rather than in something that may pass. */
@@ -106,7 +101,7 @@ final class Database implements AutoCloseable {
   }
 
   byte @Nullable [] get(byte[] key) throws RocksDBException {
-    return rocks.get(key[0] == Store.JOURNAL_TABLE ? journal : key[0] == KEY_TABLE ? keys : rows, key);
+    return rocks.get(key[0] == Store.JOURNAL_TABLE ? journal : rows, key);
   }
 
   /** Null stands for a row that is absent, but also for one that can't be read. */

@@ -39,7 +39,6 @@ final class RocksSettings implements AutoCloseable {
   final DBOptions database;
   final ColumnFamilyOptions rows;
   final ColumnFamilyOptions journal;
-  final ColumnFamilyOptions keys;
   final Options rowFiles;
   final Options journalFiles;
   final EnvOptions fileWriting;
@@ -94,17 +93,6 @@ final class RocksSettings implements AutoCloseable {
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setLevelCompactionDynamicLevelBytes(false)
             .setDisableAutoCompactions(true);
-    // A cap on size stands in for expiry: the oldest files go whole, and none is ever merged.
-    keys =
-        family(rowTable(cache, bloom).setPinL0FilterAndIndexBlocksInCache(false))
-            .setCompressionType(CompressionType.NO_COMPRESSION)
-            .setCompactionStyle(CompactionStyle.FIFO)
-            .setNumLevels(1)
-            .setCompactionOptionsFIFO(
-                own(new org.rocksdb.CompactionOptionsFIFO())
-                    .setMaxTableFilesSize(Long.getLong("keyBytes", 1L << 40))
-                    .setAllowCompaction(Boolean.getBoolean("joinKeys")));
-    keys.setLevel0FileNumCompactionTrigger(16).setWriteBufferSize(2 << 20);
     rowFiles = own(new Options(database, rows)).setTableFormatConfig(rowTable(cache, bloom));
     journalFiles = own(new Options(database, journal));
     fileWriting = own(new EnvOptions(database));

@@ -103,15 +103,13 @@ final class StorageBench {
       Store store = storage.openStore(0, loop.loop);
       long cpu = cpuNanos() - ownNanos();
       long written = ioWritten();
-      long[] getNanos = new long[3];
+      long[] getNanos = new long[2];
       int gets = 0;
       for (int round = 1; round <= rounds; round++) {
         Store.Changes changes = changes(round, round + lifetime);
         Position position = new Position(1, round);
         loop.finish(done -> store.checkpoint(changes, position, position.index(), done));
-        for (int i = 0; round > rounds * 5 / 6 && i < 1000; i++, gets++) {
-          long recent = (round - random.nextLong(Math.min(round, lifetime))) * ROWS;
-          getNanos[2] += timeGet(store, Rows.key(2, recent + 2L * random.nextInt(ROWS / 2)));
+        for (int i = 0; round > rounds * 5 / 6 && i < 12_000; i++, gets++) {
           getNanos[0] += timeGet(store, Rows.key(2, -1 - random.nextInt(OBJECTS)));
           getNanos[1] += timeGet(store, Rows.key(4, random.nextInt(OBJECTS)));
         }
@@ -120,12 +118,11 @@ final class StorageBench {
         }
       }
       System.out.printf(
-          "%nCPU %.1f ms and %.1f MB written a round; gets: absent %.1f us, objects %.1f us, keys %.1f us%n",
+          "%nCPU %.1f ms and %.1f MB written a round; gets: absent %.1f us, objects %.1f us%n",
           (cpuNanos() - ownNanos() - cpu) / 1e6 / rounds,
           (ioWritten() - written) / 1e6 / rounds,
           getNanos[0] / 1e3 / gets,
-          getNanos[1] / 1e3 / gets,
-          getNanos[2] / 1e3 / gets);
+          getNanos[1] / 1e3 / gets);
     }
   }
 
@@ -153,7 +150,7 @@ final class StorageBench {
 
   private NodeStorage open() {
     return NodeStorage.open(
-        folder, "bench", 0, false, Long.getLong("memory", 1L << 30), 2L << 30, Throwable::printStackTrace);
+        folder, "bench", 0, false, 1L << 30, 2L << 30, Throwable::printStackTrace);
   }
 
   private static long timeGet(Store store, byte[] key) {
