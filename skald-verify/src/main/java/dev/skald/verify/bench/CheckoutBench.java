@@ -87,23 +87,25 @@ public final class CheckoutBench extends Scenario {
     warmUp(trial, rate * scale, mix);
     mark(trial, "measuring");
     Span span = trial.hold(Objects.requireNonNullElse(seconds, 30));
-    afterAudit(
-        card -> {
-          Series series = trial.timeline().series("checkout");
-          Usage usage = trial.usage();
-          card.heading("Checkouts");
-          scoreSteady(card, series, span, P99_MILLIS);
-          scoreCost(card, trial, series, span);
-          card.atMost("a node's memory", usage.peakMebibytes(span), "MiB", memoryMebibytes());
-          double growth = usage.diskBytes(span.to()) - usage.diskBytes(span.from());
-          card.figure("a node's disk growth for each", growth / series.offeredCount(span), "B");
-          for (int end = span.from() + 60; span.seconds() > 60 && end <= span.to(); end += 60) {
-            String name =
-                "minute %d, %,.0f MiB on a disk: p99"
-                    .formatted((end - span.from()) / 60, usage.diskBytes(end) / (1 << 20));
-            card.atMost(name, series.waitMillis(new Span(end - 60, end), 99), "ms", P99_MILLIS);
-          }
-        });
+    afterAudit(card -> score(card, trial, span, memoryMebibytes()));
+  }
+
+  /** Scores checkouts at a fixed rate. In a span of over a minute, each minute has the target. */
+  static void score(Scorecard card, Trial trial, Span span, double memoryMebibytes) {
+    Series series = trial.timeline().series("checkout");
+    Usage usage = trial.usage();
+    card.heading("Checkouts");
+    scoreSteady(card, series, span, P99_MILLIS);
+    scoreCost(card, trial, series, span);
+    card.atMost("a node's memory", usage.peakMebibytes(span), "MiB", memoryMebibytes);
+    double growth = usage.diskBytes(span.to()) - usage.diskBytes(span.from());
+    card.figure("a node's disk growth for each", growth / series.offeredCount(span), "B");
+    for (int end = span.from() + 60; span.seconds() > 60 && end <= span.to(); end += 60) {
+      String name =
+          "minute %d, %,.0f MiB on a disk: p99"
+              .formatted((end - span.from()) / 60, usage.diskBytes(end) / (1 << 20));
+      card.atMost(name, series.waitMillis(new Span(end - 60, end), 99), "ms", P99_MILLIS);
+    }
   }
 
   private void sweep(Trial trial, Checkouts mix) {

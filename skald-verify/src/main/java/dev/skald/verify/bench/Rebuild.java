@@ -29,6 +29,9 @@ public final class Rebuild extends Scenario {
   @Option(names = "--items", description = "Items to store (default: 10000).")
   private int items = Checkouts.ITEMS;
 
+  @Option(names = "--steady", description = "Seconds to run first as `checkout` does (default: 0).")
+  private int steadySeconds;
+
   @Option(names = "--silent", description = "Freezes the node first, so no connection breaks.")
   private boolean silent;
 
@@ -36,6 +39,7 @@ public final class Rebuild extends Scenario {
   List<String> prepare() {
     require(
         rate > 0 && customers > 0 && items > 0, "--rate, --customers and --items must be above 0");
+    require(steadySeconds >= 0, "--steady can't be below 0");
     // So that snapshots are needed, however short the run.
     return List.of("--set", "retainedLog=256MiB");
   }
@@ -46,6 +50,11 @@ public final class Rebuild extends Scenario {
     say(trial, "storing %,d wallets".formatted(scaled(customers)));
     Jobs.supply(trial.engine(), scaled(customers), scaled(items));
     warmUp(trial, scaled(rate), Checkouts.standard(scaled(customers), scaled(items)));
+    if (steadySeconds > 0) {
+      mark(trial, "measuring");
+      Span steady = trial.hold(steadySeconds);
+      afterAudit(card -> CheckoutBench.score(card, trial, steady, memoryMebibytes()));
+    }
     trial.engine().probe(Trial.PROBES / 3 * cluster.size(), 200);
     Span normal = trial.hold(5);
     mark(trial, "death");
@@ -61,7 +70,8 @@ public final class Rebuild extends Scenario {
     trial.mend();
     mark(trial, "healthy");
     Span copying = new Span(away.to(), trial.nextSecond());
-    Span whole = new Span(away.to(), trial.hold(AFTER_SECONDS).to());
+    Span returning = new Span(copying.to(), trial.hold(AFTER_SECONDS).to());
+    Span whole = new Span(away.to(), returning.to());
     double restartSeconds = restart(trial);
     afterAudit(
         card -> {
@@ -71,7 +81,7 @@ public final class Rebuild extends Scenario {
           card.atMost("gap in service at the death", gapMillis(trial, away), "ms", 2000);
           card.figure("healthy again after", copying.seconds(), "s");
           card.atMost("p99 until then", load.waitMillis(copying, 99), "ms", 250);
-          card.atMost("p99 until it leads again", load.waitMillis(whole, 99), "ms", 250);
+          card.atMost("p99 as it takes its shards back", load.waitMillis(returning, 99), "ms", 250);
           card.figure("longest gap meanwhile", gapMillis(trial, whole), "ms");
           card.atMost("another node was killed, and healthy again in", restartSeconds, "s", 10);
         });

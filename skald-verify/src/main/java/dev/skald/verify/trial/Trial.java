@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A healthy local cluster, a client of it, and the audit that ends the run. */
 public final class Trial implements AutoCloseable {
@@ -28,6 +29,9 @@ public final class Trial implements AutoCloseable {
 
   /** How many probes it takes to reach nearly every shard of three nodes. */
   public static final int PROBES = 64;
+
+  /** In bytes a second. A node may have to copy all its data before it is healthy. */
+  private static final double SLOWEST_COPY = 30e6;
 
   private final LocalCluster cluster;
   private final Engine engine;
@@ -120,7 +124,8 @@ public final class Trial implements AutoCloseable {
   /** Ends any fault, and waits for health. It is a finding if that doesn't come. */
   public boolean mend() {
     Fault.mend(cluster);
-    boolean healthy = cluster.awaitHealthy((double) PATIENCE.toSeconds());
+    long stored = IntStream.range(0, cluster.size()).mapToLong(cluster::diskBytes).max().orElse(0);
+    boolean healthy = cluster.awaitHealthy(PATIENCE.toSeconds() + stored / SLOWEST_COPY);
     if (!healthy) {
       troubles.add(
           "The cluster didn't become healthy again, at "
