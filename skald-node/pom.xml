@@ -91,6 +91,11 @@
       <version>11.8.1</version>
     </dependency>
     <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+      <version>5.19.1</version>
+    </dependency>
+    <dependency>
       <groupId>dev.skald</groupId>
       <artifactId>skald-testkit</artifactId>
       <version>${project.version}</version>

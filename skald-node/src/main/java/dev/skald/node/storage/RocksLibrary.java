@@ -3,9 +3,7 @@ package dev.skald.node.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.rocksdb.Env;
 import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 
 /** Loads RocksDB's native code, which by itself leaves a 17 MB file behind at each crash. */
@@ -25,9 +23,7 @@ final class RocksLibrary {
       unpackAndLoad(Files.createTempDirectory("skald-rocksdb"));
     }
     RocksDB.loadLibrary();
-    int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
-    Env.getDefault().setBackgroundThreads(threads, Priority.LOW);
-    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+    CompactionThreads.start();
     loaded = true;
   }
 

@@ -1,0 +1,49 @@
+package dev.skald.node.storage;
+
+import com.sun.jna.Function;
+import com.sun.jna.LastErrorException;
+import com.sun.jna.Platform;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.Env;
+import org.rocksdb.Priority;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts the process's compaction threads, in Linux's idle class. The scheduler counts a core that
+ * runs one as free. At any nice value it would not, and would queue the loops behind each other.
+ */
+final class CompactionThreads {
+  private static final Path THREADS = Path.of("/proc/self/task");
+  private static final String NAME = "rocksdb:low";
+  private static final int SCHED_IDLE = 5;
+
+  private CompactionThreads() {}
+
+  static void start() {
+    int count = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
+    Env.getDefault().setBackgroundThreads(count, Priority.LOW);
+    try {
+      Function setClass =
+          Function.getFunction(
+              Platform.C_LIBRARY_NAME, "sched_setscheduler", Function.THROW_LAST_ERROR);
+      for (String thread : Folders.names(THREADS)) {
+        if (compacts(thread)) {
+          setClass.invokeInt(new Object[] {Integer.valueOf(thread), SCHED_IDLE, new int[] {0}});
+        }
+      }
+    } catch (IOException | LastErrorException | LinkageError e) {
+      LoggerFactory.getLogger(CompactionThreads.class)
+          .warn("Compaction can't have a low priority, and may slow requests: {}", e.toString());
+    }
+  }
+
+  private static boolean compacts(String thread) {
+    try {
+      return Files.readString(THREADS.resolve(thread).resolve("comm")).startsWith(NAME);
+    } catch (IOException ended) {
+      return false;
+    }
+  }
+}
