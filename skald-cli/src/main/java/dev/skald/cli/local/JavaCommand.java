@@ -44,8 +44,9 @@ final class JavaCommand {
 
   static List<String> provider(String classpath, String mainClass, int port) {
     List<String> command = java();
-    command.addAll(
-        List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:+ExitOnOutOfMemoryError"));
+    // Its ledger only grows, so collect little at a time: a long pause bunches its answers.
+    command.addAll(List.of("-XX:+UseG1GC", "-Xmn48m", "-XX:MaxTenuringThreshold=0"));
+    command.add("-XX:+ExitOnOutOfMemoryError");
     command.addAll(List.of(CLASSPATH, classpath, mainClass, "--port", String.valueOf(port)));
     return command;
   }
