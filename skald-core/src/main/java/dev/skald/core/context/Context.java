@@ -21,6 +21,7 @@ public final class Context {
   /** How long one kind of work may keep the loop. */
   private static final long SLICE_NANOS = 2_000_000;
 
+  private static final long SHORT_SLICE_NANOS = 500_000;
   private static final long BRIEF_SLICE_NANOS = 250_000;
 
   private static final long MAX_CLOCK_LEAD_MILLIS = 1000;
@@ -163,6 +164,14 @@ public final class Context {
   /** Gives the next kind of work its own share of the loop's time. */
   public void startSlice() {
     sliceEnd = loop.nanos() + SLICE_NANOS;
+  }
+
+  /**
+   * As {@link #startSlice}, for work that floods in a burst. Every commit on the loop takes several
+   * rounds, and undos wait for commits.
+   */
+  public void startShortSlice() {
+    sliceEnd = loop.nanos() + SHORT_SLICE_NANOS;
   }
 
   /**

@@ -122,11 +122,11 @@ public final class Leader {
     context.startSlice();
     sagas.runDue();
     objects.runDue();
-    context.startSlice();
+    context.startShortSlice();
     inbox.drain(Lane.ORDINARY, dispatcher::handle);
-    context.startSlice();
+    context.startShortSlice();
     others.drain();
-    context.startSlice();
+    context.startShortSlice();
     starts.drain();
     context.startSlice();
     while (outbox.handOwnTo(inbox)) {

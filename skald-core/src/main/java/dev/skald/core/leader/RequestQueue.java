@@ -26,10 +26,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestQueue {
   /**
-   * How long a request may wait in a burst, and once the queue has not been empty for that long.
+   * A request may wait until its wait and the time since the queue was empty add up to this. So
+   * refusals begin gradually: thousands at once would hold up the loop, and every undo on it.
    */
-  private static final long BURST_MILLIS = 600;
+  private static final long BURST_MILLIS = 900;
 
+  /** How long a request may wait, however long the queue has stood. */
   private static final long STANDING_MILLIS = 40;
 
   /**
@@ -120,7 +122,7 @@ final class RequestQueue {
     long now = waiting.isEmpty() ? 0 : context.loop.millis();
     long stood = waiting.isEmpty() ? 0 : now - lastEmpty;
     crowded = stood > CROWDED_MILLIS;
-    long patience = stood > BURST_MILLIS ? STANDING_MILLIS : BURST_MILLIS;
+    long patience = Math.max(STANDING_MILLIS, BURST_MILLIS - stood);
     for (Iterator<Group> each = waiting.iterator(); each.hasNext(); ) {
       Group group = each.next();
       if (now - group.arrivedAt <= patience) {
