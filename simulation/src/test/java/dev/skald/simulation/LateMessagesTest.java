@@ -26,7 +26,7 @@ class LateMessagesTest {
           String id = stage.keyOn(0, "trip");
           String account = stage.keyOn(1, "account");
           Network.Trap steps = stage.trap(0, 1, Lane.ORDINARY);
-          stage.start(Trip.DIRECT, id, Stage.trip(Trip.Leg.to(account), Trip.Leg.to(account)));
+          stage.startTrip(id, account);
           assertThat(stage.awaitEnd(Trip.DIRECT, id)).isEqualTo("compensated");
 
           stage.blackout();
@@ -64,7 +64,7 @@ class LateMessagesTest {
           String account = stage.keyOn(1, "account");
           Network.Trap replies = stage.trap(1, 0, Lane.URGENT);
           Network.Trap undos = stage.trap(0, 1, Lane.URGENT);
-          stage.start(Trip.DIRECT, id, Stage.trip(Trip.Leg.to(account), Trip.Leg.to(account)));
+          stage.startTrip(id, account);
           stage.time.runFor(10 * Trip.DEADLINE.toMillis());
           assertThat(stage.effects(account)).containsExactly("first");
           assertThat(stage.status(Trip.DIRECT, id)).isEqualTo("compensating");

@@ -62,7 +62,7 @@ class MalformedFramesTest {
           String id = stage.keyOn(0, "trip");
           String account = stage.keyOn(1, "account");
           Network.Trap replies = stage.trap(1, 0, Lane.URGENT);
-          stage.start(Trip.DIRECT, id, Stage.trip(Trip.Leg.to(account), Trip.Leg.to(account)));
+          stage.startTrip(id, account);
           stage.await(() -> !replies.caught().isEmpty());
           Network.Frame reply = replies.caught().getFirst();
           byte[] edited = reply.bytes().clone();

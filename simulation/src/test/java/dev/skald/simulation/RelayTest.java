@@ -124,7 +124,7 @@ class RelayTest {
   private static void assertTripCompletes(Stage stage, int far) {
     String id = stage.keyOn(0, Trip.DIRECT.name());
     String account = stage.keyOn(far, "account");
-    stage.start(Trip.DIRECT, id, Stage.trip(Trip.Leg.to(account), Trip.Leg.to(account)));
+    stage.startTrip(id, account);
     assertThat(stage.awaitEnd(Trip.DIRECT, id)).isEqualTo("completed");
     assertThat(stage.effects(account)).containsExactly("first", "last", "seal");
   }

@@ -28,10 +28,9 @@ import dev.skald.tidewell.Checkout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Work that is under way while shards split, once and twice in a row. Keys are placed by eighths of
@@ -41,16 +40,14 @@ class SplitTest {
   private static final int EIGHTH = Topology.HASHES / 8;
   private static final int MIDDLE = Topology.HASHES / 2;
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aFenceStillStopsItsStep(int splits) {
-    Stage.play(
-        2,
-        stage -> {
+  @Test
+  void aFenceStillStopsItsStep() {
+    playWithOneSplitAndTwo(
+        (stage, splits) -> {
           String id = keyIn(stage, 3, "trip");
           String account = keyIn(stage, 7, "account");
           Network.Trap steps = stage.trap(0, 1, Lane.ORDINARY);
-          stage.start(Trip.DIRECT, id, Stage.trip(Trip.Leg.to(account), Trip.Leg.to(account)));
+          stage.startTrip(id, account);
           assertThat(stage.awaitEnd(Trip.DIRECT, id)).isEqualTo("compensated");
           split(stage, splits, 3, 7);
           steps.open();
@@ -62,16 +59,14 @@ class SplitTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aNewShardsReleaseDoesNotOvertakeItsParentsStep(int splits) {
-    Stage.play(
-        2,
-        stage -> {
+  @Test
+  void aNewShardsReleaseDoesNotOvertakeItsParentsStep() {
+    playWithOneSplitAndTwo(
+        (stage, splits) -> {
           String id = keyIn(stage, 3, "trip");
           String account = keyIn(stage, 7, "account");
           Network.Trap steps = trapOrdinaryFromFirstShard(stage);
-          stage.start(Trip.DIRECT, id, Stage.trip(Trip.Leg.to(account), Trip.Leg.to(account)));
+          stage.startTrip(id, account);
           split(stage, splits, 3);
           assertThat(stage.status(Trip.DIRECT, id)).isEqualTo("running");
           assertThat(stage.awaitEnd(Trip.DIRECT, id)).isEqualTo("compensated");
@@ -82,12 +77,10 @@ class SplitTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void parkedEventsGoWithTheirObject(int splits) {
-    Stage.play(
-        2,
-        stage -> {
+  @Test
+  void parkedEventsGoWithTheirObject() {
+    playWithOneSplitAndTwo(
+        (stage, splits) -> {
           String hub = keyIn(stage, 7, "relay");
           stage.call("relay", "ann", new Relay.Emit(hub, 3, Flaw.throwing("poison", 9999), 0));
           stage.await(() -> stage.stalled().contains("flaw poison"));
@@ -102,12 +95,10 @@ class SplitTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void schedulesThatFallDueMeanwhileFireOnceInOneHalf(int splits) {
-    Stage.play(
-        2,
-        stage -> {
+  @Test
+  void schedulesThatFallDueMeanwhileFireOnceInOneHalf() {
+    playWithOneSplitAndTwo(
+        (stage, splits) -> {
           List<String> alarms = keysIn(stage, 4, 8, "alarm");
           for (String alarm : alarms) {
             // The flaw never strikes twice, and counts the handler's runs in all shards.
@@ -126,12 +117,10 @@ class SplitTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void anUnknownChargeIsResolvedUnderItsOwnKey(int splits) {
-    Stage.play(
-        2,
-        stage -> {
+  @Test
+  void anUnknownChargeIsResolvedUnderItsOwnKey() {
+    playWithOneSplitAndTwo(
+        (stage, splits) -> {
           String id = keyIn(stage, 7, "checkout");
           stage.provider.setMoods(() -> Provider.Mood.DROP_REPLY);
           stage.start(Checkout.SAGA, id, stage.cart("tea", "ada", 100));
@@ -146,12 +135,10 @@ class SplitTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void eventsKeepTheirOrderWhenSenderAndReceiverBothSplit(int splits) {
-    Stage.play(
-        2,
-        stage -> {
+  @Test
+  void eventsKeepTheirOrderWhenSenderAndReceiverBothSplit() {
+    playWithOneSplitAndTwo(
+        (stage, splits) -> {
           List<String> senders = keysIn(stage, 0, 4, "relay");
           List<String> hearers = keysIn(stage, 4, 8, "relay");
           emit(stage, senders, hearers);
@@ -325,6 +312,13 @@ class SplitTest {
                   range -> stage.client.ask(Request.cluster("split", range, Bytes.EMPTY)).status())
               .containsExactly(400, 400, 404, 404, 404, 404);
         });
+  }
+
+  /** Plays the script on two shards, and tells it how many times to split. */
+  private static void playWithOneSplitAndTwo(ObjIntConsumer<Stage> script) {
+    for (int splits : List.of(1, 2)) {
+      Stage.play(2, stage -> script.accept(stage, splits));
+    }
   }
 
   /** Splits the shard that holds each of these eighths, so many times. */

@@ -156,6 +156,11 @@ final class Stage {
     client.askOk(Request.start(saga.name(), id, Json.write(input), 0));
   }
 
+  /** Starts a trip whose every step is on one account. */
+  void startTrip(String id, String account) {
+    start(Trip.DIRECT, id, trip(Trip.Leg.to(account), Trip.Leg.to(account)));
+  }
+
   JsonNode report(Saga<?, ?> saga, String id) {
     return client.askOk(Request.of(Request.Op.SAGA, saga.name(), id));
   }
