@@ -30,6 +30,16 @@ is the least such value. A leader always has a ceiling, since its election was a
 - Frames are broadcast as one array, so each carries both peers' echoes: 12 bytes in all. Frames of their own for this would
   have left a new leader with no ceiling for its first turns.
 
+## Two clocks that disagree
+
+While one node is down and another's clock is a day fast, schedules fire on time but `turn.now()` is a day ahead. We looked for a
+way to mend that, and left it. The leader sees two clocks a day apart, exactly as it would if the other were a day slow. Handlers count
+delays from `turn.now()`, so taking the earlier clock would then make "in an hour" fire a day early.
+
+The dead node's last reading, carried forward on the monotonic clock, could break the tie. But a suspended machine is behind on both
+of its clocks, so that reading would side with the wrong one for the whole outage. And a follower that takes over has no
+recent reading from the other follower.
+
 ## What remains
 
 A reading counts for up to 2.5 s after it was asked for, or until a newer one if it is the only one. A clock that has just been
