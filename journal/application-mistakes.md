@@ -53,9 +53,32 @@ operator, once.
 
 **Memory.** An `OutOfMemoryError` in a handler now quarantines its object, and anywhere else halts the node, as the flag did. A
 handler that fills the heap bit by bit may make another thread fail first, so the watchdog abandons a turn that has allocated a
-quarter of the heap, which leaves time to commit. It can't stop that thread, so one node may still halt. MicroRaft catches every
+quarter of the heap, which leaves time to commit. MicroRaft catches every
 `Throwable`, and would carry on with its state half changed. A soft reference, which the JVM must clear before it throws, tells us.
 No test arranges that case.
+
+**Stopping the thread.** We believed that abandoning the thread left one node at risk, at most. The test of that had no other load,
+so no other thread needed memory. With load, and a heap of 256 MiB, the node could halt before the quarantine had committed, and the next
+leader then met the same message.
+
+| A handler that fills the heap, six runs each | Abandoned only | Stopped too |
+| --- | --- | --- |
+| At full speed | Two runs lost a node, and in a third the shard stopped answering | No node lost |
+| At up to 500 MB/s | One run lost a node | No node lost |
+
+Java can no longer stop a thread, but the JVM's tool interface can.
+
+| Option | Verdict |
+| --- | --- |
+| Hold the loops still until the culprit meets the full heap | Every other thread would have to stop allocating too, and the node would be as good as down meanwhile. |
+| Put a check in every loop of the application's bytecode | It needs an agent at launch, and misses loops inside libraries. |
+| JVMTI's `StopThread`, called through JNA | Chosen. The JDK's own foreign calls can't pass a thread, and are a preview in 21. |
+
+It throws an `OutOfMemoryError`, which that thread could have met at any allocation anyway. For the same reason a thread that only
+spins is left alone: an error there could break a lock or a class that the program shares, where none was coming.
+
+The first version loaded JNA when it was needed, looked every 50 ms and logged before it acted. At full speed it lost the race in five runs of five.
+JNA now loads at start-up, memory is looked at every 10 ms, and the error comes before the log. It has been run on JDK 25 only.
 
 **What the real processes showed.** A handler that was always slow ran seven times where we expected two. A retry ran the code in
 the retry's own batch, the hang dropped that batch with its answer, and the gateway sent the retry again. An operator's retry of a
@@ -70,4 +93,3 @@ being stored. None of 576 odd cron expressions that was accepted threw at any of
 
 - Memory that the application keeps across turns, or takes on an action's own thread, is charged to nobody.
 - A handler that calls `System.exit`, or crashes native code, stops each node that runs it.
-- A schedule whose time zone a node's JDK lacks stops that node when it reads the row.

@@ -35,7 +35,8 @@ public class PoisonTest {
     IS_SLOW_ONCE,
     IS_ALWAYS_SLOW,
     ASKS_FOR_TOO_MUCH,
-    FILLS_THE_HEAP
+    FILLS_THE_HEAP,
+    FILLS_THE_HEAP_GRADUALLY
   }
 
   public record Taster(int tastes) {
@@ -62,13 +63,27 @@ public class PoisonTest {
           case IS_SLOW_ONCE -> sleep(SLOW_RUNS.getAndIncrement() == 0 ? 1_200_000_000 : 0);
           case IS_ALWAYS_SLOW -> sleep(1_200_000_000);
           case ASKS_FOR_TOO_MUCH -> held.add(new long[1 << 30]);
-          case FILLS_THE_HEAP -> {
-            while (held.size() < Integer.MAX_VALUE) {
-              held.add(new long[1000]);
-            }
-          }
+          case FILLS_THE_HEAP -> fill(held, 0);
+          case FILLS_THE_HEAP_GRADUALLY -> fill(held, 10_000_000);
         }
         return new Taster(taster.tastes + 1 + held.size());
+      }
+
+      /** It pauses after each half megabyte. */
+      private static void fill(List<long[]> held, long pauseNanos) {
+        try {
+          while (held.size() < Integer.MAX_VALUE) {
+            held.add(new long[1000]);
+            if (pauseNanos > 0 && held.size() % 64 == 0) {
+              sleep(pauseNanos);
+            }
+          }
+        } catch (OutOfMemoryError error) {
+          held.clear();
+          System.out.println(error.getMessage());
+          System.out.println("tasting is over");
+          throw error;
+        }
       }
 
       private static void sleep(long nanos) {
@@ -139,13 +154,32 @@ public class PoisonTest {
   }
 
   @Test
-  void aHandlerThatFillsTheHeapCostsOneNodeAtMost() throws Exception {
-    serve(Poison.FILLS_THE_HEAP);
-    eventually(() -> assertThat(quarantined()).containsOnly("FILLS_THE_HEAP"));
-    serve(Poison.NONE);
-    eventually(() -> assertThat(tastes(Poison.NONE)).isEqualTo(2));
+  void aHandlerThatFillsTheHeapAtFullSpeedCostsOneNodeAtMost() throws Exception {
+    fillTheHeapUnderLoad(Poison.FILLS_THE_HEAP);
 
     assertThat(processes).filteredOn(Process::isAlive).hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void aHandlerThatFillsTheHeapGraduallyCostsNoNode() throws Exception {
+    fillTheHeapUnderLoad(Poison.FILLS_THE_HEAP_GRADUALLY);
+
+    assertThat(processes).allMatch(Process::isAlive);
+    assertThat(printed("The turn has allocated a quarter of the heap")).isPositive();
+  }
+
+  /** The load makes other threads need memory too. */
+  private void fillTheHeapUnderLoad(Poison poison) throws IOException {
+    serve(poison);
+    int tastes = 1;
+    for (boolean over = false; !over; tastes++) {
+      over = printed("tasting is over") > 0 || !processes.stream().allMatch(Process::isAlive);
+      serve(Poison.NONE);
+    }
+
+    int expected = tastes;
+    eventually(() -> assertThat(tastes(Poison.NONE)).isEqualTo(expected));
+    eventually(() -> assertThat(quarantined()).containsOnly(poison.name()));
   }
 
   private void serve(Poison poison) {
@@ -168,9 +202,13 @@ public class PoisonTest {
   }
 
   private long runs(Poison poison) throws IOException {
+    return printed("tasting " + poison);
+  }
+
+  private long printed(String line) throws IOException {
     long runs = 0;
     for (int node = 0; node < 3; node++) {
-      runs += Files.readAllLines(log(node)).stream().filter(("tasting " + poison)::equals).count();
+      runs += Files.readAllLines(log(node)).stream().filter(line::equals).count();
     }
     return runs;
   }

@@ -98,6 +98,7 @@ class BoundariesTest {
                     "java.nio.file..",
                     "java.nio.channels..",
                     "io.netty..",
+                    "com.sun.jna..",
                     "org.rocksdb..")
                 .and(not(belongToAnyOf(URI.class))))
         .orShould()

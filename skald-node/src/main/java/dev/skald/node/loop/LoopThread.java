@@ -3,6 +3,7 @@ package dev.skald.node.loop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** The thread that runs a loop until it stops, or until the watchdog abandons it. */
 public final class LoopThread extends FastThreadLocalThread {
@@ -16,8 +17,8 @@ public final class LoopThread extends FastThreadLocalThread {
   /** Once abandoned: whether the application's code has returned after all. */
   volatile boolean returned;
 
-  /** Once abandoned: what its loop should then run. Only that loop uses it. */
-  Runnable pardon = () -> {};
+  /** What its loop should then run. Null until its successor has taken the shards from it. */
+  volatile @Nullable Runnable pardon;
 
   LoopThread(Reactor reactor, Runnable body, String name) {
     super(body, name);
@@ -38,8 +39,12 @@ public final class LoopThread extends FastThreadLocalThread {
       ((LoopThread) currentThread()).returned = true;
       // Throwing would run the core's catch and finally blocks beside the successor.
       while (true) {
-        Thread.interrupted();
-        LockSupport.park();
+        try {
+          Thread.interrupted();
+          LockSupport.park();
+        } catch (OutOfMemoryError late) {
+          // The watchdog meant it for the application's code.
+        }
       }
     }
   }

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,9 +19,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives a loop a new thread when the application's code keeps the old one too long, or allocates so
  * much that the heap is in danger. That lets the quarantine commit before another replica takes
- * over and runs the same code.
+ * over and runs the same code. An abandoned thread that allocates so much is then stopped.
  *
- * <p>A turn is charged only for time that is its own fault. Each look adds one period at most, so a
+ * <p>A turn is charged only for time that is its own fault. Each charge is one period at most, so a
  * pause of the whole process costs it little. A thread that could run, or that waits for the store
  * or for a class, is charged the processor time that it got, so starvation and a slow disk cost it
  * little too.
@@ -36,6 +38,9 @@ public final class Watchdog implements AutoCloseable {
   /** The classes loaded in one period that show such a first time. */
   private static final int COLD_CLASSES = 8;
 
+  /** Memory is looked at this many times in a period, as a small heap can fill in a few. */
+  private static final int GLANCES = 5;
+
   /** How far down a stack to look for what a thread is waiting on. */
   private static final int FRAMES = 48;
 
@@ -46,6 +51,8 @@ public final class Watchdog implements AutoCloseable {
   private final Duration timeout;
   private final Duration period;
   private final Thread thread;
+  private final CompletableFuture<ThreadStopper> stopper =
+      CompletableFuture.supplyAsync(ThreadStopper::new, Thread::startVirtualThread);
 
   public Watchdog(List<Reactor> loops, Duration timeout) {
     this.timeout = timeout;
@@ -57,9 +64,9 @@ public final class Watchdog implements AutoCloseable {
   private void run(List<Watch> watches) {
     try {
       while (true) {
-        Thread.sleep(period);
-        watches.forEach(watch -> watch.loop.guarded(watch::look));
+        Thread.sleep(period.dividedBy(GLANCES));
         stragglers.removeIf(Straggler::settle);
+        watches.forEach(watch -> watch.loop.guarded(watch::look));
       }
     } catch (InterruptedException closed) {
       LOG.debug("The watchdog has stopped");
@@ -75,33 +82,70 @@ public final class Watchdog implements AutoCloseable {
     return threads.getThreadAllocatedBytes(running.threadId()) - allocatedBefore > mostBytes;
   }
 
-  /** An abandoned thread, until it has returned or is given up on. */
+  /**
+   * Gives the thread now the error that a full heap would soon give to any thread. That is no less
+   * safe, since it could have come at any of this one's allocations.
+   */
+  private void stop(LoopThread greedy) {
+    try {
+      stopper
+          .join()
+          .stop(greedy, new OutOfMemoryError("The turn has allocated a quarter of the heap"));
+    } catch (RuntimeException e) {
+      LOG.error("{} can't be stopped, and may fill the heap: {}", greedy.getName(), e.toString());
+    }
+  }
+
+  /** An abandoned thread, until it has returned. */
   private final class Straggler {
     final LoopThread abandoned;
-    final long allocated;
-    long looksLeft = GRACE_TIMEOUTS * timeout.dividedBy(period);
+    long allocated;
+    long glancesLeft = GRACE_TIMEOUTS * GLANCES * timeout.dividedBy(period);
 
     Straggler(LoopThread abandoned, long allocated) {
       this.abandoned = abandoned;
       this.allocated = allocated;
     }
 
+    /** Its successor needs only a moment, and even logging first could lose the race. */
+    void stopPromptlyIfGreedy() {
+      long end = System.nanoTime() + period.toNanos();
+      while (abandoned.pardon == null && System.nanoTime() - end < 0) {
+        LockSupport.parkNanos(100_000);
+      }
+      stopIfGreedy();
+    }
+
+    /** Until it has a successor, it may be reading a shard, which an error could leave broken. */
+    private void stopIfGreedy() {
+      if (abandoned.pardon != null && isGreedy(abandoned, allocated)) {
+        glancesLeft = -1;
+        allocated =
+            threads.getThreadAllocatedBytes(abandoned.threadId()); // It may catch the error.
+        if (!abandoned.returned) {
+          stop(abandoned);
+        }
+      }
+    }
+
     /** Returns whether its case is now closed. */
     boolean settle() {
-      if (isGreedy(abandoned, allocated) || looksLeft-- == 0) {
+      Runnable pardon = abandoned.pardon;
+      boolean over = pardon != null && abandoned.returned;
+      stopIfGreedy();
+      if (glancesLeft-- == 0) {
         abandoned.interrupt();
-      } else if (abandoned.returned) {
-        abandoned.reactor.execute(() -> abandoned.pardon.run());
-      } else {
-        return false;
+      } else if (pardon != null && over && glancesLeft >= 0) {
+        abandoned.reactor.execute(pardon);
       }
-      return true;
+      return over;
     }
   }
 
   private final class Watch {
     final Reactor loop;
     long turn;
+    long glances;
     long charged;
     long cpu;
     long loaded;
@@ -118,13 +162,14 @@ public final class Watchdog implements AutoCloseable {
         turn = 0;
       } else if (now != turn) {
         turn = now;
+        glances = 0;
         charged = 0;
         cpu = threads.getThreadCpuTime(running.threadId());
         loaded = classes.getTotalLoadedClassCount();
         allocated = threads.getThreadAllocatedBytes(running.threadId());
       } else if (isGreedy(running, allocated)) {
         abandon(running, "has allocated over " + (mostBytes >> 20) + " MiB in one turn");
-      } else if ((charged += charge(running)) >= timeout.toNanos()) {
+      } else if (++glances % GLANCES == 0 && (charged += charge(running)) >= timeout.toNanos()) {
         abandon(running, "has run for over " + timeout.toMillis() + " ms");
       }
     }
@@ -162,7 +207,9 @@ public final class Watchdog implements AutoCloseable {
     private void abandon(LoopThread running, String offence) {
       StackTraceElement[] stack = running.getStackTrace();
       if (loop.replace(running, turn)) {
-        stragglers.add(new Straggler(running, allocated));
+        Straggler straggler = new Straggler(running, allocated);
+        stragglers.add(straggler);
+        straggler.stopPromptlyIfGreedy();
         LOG.error(
             "The application's code on loop {} {}, so its thread is abandoned and its work is"
                 + " stalled. If it is spinning, it uses a core until this node restarts. It is at {}",
