@@ -30,6 +30,18 @@ Best of six rounds of 500,000 in a plain loop (not JMH), JDK 25, on a shared AMD
 The reader was written for its errors, and being twice as fast was a surprise. It also ended the thought of a binary
 format for state: a checkout reads and writes some twenty such values, a few microseconds of a budget of 240.
 
+## Values that came back changed
+
+Reading a value back proves that it can be read, and we had taken that to mean that it is the same. A review tried nine kinds of state.
+Two lost data without a word.
+
+| state | came back as | now |
+| --- | --- | --- |
+| A plain class with a private field and no getter | The field's default | The write fails, and names the field. |
+| 09:00 in Tokyo, as a `ZonedDateTime` or an `OffsetDateTime` | 00:00 in UTC, which can be another day | The zone and the offset are kept. |
+
+Comparing the two values would catch more, but would refuse every array and every class without `equals`.
+
 ## The fingerprint
 
 "The same key with another body gets 409" needs a notion of the same body, kept for a day with every key. Hashing the

@@ -15,6 +15,7 @@ import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.cfg.MapperConfig;
@@ -55,6 +56,7 @@ final class Mappers {
       builder(MAX_DEPTH, Json.MAX_NAME)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .addModule(records(false))
+          .addModule(new SimpleModule("classes").setSerializerModifier(new WholeClasses()))
           .build();
 
   /** For JSON that is passed on: a fraction keeps its digits. */
@@ -87,6 +89,8 @@ final class Mappers {
         .accessorNaming(new ComponentsOnly())
         .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .enable(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID)
+        .disable(DateTimeFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
         .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY);
   }
 

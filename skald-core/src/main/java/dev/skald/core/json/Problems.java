@@ -65,7 +65,11 @@ final class Problems {
 
   static BadJsonException writing(JacksonException e) {
     String subject = e.getPath().isEmpty() ? "The value" : subject(e);
-    return new BadJsonException(subject + " can't be written as JSON");
+    String why =
+        e.getCause() instanceof WholeClasses.LostFieldException lost
+            ? ": " + lost.getMessage()
+            : "";
+    return new BadJsonException(subject + " can't be written as JSON" + why);
   }
 
   private static String describe(JacksonException e) {

@@ -15,6 +15,7 @@ final class Examples {
       Map.of(
           "byte", "AA==",
           "date-time", "2030-01-31T09:00:00Z",
+          "date-time-zoned", "2030-01-31T09:00:00+09:00[Asia/Tokyo]",
           "date-time-local", "2030-01-31T09:00:00",
           "date", "2030-01-31",
           "time-local", "09:00:00",

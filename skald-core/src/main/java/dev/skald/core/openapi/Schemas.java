@@ -45,7 +45,8 @@ final class Schemas {
     scalar("number", "", BigDecimal.class);
     scalar("string", "", String.class, char.class, Character.class, char[].class);
     scalar("string", "byte", byte[].class);
-    scalar("string", "date-time", Instant.class, OffsetDateTime.class, ZonedDateTime.class);
+    scalar("string", "date-time", Instant.class, OffsetDateTime.class);
+    scalar("string", "date-time-zoned", ZonedDateTime.class);
     scalar("string", "date-time-local", LocalDateTime.class);
     scalar("string", "date", LocalDate.class);
     scalar("string", "time-local", LocalTime.class);

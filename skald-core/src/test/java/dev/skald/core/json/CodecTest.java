@@ -4,10 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +62,20 @@ class CodecTest {
 
   record Box<T>(T content) {}
 
+  record Meeting(ZonedDateTime starts, OffsetDateTime booked) {}
+
+  static class Tally {
+    public int shown;
+    transient int cached;
+    @JsonIgnore int scratch;
+  }
+
+  static final class SecretiveTally extends Tally {
+    int hidden;
+  }
+
+  record Score(Tally tally) {}
+
   record Mixed(
       @JsonProperty("made_at") Instant madeAt,
       Colour colour,
@@ -105,6 +123,32 @@ class CodecTest {
         .hasMessageContaining(message)
         .message()
         .doesNotContain("java", "jackson", "CodecTest");
+  }
+
+  @Test
+  void aTimeKeepsItsZone() {
+    ZonedDateTime nine = ZonedDateTime.of(2030, 1, 1, 9, 0, 0, 0, ZoneId.of("Asia/Tokyo"));
+    Meeting meeting = new Meeting(nine, nine.toOffsetDateTime());
+    Codec<Meeting> codec = Codec.of(Meeting.class);
+
+    assertThat(codec.fromStore(codec.toStore(meeting))).isEqualTo(meeting);
+    assertThat(codec.fromClient(Json.write(meeting))).isEqualTo(meeting);
+    assertThat(Json.read(codec.write(meeting), Meeting.class)).isEqualTo(meeting);
+  }
+
+  @Test
+  void aClassIsStoredOnlyIfNoFieldWouldBeLost() {
+    Codec<Score> codec = Codec.of(Score.class);
+
+    assertThat(codec.toStore(new Score(new Tally())))
+        .asString(UTF_8)
+        .isEqualTo("{\"tally\":{\"shown\":0}}");
+    assertThatThrownBy(() -> codec.toStore(new Score(new SecretiveTally())))
+        .isInstanceOf(BadJsonException.class)
+        .hasMessageContainingAll("\"tally\"", "SecretiveTally.hidden would be lost");
+    assertThatThrownBy(() -> Codec.of(SecretiveTally.class).toStore(new SecretiveTally()))
+        .isInstanceOf(BadJsonException.class)
+        .hasMessageContaining("SecretiveTally.hidden would be lost");
   }
 
   @Test
