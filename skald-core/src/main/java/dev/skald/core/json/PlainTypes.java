@@ -1,6 +1,5 @@
 package dev.skald.core.json;
 
-import java.lang.reflect.RecordComponent;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -43,18 +42,8 @@ final class PlainTypes {
     if (raw.isArray() || CONTAINERS.contains(raw)) {
       return type.getContentType() != null && isPlain(type.getContentType(), depth);
     }
-    if (depth == 0 || !RecordReader.canRead(raw)) {
-      return false;
-    }
-    for (RecordComponent component : raw.getRecordComponents()) {
-      JavaType part =
-          Mappers.STORE
-              .getTypeFactory()
-              .resolveMemberType(component.getGenericType(), type.getBindings());
-      if (!isPlain(part, depth - 1)) {
-        return false;
-      }
-    }
-    return true;
+    return depth > 0
+        && RecordReader.canRead(raw)
+        && RecordField.of(type).stream().allMatch(field -> isPlain(field.type(), depth - 1));
   }
 }

@@ -12,7 +12,6 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -79,20 +78,13 @@ final class RecordReader extends StdDeserializer<Object> {
   @Override
   public void resolve(DeserializationContext context) {
     List<Field> found = new ArrayList<>();
-    for (RecordComponent component : type.getRawClass().getRecordComponents()) {
-      JavaType fieldType =
-          context
-              .getTypeFactory()
-              .resolveMemberType(component.getGenericType(), type.getBindings());
-      boolean optional =
-          component.getType() == Optional.class
-              || component.getAnnotatedType().isAnnotationPresent(Nullable.class);
+    for (RecordField field : RecordField.of(type)) {
       found.add(
           new Field(
-              nameOf(component),
-              fieldType,
-              optional,
-              context.findRootValueDeserializer(fieldType)));
+              field.name(),
+              field.type(),
+              field.optional(),
+              context.findRootValueDeserializer(field.type())));
     }
     fields = found.toArray(Field[]::new);
     names =
@@ -206,7 +198,7 @@ final class RecordReader extends StdDeserializer<Object> {
       return null;
     }
     for (RecordComponent component : record.getClass().getRecordComponents()) {
-      if (nameOf(component).equals(name)) {
+      if (RecordField.nameOf(component).equals(name)) {
         Method accessor = component.getAccessor();
         accessor.setAccessible(true);
         try {
@@ -217,11 +209,6 @@ final class RecordReader extends StdDeserializer<Object> {
       }
     }
     return null;
-  }
-
-  private static String nameOf(RecordComponent component) {
-    JsonProperty renamed = component.getAccessor().getAnnotation(JsonProperty.class);
-    return renamed == null || renamed.value().isEmpty() ? component.getName() : renamed.value();
   }
 
   private Object construct(@Nullable Object[] values, JsonParser parser) {

@@ -3,8 +3,8 @@ package dev.skald.core.openapi;
 import com.fasterxml.jackson.annotation.JacksonAnnotation;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.core.json.Json;
+import dev.skald.core.json.RecordField;
 import java.lang.reflect.AnnotatedElement;
-import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -101,19 +100,11 @@ final class Schemas {
 
   private void describe(JavaType type, ObjectNode schema) {
     ObjectNode properties = schema.put("type", "object").putObject("properties");
-    for (RecordComponent component : type.getRawClass().getRecordComponents()) {
-      JsonProperty renamed = component.getAccessor().getAnnotation(JsonProperty.class);
-      String name =
-          renamed == null || renamed.value().isEmpty() ? component.getName() : renamed.value();
-      ObjectNode field =
-          of(
-              Json.mapper()
-                  .getTypeFactory()
-                  .resolveMemberType(component.getGenericType(), type.getBindings()));
-      boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
-      properties.set(name, nullable ? orNull(field) : field);
-      if (!nullable && component.getType() != Optional.class) {
-        schema.withArrayProperty("required").add(name);
+    for (RecordField field : RecordField.of(type)) {
+      ObjectNode value = of(field.type());
+      properties.set(field.name(), field.nullable() ? orNull(value) : value);
+      if (!field.optional()) {
+        schema.withArrayProperty("required").add(field.name());
       }
     }
     schema.put("additionalProperties", false);
