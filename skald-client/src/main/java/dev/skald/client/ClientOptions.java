@@ -1,16 +1,7 @@
 package dev.skald.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -18,7 +9,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /**
  * Where a cluster is, and how long and how hard to try it. Start from {@link #of}.
@@ -130,26 +120,12 @@ public record ClientOptions(
 
   /** Trusts only the certificates in a PEM file, such as the cluster's own authority. */
   public ClientOptions withAuthority(Path pem) {
-    try {
-      String text = Files.readString(pem).replace("\uFEFF", "");
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509")
-              .generateCertificates(new ByteArrayInputStream(text.getBytes(UTF_8)))) {
-        trusted.setCertificateEntry("authority-" + trusted.size(), certificate);
-      }
-      if (trusted.size() == 0) {
-        throw new IllegalArgumentException(pem + " holds no certificate");
-      }
-      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(trusted);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return withTls(context);
-    } catch (IOException | GeneralSecurityException e) {
-      throw new IllegalArgumentException(pem + " can't be read as PEM certificates: " + e, e);
-    }
+    return withTls(Trust.in(pem, false));
+  }
+
+  /** Trusts the certificates in a PEM file, and all that the JVM trusts. */
+  public ClientOptions withExtraAuthority(Path pem) {
+    return withTls(Trust.in(pem, true));
   }
 
   /** Drops what an editor adds to a token's file. The JDK would quote a bad token in its error. */

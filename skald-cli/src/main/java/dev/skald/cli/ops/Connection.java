@@ -8,6 +8,7 @@ import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
 import dev.skald.node.config.TextFiles;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ final class Connection {
   @Option(
       names = "--ca",
       paramLabel = "FILE",
-      description = "The PEM certificate to trust for https.")
+      description = "The only PEM certificate to trust for https.")
   private @Nullable Path authority;
 
   @Option(
@@ -75,7 +76,17 @@ final class Connection {
         (plain ? ClientOptions.overPlainHttp(nodes, token) : ClientOptions.of(nodes, token))
             .withRouteToLeaders(false)
             .withTimeout(Duration.ofSeconds(timeoutSeconds));
-    return new Transport(authority == null ? options : options.withAuthority(authority));
+    return new Transport(withTrust(options));
+  }
+
+  /** Nodes show the cluster's own certificates, unless they have been given public ones. */
+  private ClientOptions withTrust(ClientOptions options) {
+    if (authority != null) {
+      return options.withAuthority(authority);
+    }
+    Path own = dir == null ? null : dir.resolve("authority").resolve("authority.crt");
+    boolean https = options.nodes().stream().anyMatch(node -> node.getScheme().equals("https"));
+    return https && own != null && Files.exists(own) ? options.withExtraAuthority(own) : options;
   }
 
   private static JsonNode describedIn(Path dir) {
