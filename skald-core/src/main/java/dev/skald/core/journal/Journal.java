@@ -72,8 +72,9 @@ public final class Journal {
   /** Answers a request for up to {@code limit} entries, newest first, from a cursor or the head. */
   public Response page(Address owner, Head head, String cursor, int limit) {
     try {
-      return page(
-          owner, cursor.isEmpty() ? head : Head.read(new Input(Cursors.decode(cursor))), limit);
+      Head from = cursor.isEmpty() ? head : Head.read(new Input(Cursors.decode(cursor)));
+      // A cursor beyond the head is from before its owner was deleted.
+      return page(owner, from.number() > head.number() ? Head.NONE : from, limit);
     } catch (MalformedException notOurs) {
       return Response.problem(400, "the cursor is not one of this journal's");
     }
