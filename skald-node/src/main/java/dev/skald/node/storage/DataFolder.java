@@ -138,12 +138,14 @@ final class DataFolder implements AutoCloseable {
     String owner = identity.getProperty("cluster", "").strip();
     if (!owner.equals(clusterId)) {
       throw refusal(
-          "belongs to another cluster (%s, not %s). Check dataDir".formatted(owner, clusterId));
+          "belongs to another cluster (%s, not %s). Check the key \"data\""
+              .formatted(owner, clusterId));
     }
     String ownerNode = identity.getProperty("node", "").strip();
     if (!ownerNode.equals(Integer.toString(node))) {
       throw refusal(
-          "belongs to another node (number %s, not %d). Check dataDir".formatted(ownerNode, node));
+          "belongs to another node (number %s, not %d). Check the key \"data\""
+              .formatted(ownerNode, node));
     }
   }
 
