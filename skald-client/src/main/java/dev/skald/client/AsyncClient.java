@@ -9,7 +9,6 @@ import dev.skald.api.Saga;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
-import dev.skald.core.model.ObjectModel;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
 import java.security.SecureRandom;
@@ -72,13 +71,14 @@ public final class AsyncClient {
   /** The read doesn't wait for unanswered calls. */
   public <S> CompletableFuture<S> state(Class<S> type, String key) {
     return requests
-        .send(HttpCall.object("GET", nameOf(type), key))
+        .send(HttpCall.object("GET", catalog.objectOf(type).name(), key))
         .thenApply(answer -> Json.mapper().treeToValue(answer.path("state"), type));
   }
 
   public CompletableFuture<JournalPage> journal(
       Class<?> type, String key, String cursor, int limit) {
-    return page(HttpCall.object("GET", nameOf(type), key, "journal"), cursor, limit);
+    return page(
+        HttpCall.object("GET", catalog.objectOf(type).name(), key, "journal"), cursor, limit);
   }
 
   public CompletableFuture<JournalPage> journal(
@@ -157,21 +157,6 @@ public final class AsyncClient {
 
   private String freshKey() {
     return keyPrefix + Long.toString(keys.incrementAndGet(), Character.MAX_RADIX);
-  }
-
-  private String nameOf(Class<?> stateType) {
-    return catalog.objects().stream()
-        .filter(model -> model.stateType() == stateType)
-        .map(ObjectModel::name)
-        .reduce(
-            (one, other) -> {
-              throw new IllegalArgumentException(
-                  "Both " + one + " and " + other + " have the state " + stateType.getName());
-            })
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "No object type has the state " + stateType.getName()));
   }
 
   private static byte[] body(Object value) {

@@ -178,8 +178,7 @@ public final class Transport implements AutoCloseable {
       case ConnectException unused -> Answer.local(503, "Could not connect to " + node, false);
       case HttpConnectTimeoutException unused ->
           Answer.local(503, "Could not connect to " + node + " in time", false);
-      // The JDK gives this name to any break while TLS has something to exchange, even after a
-      // request.
+      // The JDK gives this name to any break in a TLS exchange, even one after a request.
       case SSLHandshakeException e ->
           Answer.local(503, "TLS with " + node + " failed: " + e.getMessage(), !distrusted(e));
       case TimeoutException unused -> Answer.local(503, node + " did not answer in time", true);

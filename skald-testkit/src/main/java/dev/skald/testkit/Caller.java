@@ -25,8 +25,7 @@ final class Caller {
 
   /** The first answer other than 429 or 503. */
   Response ask(Request request) {
-    // A scenario may be over in milliseconds, so faults must follow its calls and not just the
-    // clock.
+    // A scenario may be over in milliseconds, so faults must follow its calls, not the clock.
     if (request.op() != Request.Op.SAGA && random.nextInt(3) == 0) {
       nemesis.strikeSoon();
     }

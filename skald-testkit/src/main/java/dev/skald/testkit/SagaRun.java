@@ -55,9 +55,7 @@ public final class SagaRun<O> {
 
   /** Why the saga can't go on for now, if it can't. */
   public Optional<String> stalled() {
-    return report()
-        .optional("stalled")
-        .map(why -> why.isString() ? why.asString() : why.toString());
+    return report().optional("stalled").map(JsonNode::asString);
   }
 
   /**

@@ -4,7 +4,6 @@ import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Event;
 import dev.skald.api.Message;
-import dev.skald.api.ObjectType;
 import dev.skald.api.Query;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
@@ -174,7 +173,8 @@ public final class Sim {
 
   /** The state of the object with that key. */
   public <S> S state(Class<S> stateType, String key) {
-    JsonNode answer = caller.expectSuccess(Request.of(Request.Op.READ, typeName(stateType), key));
+    JsonNode answer =
+        caller.expectSuccess(Request.of(Request.Op.READ, catalog.objectOf(stateType).name(), key));
     return Json.read(Json.write(answer.path("state")), stateType);
   }
 
@@ -260,14 +260,5 @@ public final class Sim {
       case 422 -> throw new Refusal(Caller.detail(response));
       default -> throw Caller.failure(request, response);
     };
-  }
-
-  private String typeName(Class<?> stateType) {
-    return cluster.app().objects().stream()
-        .filter(type -> type.initial().getClass().equals(stateType))
-        .map(ObjectType::name)
-        .findFirst()
-        .orElseThrow(
-            () -> new IllegalArgumentException("No object type has the state " + stateType));
   }
 }

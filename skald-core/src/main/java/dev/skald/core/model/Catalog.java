@@ -55,6 +55,19 @@ public final class Catalog {
     return objects.get(type);
   }
 
+  /** Throws IllegalArgumentException unless exactly one object type has that state. */
+  public ObjectModel objectOf(Class<?> stateType) {
+    List<ObjectModel> found =
+        objects().stream().filter(model -> model.stateType() == stateType).toList();
+    if (found.size() != 1) {
+      throw new IllegalArgumentException(
+          (found.isEmpty() ? "No" : "More than one")
+              + " object type has the state "
+              + stateType.getName());
+    }
+    return found.getFirst();
+  }
+
   /** The highest version of each saga. */
   public List<SagaModel> sagas() {
     return sagas.values().stream().map(versions -> versions.lastEntry().getValue()).toList();
