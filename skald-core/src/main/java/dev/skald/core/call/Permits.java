@@ -75,7 +75,7 @@ final class Permits {
     int shard = context.env.topology().shardOf(keeperHash).id();
     if (now - heardAt > SILENCE_MILLIS) {
       heardAt = now;
-      context.env.leaders().doubt(shard, reportedTo, Leaders.NOBODY);
+      context.env.leaders().guessPast(shard, reportedTo);
     }
     int node = context.env.leaders().of(shard);
     boolean repeats = now - repeatedAt >= REPEAT_MILLIS;

@@ -292,7 +292,7 @@ final class Channel implements Row {
     if (!sent.isEmpty()) {
       boolean silent = now - waitingSince >= patience;
       if (silent) {
-        context.env.leaders().doubt(destination, target, Leaders.NOBODY);
+        context.env.leaders().guessPast(destination, target);
       }
       if (silent || target != context.env.leaders().of(destination)) {
         patience =

@@ -180,7 +180,7 @@ final class Shard implements Replica.Owner {
         }
       }
       case PERMIT -> inOffice(office -> office.leader().receivePermit(frame));
-      case RECEIPT -> inOffice(office -> office.leader().receiveReceipt(frame));
+      case RECEIPT -> inOffice(office -> office.leader().receiveReceipt(node, frame));
       case REDIRECT -> {
         int shard = frame.i32();
         env.leaders().doubt(shard, node, frame.varint() - 1);

@@ -93,8 +93,10 @@ public final class Leader {
     calls.receivePermit(frame);
   }
 
-  public void receiveReceipt(Input frame) {
-    outbox.receive(Receipt.read(frame));
+  public void receiveReceipt(int node, Input frame) {
+    Receipt receipt = Receipt.read(frame);
+    context.env.leaders().answered(receipt.destination(), node);
+    outbox.receive(receipt);
   }
 
   /** {@code node} does not lead {@code shard}, to which this one has sent parcels. */

@@ -101,7 +101,7 @@ public final class Rehearsal {
     switch (kind) {
       case RESPONSE -> gateway.receive(frame);
       case PARCEL -> leader(target).receiveParcel(0, frame);
-      case RECEIPT -> leader(target).receiveReceipt(frame);
+      case RECEIPT -> leader(target).receiveReceipt(0, frame);
       case REQUEST -> {
         Exchange.Caller caller = Exchange.Caller.read(0, frame);
         frame.i32(); // The end of the range, which never changes here.

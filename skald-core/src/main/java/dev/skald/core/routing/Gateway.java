@@ -187,6 +187,7 @@ public final class Gateway {
           throw new MalformedException("the answers don't match the requests");
         }
         sent.remove(id);
+        leaders.answered(group.shard, group.target);
         finish(group, responses);
       }
       case NOT_LEADER -> {
@@ -249,7 +250,7 @@ public final class Gateway {
   private boolean overdue(Group group, long now) {
     boolean silent = now - group.sentAt > group.waitMillis + SILENCE_MILLIS;
     if (silent) {
-      leaders.doubt(group.shard, group.target, Leaders.NOBODY);
+      leaders.guessPast(group.shard, group.target);
     }
     return now >= group.deadline
         || (group.target != leaders.of(group.shard)

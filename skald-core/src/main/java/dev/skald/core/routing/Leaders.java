@@ -13,7 +13,11 @@ public final class Leaders {
   /** How often those who send to leaders look at their time-outs, and at these beliefs. */
   public static final int TICK_MILLIS = 20;
 
-  private record Belief(int node, boolean certain) {}
+  /**
+   * @param node the one to try
+   * @param reported the one last said to lead, which differs while {@code node} is only a guess
+   */
+  private record Belief(int node, int reported, boolean certain) {}
 
   private final Atlas atlas;
 
@@ -33,7 +37,10 @@ public final class Leaders {
     return belief != null ? belief.node() : members(shard).getFirst();
   }
 
-  /** Grows whenever a belief changes, which is a sign of trouble in the cluster. */
+  /**
+   * Grows whenever a shard turns out to have lost its leader. Silence alone does not count, because
+   * among hundreds of busy nodes one is always slow.
+   */
   public int changes() {
     return changes.get();
   }
@@ -43,20 +50,25 @@ public final class Leaders {
     believe(shard, leader == NOBODY ? of(shard) : leader, leader != NOBODY);
   }
 
-  /**
-   * {@code node} is silent or does not lead. Try {@code leader} if it named one, or else the next
-   * replica.
-   */
-  public synchronized void doubt(int shard, int node, int leader) {
+  /** {@code node} is silent, so try the next replica. It will say if the leader is unchanged. */
+  public synchronized void guessPast(int shard, int node) {
+    if (mayDoubt(shard, node)) {
+      beliefs.put(shard, new Belief(after(shard, node), reported(shard), false));
+    }
+  }
+
+  /** {@code node} has answered as the leader, which settles a guess. */
+  public void answered(int shard, int node) {
     Belief belief = beliefs.get(shard);
-    if ((belief == null || !belief.certain()) && of(shard) == node) {
-      List<Integer> members = members(shard);
-      believe(
-          shard,
-          members.contains(leader)
-              ? leader
-              : members.get((members.indexOf(node) + 1) % members.size()),
-          false);
+    if (belief != null && belief.node() != belief.reported()) {
+      doubt(shard, belief.node(), node);
+    }
+  }
+
+  /** {@code node} does not lead. Try {@code leader} if it named one, or else the next replica. */
+  public synchronized void doubt(int shard, int node, int leader) {
+    if (mayDoubt(shard, node)) {
+      believe(shard, members(shard).contains(leader) ? leader : after(shard, node), false);
     }
   }
 
@@ -65,11 +77,26 @@ public final class Leaders {
     atlas.topology().shardsOn(node).forEach(shard -> doubt(shard.id(), node, NOBODY));
   }
 
+  private boolean mayDoubt(int shard, int node) {
+    Belief belief = beliefs.get(shard);
+    return (belief == null || !belief.certain()) && of(shard) == node;
+  }
+
+  private int after(int shard, int node) {
+    List<Integer> members = members(shard);
+    return members.get((members.indexOf(node) + 1) % members.size());
+  }
+
+  private int reported(int shard) {
+    Belief belief = beliefs.get(shard);
+    return belief != null ? belief.reported() : of(shard);
+  }
+
   private void believe(int shard, int leader, boolean certain) {
-    if (of(shard) != leader) {
+    if (reported(shard) != leader) {
       changes.incrementAndGet();
     }
-    beliefs.put(shard, new Belief(leader, certain));
+    beliefs.put(shard, new Belief(leader, leader, certain));
   }
 
   private synchronized void forgetMoved() {
