@@ -82,7 +82,7 @@ Each of these had a note or a warning, or nothing, where it needed another defau
 | Data and logs were readable by every user | The node's folders are private |
 | Deleting a leaked token did nothing if the file was left empty or wrong | It is revoked at the second reading. The price: a missing or unreadable file locks everyone out of that node |
 | A migration read zero for a field added since the object's last write | It takes the old initial state in place of the old class |
-| An action that forgot its key sent its repeats with none | They get a key. The call's bare key would make two requests of one attempt look like one, so it ends in a hash of the request |
+| An action that forgot its key sent its repeats with none | The request gets the call's key, and a second in one attempt is refused. At first each key ended in a hash of its request, so that several could be sent. A body with a time in it then had a new key at each try, and could charge twice. Numbering them would fail when their order varies |
 | The client sent its token over plain HTTP to any host | Off loopback, that must be asked for |
 | `retention = "6M"` was six minutes | Refused |
 | `data = …` at the end of the file landed in `[app]`, and was ignored | Refused |

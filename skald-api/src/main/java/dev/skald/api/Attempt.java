@@ -11,8 +11,8 @@ public interface Attempt {
 
   /**
    * Sends a request on the node's pooled HTTP client. It fails if no answer comes in time. If this
-   * attempt has not asked for its key, any request but a GET or HEAD is given an {@code
-   * Idempotency-Key} header, made of that key and a hash of the request.
+   * attempt has not asked for its key, a request other than a GET or HEAD is given it as an {@code
+   * Idempotency-Key} header, and a second such request throws IllegalStateException.
    */
   CompletionStage<Http.Response> http(Http.Request request);
 

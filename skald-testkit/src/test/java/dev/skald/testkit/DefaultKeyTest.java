@@ -13,61 +13,79 @@ import dev.skald.api.Service;
 import dev.skald.api.Turn;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class DefaultKeyTest {
   record Mail(URI uri) {
-    /** Makes two requests, and forgets its key. */
-    record Greet() implements Action<Mail, Integer> {
+    /** Forgets its key, and never sends the same request twice. */
+    record Greet(int guests) implements Action<Mail, Integer> {
       @Override
       public CompletionStage<Integer> run(Mail mail, Attempt attempt) {
-        return attempt
-            .http(Http.post(mail.uri(), "ada"))
-            .thenCompose(
-                first -> attempt.http(Http.post(mail.uri(), "bob"), Http.Response::status));
+        CompletionStage<Integer> sent = CompletableFuture.completedFuture(0);
+        for (int i = 0; i < guests; i++) {
+          Http.Request letter = Http.post(mail.uri(), "hello " + UUID.randomUUID());
+          sent = sent.thenCompose(last -> attempt.http(letter, Http.Response::status));
+        }
+        return sent;
       }
     }
   }
 
   record Host(int parties) {
     @Exposed
-    record Invite() implements Event<Host> {
+    record Invite(int guests) implements Event<Host> {
       @Override
       public Host apply(Host host, Turn<Host> turn) {
-        turn.call(new Mail.Greet());
+        turn.call(new Mail.Greet(guests));
         return new Host(host.parties + 1);
       }
     }
   }
 
-  @Test
-  void eachRequestOfEachCallKeepsAKeyOfItsOwn() throws Refusal {
-    Mail mail = new Mail(URI.create("https://mail.example/send"));
-    Sim sim =
-        Sim.of(
-            App.named("party")
-                .object("host", new Host(0))
-                .service(Service.of("mail", Mail.class, mail)));
-    List<String> keys = new ArrayList<>();
+  private final Mail mail = new Mail(URI.create("https://mail.example/send"));
+  private final Sim sim =
+      Sim.of(
+          App.named("party")
+              .object("host", new Host(0))
+              .service(Service.of("mail", Mail.class, mail)));
+  private final List<String> keys = new ArrayList<>();
+
+  @BeforeEach
+  void loseTheFirstAnswer() {
     sim.serve(
         "mail.example",
         request -> {
           keys.add(request.header("Idempotency-Key").orElse("none"));
-          if (keys.size() == 2) {
+          if (keys.size() == 1) {
             throw new IOException("the answer is lost");
           }
           return FakeResponse.status(200);
         });
+  }
+
+  @Test
+  void eachCallKeepsAKeyOfItsOwnThoughItsRequestChanges() throws Refusal {
     for (int call = 0; call < 2; call++) {
-      sim.send(new Host.Invite(), "h");
+      sim.send(new Host.Invite(1), "h");
       sim.settle();
     }
 
-    assertThat(keys).hasSize(6);
-    assertThat(keys.subList(0, 2)).isEqualTo(keys.subList(2, 4));
-    assertThat(keys.subList(2, 6)).doesNotHaveDuplicates();
+    assertThat(keys).hasSize(3);
+    assertThat(keys.get(1)).isEqualTo(keys.get(0)).isNotEqualTo(keys.get(2));
+  }
+
+  @Test
+  void aSecondRequestWithNoKeyIsNeverSent() throws Refusal {
+    sim.send(new Host.Invite(2), "h");
+    sim.advance(Duration.ofMinutes(1));
+
+    assertThat(keys).hasSizeGreaterThan(3).containsOnly(keys.getFirst());
   }
 }

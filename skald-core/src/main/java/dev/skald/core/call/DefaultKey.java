@@ -1,27 +1,28 @@
 package dev.skald.core.call;
 
 import dev.skald.api.Http;
-import dev.skald.core.json.Json;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Output;
-import java.util.HexFormat;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Keys the requests of an action that has not asked for its key, since they will be repeated. */
+/** Keys the request of an attempt that has not asked for its key, since it will be repeated. */
 final class DefaultKey {
   private static final String HEADER = "Idempotency-Key";
 
-  private DefaultKey() {}
+  private final AtomicBoolean used = new AtomicBoolean();
 
-  /** The key ends in a hash of the request, because one attempt may make several. */
-  static Http.Request add(Http.Request request, String callKey) {
+  /**
+   * Throws at a second such request. Neither its contents nor its place need be the same in the
+   * next attempt, so no key that is made of them could be trusted.
+   */
+  Http.Request addTo(Http.Request request, String callKey) {
     if (request.method().equals("GET")
         || request.method().equals("HEAD")
         || request.headers().keySet().stream().anyMatch(HEADER::equalsIgnoreCase)) {
       return request;
     }
-    Output what = new Output(256).string(request.method()).string(request.uri().toString());
-    what.raw(request.body() instanceof byte[] raw ? raw : Json.write(request.body()));
-    long hash = Bytes.hash(what.array(), 0, what.size());
-    return request.header(HEADER, callKey + "-" + HexFormat.of().toHexDigits(hash));
+    if (used.getAndSet(true)) {
+      throw new IllegalStateException(
+          "An action that makes several requests must key each, from attempt.idempotencyKey()");
+    }
+    return request.header(HEADER, callKey);
   }
 }

@@ -35,6 +35,7 @@ final class Flight implements Attempt {
   private final Context context;
   private final Consumer<Flight> onEnd;
   private final Consumer<Runnable> inNextTurn;
+  private final DefaultKey defaultKey = new DefaultKey();
   private Retry policy;
   private long deadline = Long.MAX_VALUE;
   private boolean ended;
@@ -182,7 +183,7 @@ final class Flight implements Attempt {
   public CompletionStage<Http.Response> http(Http.Request request) {
     return watched(
         context.loop.http(
-            keyTaken ? request : DefaultKey.add(request, call.idempotencyKey()), timeout()));
+            keyTaken ? request : defaultKey.addTo(request, call.idempotencyKey()), timeout()));
   }
 
   @Override
