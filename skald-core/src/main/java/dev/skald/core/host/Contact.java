@@ -40,7 +40,7 @@ final class Contact {
       gateway.submit(
           List.of(listing.with("", Bytes.EMPTY, 1)),
           answers -> {
-            if (answers.getFirst().status() != 503) {
+            if (answers.getFirst().status() == 200) {
               lastsUntil = loop.millis() + LASTS_MILLIS;
             }
           });
