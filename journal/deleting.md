@@ -5,7 +5,7 @@
 A checkout debits a wallet. The customer closes the wallet and is paid what is left. The checkout is then undone, and its
 undo ran on the initial state: it credited a wallet that no longer existed, or the next owner's. The saga said `compensated`,
 and the customer was short. The manual told applications to count the work under way themselves, and the bank example did.
-Six of `DeletionTest`'s nine cases failed before the change, the one under faults at its first seed.
+Six of `DeletionTest`'s first nine cases failed before the change, the one under faults at its first seed.
 
 ## Options
 
@@ -32,8 +32,6 @@ Each of these would have deadlocked the first design, and has a test.
 | A saga freezes an object, and deletes it after its point of no return | It releases its steps at that point, not at its end. Later steps say that they can't be undone, and hold nothing. |
 | Two such sagas on one object | The same. |
 | A saga's later undo deletes while its earlier step stands, or two sagas' undos both delete | The undo goes ahead without its deletion, and the last one decides. |
-
-One wait is left: two sagas whose undos delete two objects in opposite orders, each while the other's step stands. Both show
-as stalled, and nothing is lost.
+| Two sagas' undos delete two objects in opposite orders | A saga that waits tells the objects of its other steps, and no undo waits for those. We first left this as too rare, but nothing could have ended it. |
 
 Callbacks hold nothing. One that waited to delete would be parked ahead of the callback that it waited for.

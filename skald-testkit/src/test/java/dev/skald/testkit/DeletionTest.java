@@ -142,6 +142,19 @@ class DeletionTest {
   private static final Saga<Change, Boolean> BRIEF =
       Saga.of("brief", Change.class, plan -> addAndWait(plan, Duration.ofSeconds(2)));
 
+  /** Adds nothing to two purses in turn, so that each undo would delete its purse. */
+  public record Tour(String first, String second) {}
+
+  private static final Saga<Tour, Boolean> TOUR =
+      Saga.of(
+          "tour",
+          Tour.class,
+          plan -> {
+            plan.step("first", (tour, done) -> new Purse.Add(0).to(tour.first));
+            plan.step("second", (tour, done) -> new Purse.Add(0).to(tour.second));
+            return plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
+          });
+
   private static Result<Boolean> addAndWait(Plan<Change> plan, Duration wait) {
     plan.all(
         "add",
@@ -156,6 +169,7 @@ class DeletionTest {
         .saga(CHANGE)
         .saga(RETIRE)
         .saga(RASH)
+        .saga(TOUR)
         .saga(BRIEF);
   }
 
@@ -242,6 +256,28 @@ class DeletionTest {
 
     both.forEach(run -> assertThat(run.await()).isEqualTo(COMPENSATED));
     assertDeleted();
+  }
+
+  @Test
+  void sagasWhoseUndosWouldDeleteTwoObjectsInOppositeOrdersBothEnd() {
+    Sim.explore(
+        20,
+        DeletionTest::app,
+        faulty -> {
+          faulty.send(new Purse.Fill(0), "p");
+          faulty.send(new Purse.Fill(0), "q");
+          List<SagaRun<?>> both =
+              List.of(
+                  faulty.start(TOUR, "a", new Tour("p", "q")),
+                  faulty.start(TOUR, "b", new Tour("q", "p")));
+          faulty.advance(Duration.ofSeconds(10));
+
+          both.forEach(SagaRun::cancel);
+
+          both.forEach(run -> assertThat(run.await()).isEqualTo(COMPENSATED));
+          assertThat(faulty.call(new Purse.Exists(), "p")).isFalse();
+          assertThat(faulty.call(new Purse.Exists(), "q")).isFalse();
+        });
   }
 
   @Test

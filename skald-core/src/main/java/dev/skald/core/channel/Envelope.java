@@ -52,6 +52,7 @@ public sealed interface Envelope {
               in.bytes(),
               ReplyTo.read(in));
       case 6 -> new Crowded(in.i32(), Address.read(in));
+      case 7 -> new Waiting(in.i32(), StepKey.read(in));
       default -> throw new MalformedException("unknown kind of message " + kind);
     };
   }
@@ -109,6 +110,22 @@ public sealed interface Envelope {
   }
 
   /**
+   * Says that a step will be undone, but that its saga waits to delete another object first. No
+   * undo may then wait for this step, or the two sagas could wait for each other.
+   */
+  record Waiting(int destination, StepKey key) implements Envelope {
+    @Override
+    public Lane lane() {
+      return Lane.URGENT;
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      key.writeTo(out.u8(7).i32(destination));
+    }
+  }
+
+  /**
    * Frees a step's key or fence. It follows the step on the same lane, and is sent once any undo
    * has been answered or none will be sent, which proves that neither can still arrive.
    */
@@ -132,7 +149,9 @@ public sealed interface Envelope {
       APPLIED,
       REFUSED,
       UNDONE,
-      UNDO_FAILED
+      UNDO_FAILED,
+      /** As UNDO_FAILED, the first time that it must wait to delete its object. */
+      UNDO_WAITS
     }
 
     @Override

@@ -56,6 +56,7 @@ final class Dispatcher implements Calls.Listener {
     switch (envelope) {
       case Envelope.Step step -> objects.apply(step);
       case Envelope.StepReply reply -> sagas.receive(reply);
+      case Envelope.Waiting notice -> objects.markWaiting(notice);
       case Envelope.Release release -> objects.release(release);
       case Envelope.Event event -> objects.deliver(event);
       case Envelope.Undo undo -> objects.undo(undo);

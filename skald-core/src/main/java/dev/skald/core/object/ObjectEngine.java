@@ -63,6 +63,10 @@ public final class ObjectEngine {
     steps.undo(undo);
   }
 
+  public void markWaiting(Envelope.Waiting notice) {
+    steps.markWaiting(notice);
+  }
+
   public void release(Envelope.Release release) {
     steps.release(release);
   }

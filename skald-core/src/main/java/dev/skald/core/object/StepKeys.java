@@ -22,10 +22,10 @@ final class StepKeys {
    * One step's record.
    *
    * @param object null if there is nothing to undo: the step was refused, undone, fenced or final
-   * @param awaitsDeletion whether its undo has been put off because it would delete the object
+   * @param waiting whether its saga is being undone, and has had to wait to delete some object
    */
   record Taken(
-      @Nullable Address object, String handler, byte[] body, byte[] result, boolean awaitsDeletion)
+      @Nullable Address object, String handler, byte[] body, byte[] result, boolean waiting)
       implements Row {
     static final Taken CLOSED = new Taken(null, "", Bytes.EMPTY, Bytes.EMPTY, false);
 
@@ -35,7 +35,7 @@ final class StepKeys {
           : CLOSED;
     }
 
-    Taken awaitingDeletion() {
+    Taken markedWaiting() {
       return new Taken(object, handler, body, result, true);
     }
 
@@ -43,7 +43,7 @@ final class StepKeys {
     public void writeTo(Output out) {
       out.bool(object != null);
       if (object != null) {
-        object.writeTo(out).string(handler).bytes(body).bytes(result).bool(awaitsDeletion);
+        object.writeTo(out).string(handler).bytes(body).bytes(result).bool(waiting);
       }
     }
 

@@ -114,8 +114,9 @@ final class Steps {
       ObjectRow object = ObjectRow.load(context.rows, undo.to());
       try {
         Turns.Done done = reverse(object, taken);
-        if (done.turn().deletes()) {
-          spareOtherSteps(undo, key, taken, done.turn());
+        if (done.turn().deletes() && !spareOtherSteps(undo, done.turn())) {
+          putOff(undo, key, taken);
+          return;
         }
         keys.replace(key, Taken.CLOSED);
         turns.apply(
@@ -129,19 +130,15 @@ final class Steps {
                 Entry.Verdict.UNDONE,
                 Bytes.EMPTY));
       } catch (Refusal | Failure failure) {
-        outbox.post(
-            new Envelope.StepReply(
-                undo.saga(),
-                undo.key(),
-                Envelope.StepReply.Kind.UNDO_FAILED,
-                "",
-                Failure.reasonOf(failure)));
+        reply(undo, Envelope.StepReply.Kind.UNDO_FAILED, Failure.reasonOf(failure));
         return;
       }
     }
-    outbox.post(
-        new Envelope.StepReply(
-            undo.saga(), undo.key(), Envelope.StepReply.Kind.UNDONE, "", Bytes.EMPTY));
+    reply(undo, Envelope.StepReply.Kind.UNDONE, Bytes.EMPTY);
+  }
+
+  private void reply(Envelope.Undo undo, Envelope.StepReply.Kind kind, byte[] reason) {
+    outbox.post(new Envelope.StepReply(undo.saga(), undo.key(), kind, "", reason));
   }
 
   @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
@@ -160,21 +157,35 @@ final class Steps {
   }
 
   /**
-   * An undo that would delete waits for other sagas' steps on its object. It must not wait for its
-   * own saga's, or for undos that wait in turn, so it leaves the deletion to the last of those.
+   * Returns false if an undo that would delete must wait for other sagas' steps on its object. It
+   * must not wait for its own saga, or for one that waits in turn, so it leaves the deletion to
+   * them.
    */
-  private void spareOtherSteps(Envelope.Undo undo, Key key, Taken taken, BufferedTurn turn)
-      throws Failure {
+  private boolean spareOtherSteps(Envelope.Undo undo, BufferedTurn turn) {
     StepKey own = undo.key();
     if (!keys.anyOtherUndoable(undo.to(), own, (step, other) -> true)) {
-      return;
-    }
-    if (keys.anyOtherUndoable(
-        undo.to(), own, (step, other) -> step.nonce() != own.nonce() && !other.awaitsDeletion())) {
-      keys.replace(key, taken.awaitingDeletion());
-      throw Turns.deletionMustWait();
+      return true;
     }
     turn.keepObject();
+    return !keys.anyOtherUndoable(
+        undo.to(), own, (step, other) -> step.nonce() != own.nonce() && !other.waiting());
+  }
+
+  /** Its saga need be told only once that it waits. */
+  private void putOff(Envelope.Undo undo, Key key, Taken taken) {
+    keys.replace(key, taken.markedWaiting());
+    reply(
+        undo,
+        taken.waiting() ? Envelope.StepReply.Kind.UNDO_FAILED : Envelope.StepReply.Kind.UNDO_WAITS,
+        Failure.reasonOf(Turns.deletionMustWait()));
+  }
+
+  void markWaiting(Envelope.Waiting notice) {
+    Key key = StepKeys.keyOf(notice.destination(), notice.key());
+    Taken taken = keys.find(key);
+    if (taken != null) {
+      keys.replace(key, taken.markedWaiting());
+    }
   }
 
   void release(Envelope.Release release) {

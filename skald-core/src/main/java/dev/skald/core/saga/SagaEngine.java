@@ -218,6 +218,7 @@ public final class SagaEngine {
                   : new SagaStore.Detail(reply.handler(), Bytes.EMPTY, reply.detail()));
       case REFUSED -> machine.refused(saga, index, new String(reply.detail(), UTF_8));
       case UNDONE -> machine.undone(saga, index);
+      case UNDO_WAITS -> machine.undoWaits(saga, index, new String(reply.detail(), UTF_8));
       case UNDO_FAILED -> machine.undoFailed(saga, index, new String(reply.detail(), UTF_8));
     }
   }

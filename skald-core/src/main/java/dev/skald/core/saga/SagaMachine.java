@@ -117,6 +117,17 @@ final class SagaMachine {
     proceed(saga, null);
   }
 
+  /** An undo must wait to delete its object, and so must the undos that are due after it. */
+  void undoWaits(SagaRow saga, int index, String reason) {
+    for (int i = 0; i < saga.branches.size(); i++) {
+      Branch branch = saga.branches.get(i);
+      if (branch.kind == Branch.Kind.OBJECT && branch.state == Branch.State.APPLIED) {
+        outbox.post(new Envelope.Waiting(branch.target.hash(), saga.keyOf(i)));
+      }
+    }
+    undoFailed(saga, index, reason);
+  }
+
   void undoFailed(SagaRow saga, int index, String reason) {
     tryAgainLater(saga, index, Branch.State.TO_UNDO_AGAIN, "undo of ", reason);
     store.save(saga);
