@@ -32,13 +32,14 @@ format for state: a checkout reads and writes some twenty such values, a few mic
 
 ## Values that came back changed
 
-Reading a value back proves that it can be read, and we had taken that to mean that it is the same. A review tried nine kinds of state.
-Two lost data without a word.
+Reading a value back proves that it can be read, and we had taken that to mean that it is the same. A review compared many kinds of state
+before and after, and three had changed without a word.
 
 | state | came back as | now |
 | --- | --- | --- |
 | A plain class with a private field and no getter | The field's default | The write fails, and names the field. |
 | 09:00 in Tokyo, as a `ZonedDateTime` or an `OffsetDateTime` | 00:00 in UTC, which can be another day | The zone and the offset are kept. |
+| An enum constant whose `toString` another shares | The other constant, since Jackson 3 writes that text | Constants go by name. |
 
 Comparing the two values would catch more, but would refuse every array and every class without `equals`.
 

@@ -110,7 +110,8 @@ final class Problems {
     } else if (type == String.class) {
       return "must be a string";
     } else if (type.isEnum()) {
-      return "must be one of " + Arrays.toString(type.getEnumConstants());
+      return "must be one of "
+          + Arrays.stream(type.getEnumConstants()).map(value -> ((Enum<?>) value).name()).toList();
     } else if (type == byte[].class) {
       return "must be a Base64 string";
     } else if (type.isArray() || Collection.class.isAssignableFrom(type)) {

@@ -74,6 +74,18 @@ class CodecTest {
     int hidden;
   }
 
+  enum Stage {
+    PAID,
+    REFUNDED;
+
+    @Override
+    public String toString() {
+      return "closed";
+    }
+  }
+
+  record Sale(Stage stage) {}
+
   record Score(Tally tally) {}
 
   record Mixed(
@@ -134,6 +146,16 @@ class CodecTest {
     assertThat(codec.fromStore(codec.toStore(meeting))).isEqualTo(meeting);
     assertThat(codec.fromClient(Json.write(meeting))).isEqualTo(meeting);
     assertThat(Json.read(codec.write(meeting), Meeting.class)).isEqualTo(meeting);
+  }
+
+  @Test
+  void anEnumGoesByItsNameAndNotItsLabel() {
+    Codec<Sale> codec = Codec.of(Sale.class);
+    Sale refunded = new Sale(Stage.REFUNDED);
+
+    assertThat(codec.fromStore(codec.toStore(refunded))).isEqualTo(refunded);
+    assertThatThrownBy(() -> codec.fromClient("{\"stage\": \"closed\"}".getBytes(UTF_8)))
+        .hasMessageContaining("must be one of [PAID, REFUNDED]");
   }
 
   @Test
