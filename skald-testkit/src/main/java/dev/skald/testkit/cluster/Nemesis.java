@@ -20,8 +20,9 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Injects faults at random, within what the promises allow: of a shard's replicas, at most one has
- * a lost, old or damaged disk, and at most one has a wrong clock. All else may overlap freely.
+ * Injects faults at random, within what the promises allow: at most one node has a lost, old or
+ * damaged disk, and at most one has a wrong clock, since any two may come to share a shard. All
+ * else may overlap freely.
  */
 public final class Nemesis {
   private static final int MOST_NEW_SHARDS = 8;
@@ -389,7 +390,7 @@ public final class Nemesis {
   }
 
   private boolean mayLoseDisk(Node node) {
-    return badDisks.stream().noneMatch(other -> arePeers(node, other));
+    return badDisks.stream().allMatch(node::equals);
   }
 
   private void distrustDisk(Node node) {
@@ -427,7 +428,7 @@ public final class Nemesis {
 
   private boolean stepClock(Node node) {
     for (Node other : cluster.nodes()) {
-      if (arePeers(node, other) && clockWrongUntilMicros.getOrDefault(other, 0L) > time.micros()) {
+      if (!other.equals(node) && clockWrongUntilMicros.getOrDefault(other, 0L) > time.micros()) {
         return false;
       }
     }
@@ -445,11 +446,6 @@ public final class Nemesis {
           });
     }
     return true;
-  }
-
-  /** The directory moves replicas unasked, so any two nodes may come to share a shard. */
-  private static boolean arePeers(Node one, Node other) {
-    return one.index() != other.index();
   }
 
   /** Mostly one node, and in a large cluster sometimes up to half of them. */
