@@ -29,6 +29,9 @@ public final class Wide extends Scenario {
   private static final int[] SIZES = {1, 10};
   private static final int COLD = 2000;
 
+  /** Time for the last restart's slow start to end, and for a new normal rate to be learnt. */
+  private static final int LEARNING_SECONDS = 12;
+
   @Option(names = "--seconds", description = "For each case and size (default: 3).")
   private int seconds = 3;
 
@@ -110,11 +113,13 @@ public final class Wide extends Scenario {
         }
       }
     }
-    for (int size : SIZES) {
-      if (chosen("start-up")) {
-        restart(trial);
-        measure(trial, "start-up", new Load("first seconds", 500.0 * size, mix()), 0);
+    if (chosen("start-up")) {
+      for (double rate : new double[] {500, 5000}) {
+        startUp(trial, "idle before", 0, rate);
+        startUp(trial, "same load before", rate, rate);
       }
+      startUp(trial, "2.5x the load", 200, 500);
+      startUp(trial, "10x the load", 500, 5000);
     }
     if (chosen("cold")) {
       // Each is written once, long before, and read once, in an order that no cache can follow.
@@ -128,6 +133,17 @@ public final class Wide extends Scenario {
         measure(trial, "cold", new Load("first reads", (double) COLD * size, cold), 1);
       }
     }
+  }
+
+  /** The slow start holds calls to the provider near their rate before the restart, if any. */
+  private void startUp(Trial trial, String description, double rateBefore, double rate) {
+    if (rateBefore > 0) {
+      trial.engine().atRate(rateBefore * scale, standardMix());
+    }
+    trial.hold(LEARNING_SECONDS);
+    trial.drain();
+    restart(trial);
+    measure(trial, "start-up", new Load(description, rate, mix()), 0);
   }
 
   private void restart(Trial trial) {
