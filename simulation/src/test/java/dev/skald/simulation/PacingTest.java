@@ -117,6 +117,20 @@ class PacingTest {
   }
 
   @Test
+  void theCleanUpAfterTimeOutsIsNotLearntAsNormal() {
+    Market market = new Market(1, 9, DEADLINE, 0, 0);
+    market.rate = 600;
+    market.run(10);
+    market.latencyMillis = 15_000;
+    long began = market.run(10);
+    market.latencyMillis = 50;
+    market.run(45);
+
+    assertThat(market.refunds).isGreaterThan(500);
+    assertThat(market.peak(began)).as("%s", market).isLessThanOrEqualTo(900);
+  }
+
+  @Test
   void failoversAndHandOversCauseNoSurge() {
     Market market = warm(3, 3, DEADLINE, 0);
     market.latencyMillis = 700;

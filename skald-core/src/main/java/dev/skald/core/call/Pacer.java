@@ -166,6 +166,11 @@ final class Pacer {
     return (int) Math.max(0, room);
   }
 
+  /** Whether the retry budget would allow one now. */
+  boolean affordsRetry() {
+    return retries.tokens() >= 1;
+  }
+
   void began(boolean retry) {
     calls.take();
     lastSecond.allowed(1);

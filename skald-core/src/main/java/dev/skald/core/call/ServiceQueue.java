@@ -258,15 +258,20 @@ final class ServiceQueue implements Row {
 
   /** Begins a round of choices. */
   void advance() {
-    boolean undosWait = undos.firstDue(context.passed() - NEW_MILLIS) != null;
     pacer.advance(
         context.loop.millis(),
         fresh.firstDue(context.passed()) == null ? 0 : ready(),
-        backlog() + (undosWait ? 1 : 0),
+        backlog() + (cleanUpWaits() ? 1 : 0),
         permits != null || inFlight >= maxInFlight / 2 || !mayMark());
     while (!newcomers.isEmpty() && waitedMillis(newcomers.getFirst()) > NEW_MILLIS) {
       newcomers.removeFirst();
     }
+  }
+
+  /** Retries that wait only for their budget don't count, since some calls fail for ever. */
+  private boolean cleanUpWaits() {
+    long late = context.passed() - NEW_MILLIS;
+    return undos.firstDue(late) != null || (pacer.affordsRetry() && marked.firstDue(late) != null);
   }
 
   @Nullable Choice next() {

@@ -5,7 +5,7 @@ import java.util.stream.IntStream;
 
 /** Measures one shard's calls to one service, second by second, and learns their normal rate. */
 final class Traffic {
-  /** In a recovery, demand is a new normal once it has been this much higher for five seconds. */
+  /** A rate has risen once it is this much higher, beyond what chance would give. */
   private static final double REAL_RISE = 1.1;
 
   /** A service keeps up while it settles this share of the normal rate. */
@@ -58,10 +58,13 @@ final class Traffic {
     return (int) Math.round(normal);
   }
 
-  /** Whether the normal rate has lately risen by more than chance would give. */
+  /** Whether the normal rate has risen in the last few seconds. */
   boolean climbing() {
-    int least = IntStream.of(earlier).min().orElseThrow();
-    return normal > REAL_RISE * least + Math.sqrt(least);
+    return isRise(IntStream.of(earlier).min().orElseThrow(), normal);
+  }
+
+  private static boolean isRise(double from, double to) {
+    return to > REAL_RISE * from + Math.sqrt(from);
   }
 
   int owedSeconds() {
@@ -126,7 +129,7 @@ final class Traffic {
       int least = IntStream.of(lasting).min().orElseThrow();
       // The least of five seconds is about one deviation low, which is much on a quiet shard.
       int usual = least + (int) Math.sqrt(least);
-      normal = usual > REAL_RISE * normal ? usual : normal;
+      normal = isRise(normal, usual) ? usual : normal;
       hold();
     } else {
       learn(Math.min(settled + SETTLING, firstAttempts), added + backlog);
