@@ -127,7 +127,7 @@ public final class BrownOut extends Scenario {
         "refunds beyond the usual, since it began",
         Math.rint(charges * percent / 100),
         "",
-        shards * IN_DOUBT_PER_SHARD);
+        shards * IN_DOUBT_PER_SHARD * (SECONDS / DEADLINE_SECONDS));
   }
 
   /** The canaries whose sagas exist and have not ended. */
@@ -143,14 +143,6 @@ public final class BrownOut extends Scenario {
               return status != null && !status.ended();
             })
         .toArray();
-  }
-
-  private static double recoveredAfter(Series load, Span recovery) {
-    int good = recovery.to();
-    while (good > recovery.from() && load.waitMillis(new Span(good - 1, good), 99) <= P99_MILLIS) {
-      good--;
-    }
-    return good == recovery.to() ? Double.POSITIVE_INFINITY : good - recovery.from();
   }
 
   @Override

@@ -90,7 +90,7 @@ public final class NineOClock extends Scenario {
       mark(trial, "kill");
     }
     Span span = new Span(from, trial.awaitSecond(from + SECONDS_TO_FIRE));
-    trial.hold(3);
+    Span recovery = new Span(from, trial.hold(variant == Variant.DOWN ? 15 : 3).to());
     trial.mend();
     trial.drain();
     afterAudit(
@@ -114,6 +114,12 @@ public final class NineOClock extends Scenario {
           }
           card.atLeast("checkouts finished", checkouts.finishedPercent(span), "%", 99);
           if (variant == Variant.DOWN) {
+            card.figure(
+                "back within 100 ms for good, after", recoveredAfter(checkouts, recovery), "s");
+            double first = fired.finishedWaitMillis(instant, 0) / 1000 - (from - due);
+            card.figure("from the first firing to the last", last - first, "s");
+            new ProviderTraffic(trial)
+                .scoreSurge(card, new Span(due, recovery.to()), new Span(due - 6, due - 3));
             scoreOutage(card, trial.timeline().series(SENT_IN_OUTAGE), new Span(start, span.to()));
           }
           Usage usage = trial.usage();

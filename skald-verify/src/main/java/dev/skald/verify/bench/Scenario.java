@@ -241,6 +241,15 @@ public abstract class Scenario extends Checking {
     return Math.min(worst, 1.5 * series.waitMillis(calm, 99));
   }
 
+  /** The seconds into the span after which every second had its p99 within the limit. */
+  static double recoveredAfter(Series load, Span recovery) {
+    int good = recovery.to();
+    while (good > recovery.from() && load.waitMillis(new Span(good - 1, good), 99) <= P99_MILLIS) {
+      good--;
+    }
+    return good == recovery.to() ? Double.POSITIVE_INFINITY : good - recovery.from();
+  }
+
   /** The slowest write to a probe that was under way in the span. */
   static double gapMillis(Trial trial, Span span) {
     return trial.timeline().longestGapMillis(span.from() * 1_000_000L, span.to() * 1_000_000L);
