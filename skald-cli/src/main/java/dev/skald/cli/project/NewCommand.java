@@ -65,9 +65,9 @@ public final class NewCommand implements Callable<Integer> {
     out.println("Wrote " + name() + " to " + dir + ". Its README.md says how to test and run it.");
     if (repository.isEmpty()) {
       out.println(
-          "Maven needs Skald's artifacts first. In "
+          "Unless Maven already has Skald's artifacts, go to "
               + home.map(Path::toString).orElse("Skald's checkout")
-              + " run: bin/maven install -DskipTests");
+              + " and run: bin/maven install -DskipTests");
     }
     return CommandLine.ExitCode.OK;
   }
