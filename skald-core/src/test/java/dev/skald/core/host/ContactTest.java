@@ -1,0 +1,50 @@
+package dev.skald.core.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.port.Loop;
+import dev.skald.core.routing.Atlas;
+import dev.skald.core.routing.Gateway;
+import dev.skald.core.routing.Leaders;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.Topology;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ContactTest {
+  private long millis;
+
+  /** Loses every frame. */
+  private final Loop loop =
+      (Loop)
+          Proxy.newProxyInstance(
+              Loop.class.getClassLoader(),
+              new Class<?>[] {Loop.class},
+              (proxy, method, arguments) ->
+                  switch (method.getName()) {
+                    case "millis" -> millis;
+                    case "random" -> new SplittableRandom(1);
+                    default -> null;
+                  });
+
+  @Test
+  void aNodesOwnRefusalsAreNoSignOfALeader() {
+    Atlas atlas = new Atlas(Topology.even(3, 1), List.of());
+    Gateway gateway = new Gateway(loop, 0, atlas, new Leaders(atlas));
+    Request large = Request.call("type", "key", "handler", new byte[Request.MAX_BODY], "");
+    List<Response> answers = new ArrayList<>();
+    while (answers.isEmpty()) {
+      gateway.submit(List.of(large), answers::addAll);
+    }
+    assertThat(answers.getFirst().status()).isEqualTo(429);
+
+    Contact contact = new Contact(loop, 0);
+    for (; millis < 3000; millis += Leaders.TICK_MILLIS) {
+      assertThat(contact.check(false, gateway)).isFalse();
+    }
+  }
+}
