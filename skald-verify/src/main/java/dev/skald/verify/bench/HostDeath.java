@@ -57,7 +57,7 @@ public final class HostDeath extends Scenario {
       names = "--patient",
       description =
           "Gives checkouts a day, so that none of the backlog is refused as too late. With no"
-              + " limit, the normal load is 12,000 a second, so that it drains in minutes.")
+              + " limit, the normal load is 15,000 a second, so that it drains in minutes.")
   private boolean patient;
 
   private final AtomicInteger unfinished = new AtomicInteger();
@@ -92,7 +92,7 @@ public final class HostDeath extends Scenario {
 
   /** With no limit, a backlog drains on what the normal rate leaves under its ceiling. */
   private int normalRate() {
-    return scaled(patient && providerLimit == 0 ? 12_000 : 3000);
+    return scaled(patient && providerLimit == 0 ? 15_000 : 3000);
   }
 
   @Override
