@@ -23,6 +23,10 @@ final class Refusals {
     return has(recent, hash) || has(earlier, hash);
   }
 
+  boolean any() {
+    return !recent.isEmpty() || !earlier.isEmpty();
+  }
+
   void endSecond() {
     if (++seconds % PERIOD_SECONDS == 0) {
       earlier = recent;

@@ -293,10 +293,12 @@ final class ServiceQueue implements Row {
   }
 
   /**
-   * A backlog of under a second's work goes in order. Being passed would nearly triple its wait.
+   * A backlog of under a second's work goes in order, since being passed would nearly triple its
+   * wait. But refused clients come back in waves, and must not hold up the others.
    */
   private boolean shouldBePassed(long waited) {
-    return waited > OLD_MILLIS || (waited > NEW_MILLIS && ready() > pacer.capacity());
+    return waited > NEW_MILLIS
+        && (waited > OLD_MILLIS || ready() > pacer.capacity() || pacer.traffic.refusedAny());
   }
 
   /** The backlog, undos and retries take turns, so that none starves. */

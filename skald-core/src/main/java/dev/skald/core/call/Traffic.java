@@ -97,6 +97,10 @@ final class Traffic {
     return refusals.contains(owner);
   }
 
+  boolean refusedAny() {
+    return refusals.any();
+  }
+
   void firstAttempt() {
     firstAttempts++;
   }
