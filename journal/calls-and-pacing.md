@@ -152,12 +152,88 @@ compiled read path had never seen. A replica's first four checkpoints now come e
 from about 70 to about 20 on a node. The next run's first burst had a p99 of 15 ms, though that build had other
 tuning too.
 
-## A peak that we have not explained
+## The peak that no failover caused
 
-The independent driver's `host-death.json`, at three tenths of its size on six cores that other work shared, sent the provider 1.52
-times its normal rate. We guessed that the ceiling left too little room for an error in the normal rate, and lowered it from 1.46 to
-1.41. The same run then gave 1.56, so that was wrong. With each shard's seconds logged, it gave 1.29, and no recovering shard passed
-its pace; at full size it gives 1.26 to 1.32. Logged runs with one and two cores for each node gave 1.33 and 1.25. But on
-[slower virtual machines](final-check.md) it is up to 2.2, with no neighbours. Only shards that have seen trouble are paced, so we
-suspect a stall with no change of leader, such as a cold gateway's, whose calls bunch just as an honest burst's would. The next step is
-to log each shard's seconds on those machines.
+The independent driver's `host-death.json`, at three tenths of its size, sent the provider up to 2.2 times its normal rate on
+[slower virtual machines](final-check.md), and 1.3 on ours. We guessed that the ceiling left too little room for an error in the normal
+rate, and lowered it from 1.46 to 1.41, which changed nothing. We then guessed at a cold gateway, or an inflated normal rate.
+
+A log of each shard's calls, five times a second, showed that all three were wrong. In the four runs that we read, the peak came
+9 to 11 s after the kill, when **the node came back**. For about a second, as it reconnected and caught up, the survivors' calls fell
+to a sixth of normal, and then all came at once. No leader changed, so the recovery from the kill was over and no new one began. The
+survivors' threads kept running, and three nodes shared a disk, so we suspect their syncs. The pacer must not depend on which stall it was.
+
+| sign that a burst is a backlog | trouble |
+| --- | --- |
+| A slow commit or channel | An honest burst on cold code has those too. Not built. |
+| A dip in calls before it | So has a client that sends a batch each second. Not built. |
+| The age of the saga that calls | Misses starts that waited to be taken in, and objects' calls. Not built. |
+| Pace everything for a while after a node returns | Throttles an honest burst then, and misses every other stall. Not built. |
+| A slow commit, channel or thread, **and** a dip | Built. |
+
+A dip of under a quarter of a second is let through, since it can't make 1.5 times, and pacing it would only lengthen the tail.
+
+Such stalls are commoner than failovers, and a recovery holds a real rise in load for 5 s or more. So they get a weaker state, which ends
+when demand since before the stall is too high to be explained by it. We first raised the pace to that average instead. A fourfold
+burst after a pause of 400 ms then had a p99 of 2.4 s, as the average lags. A failover still gets the full recovery, since
+work may have piled up for the dead node at any rate.
+
+| on two 8-core virtual machines, half the runs with 2 cores for each node | runs | provider's peak | over 1.5 |
+| --- | --- | --- | --- |
+| Before | 16 | 1.40 to 2.19 | 13 |
+| With catching up, in three builds | 28 | 1.28 to 1.41 | 0 |
+
+The price is in the tail: the p99 over those runs was 1.9 to 3.1 s, against 1.5 to 2.4 s in the four earlier runs that we noted.
+
+Stricter scoring then found two more ways over the ceiling. Each is now a test.
+
+- **Demand that an outage held back passed for a rise.** A shard expected missing demand later only if it had seen it go missing, and a
+  new leader had not. After a full restart in `nine-oclock` the provider saw 2.2 times normal. The time without a leader now counts, and the
+  debt is stored: 1.39.
+- **Refunds were learnt as normal.** Overdue retries did not prolong a recovery. A shard left it with hundreds still to make, each followed
+  by a refund, and its normal rate rose from 65 to 90. `host-death --scale 0.2` gave 1.56 and 1.63, and 1.35 once they did.
+
+## Pacing that protected nobody
+
+Catching up made the tail much worse at first. These are simulated: 360 calls a second, and the p99 in ms of sagas begun in the 3 s
+from the fault. Each row adds to the last.
+
+| | all pause for 400 ms: 9 shards | 72 shards | a node dies: 9 shards | 72 shards |
+| --- | --- | --- | --- | --- |
+| No catching up. The pause's peak is 1.5 times, and 1.7 after 650 ms. | 383 | 382 | 4,761 | 4,683 |
+| Catching up | 1,882 | 3,381 | 4,761 | 4,683 |
+| A backlog goes in order for its first second | 555 | 3,074 | 1,287 | 3,829 |
+| A quiet shard averages 200 calls, rounds its ceiling, and may make 3 calls at once | 594 | 772 | 3,189 | 2,383 |
+| In order while it is under a second's work | 594 | 800 | 1,296 | 2,753 |
+
+When new calls pass a backlog, it drains on 0.38 of the normal rate, so its calls wait nearly three times the stall. In order, more calls
+wait, but none much longer than the stall. That went wrong with refused clients, whose waves keep a backlog short and young: new sagas'
+p99 was 1 s, 10 s after a drain. So they still pass it after a refusal.
+
+On a shard of 5 calls a second, the normal rate was a noisy guess, the ceiling was rounded down, and the pace could be under the real rate.
+The longer average has a cost: such a shard takes up to 40 s to follow a fall that is within chance.
+
+`bench grow --nodes 24` then had p99s of 1.8 and 1.3 s at 12 and 24 nodes, against 2.7 and 3.6 s on an earlier day. Its log shows most shards in
+recovery while shards split and move, since on a crowded machine those pauses pass 200 ms. We left that. Only the old leader
+knows that a change was planned, and catching up would pace most of the same calls.
+
+A new cluster's rate climbs while its code is cold. One slow channel could start a recovery, whose normal rate then trailed the load by
+5 s. A shard whose rate has just risen now only catches up. That was not tried again on the 22 hosts where starts were refused.
+
+## A higher load after a restart
+
+After all nodes restart, a load of 2.5 times the earlier one is just what clients that waited outside would send. We looked for evidence to tell them apart:
+
+- That nothing was in flight at the stop. With a fast service that is true of a busy shard most of the time.
+- That the sagas are young. So are those of clients that could not connect.
+- That the shard had been idle. This one is sound, so a fall in the normal rate is now stored at once.
+
+Otherwise the provider wins. `bench wide` now times start-up three ways. In one run on three nodes of 4 cores, the p99 of the first 3 s was:
+
+| before the restart | 500 checkouts a second | 5,000 |
+| --- | --- | --- |
+| Idle, so with no pacing | 309 ms | 1,827 ms |
+| The same load | 169 ms | 1,892 ms |
+| 200 and 500 a second | 3,949 ms | 27% did not finish |
+
+So at an unchanged load the slow start costs little, and what misses 100 ms is the cold start itself.

@@ -7,7 +7,7 @@ differs in one constant of the pacer.
 
 ## What failed
 
-**The provider gets more than 1.5 times its normal rate. This is open.** The separately written driver sent 900 checkouts/s to
+**The provider got more than 1.5 times its normal rate.** It has [since been mended](calls-and-pacing.md#the-peak-that-no-failover-caused). The separately written driver sent 900 checkouts/s to
 a provider with a median of 500 ms, and killed two nodes in turn. Each node had 1 GiB and two loops. The load's seed was the same throughout.
 
 | where | the provider's busiest second, over normal |
