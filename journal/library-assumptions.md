@@ -84,6 +84,7 @@ Each of these had a note or a warning, or nothing, where it needed another defau
 | A migration read zero for a field added since the object's last write | It takes the old initial state in place of the old class |
 | An action that forgot its key sent its repeats with none | The request gets the call's key, and a second in one attempt is refused. At first each key ended in a hash of its request, so that several could be sent. A body with a time in it then had a new key at each try, and could charge twice. Numbering them would fail when their order varies |
 | The client sent its token over plain HTTP to any host | Off loopback, that must be asked for |
+| With `--tls-by-proxy`, the `skald` command sent the admin token to the nodes in the clear | It needs `--plain-http` |
 | `retention = "6M"` was six minutes | Refused |
 | `data = …` at the end of the file landed in `[app]`, and was ignored | Refused |
 | An undo that came after its object's deletion ran on the initial state | [The deletion waits](deleting.md) |

@@ -2,17 +2,24 @@ package dev.skald.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.skald.core.json.Json;
 import dev.skald.node.config.NodeConfig;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What {@code skald init} writes and refuses. No node runs here. */
@@ -82,6 +89,41 @@ class InitTest {
         "init", "--dir", temp, "--hosts", "a.test,b.test,c.test", "--provider", "https://pay.test");
     assertThat(Files.readString(temp.resolve("cluster.json"))).contains("https://b.test:9020");
     assertThat(Cli.run("up", "--dir", temp).err()).contains("their own machines");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"status", "add-node", "remove-node n1", "restart --timeout 1 -- true"})
+  void theAdminTokenLeavesLoopbackInTheClearOnlyWhenAsked(String command) throws IOException {
+    AtomicInteger requests = new AtomicInteger();
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          requests.incrementAndGet();
+          exchange.sendResponseHeaders(403, -1);
+          exchange.close();
+        });
+    node.start();
+    try {
+      Cli.succeed("init", "--dir", temp, "--nodes", 1);
+      // This address is no loopback one, but leads to the server above.
+      String url = "http://0.0.0.0:" + node.getAddress().getPort();
+      Path file = temp.resolve("cluster.json");
+      Files.writeString(file, Files.readString(file).replace("http://127.0.0.1:9010", url));
+      assertThat(file).content().contains(url);
+      List<Object> words = new ArrayList<>(List.of((Object[]) command.split(" ")));
+      words.addAll(1, List.of("--dir", temp));
+
+      assertThat(Cli.run(words.toArray()).err()).contains("--plain-http");
+      assertThat(requests).hasValue(0);
+
+      words.add(1, "--plain-http");
+      Cli.run(words.toArray());
+      assertThat(requests).hasPositiveValue();
+    } finally {
+      node.stop(0);
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.directory.Overview;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Endpoint;
@@ -46,6 +47,7 @@ public final class AddNodeCommand extends FolderCommand {
   private boolean noStart;
 
   @Mixin private Patience patience = new Patience();
+  @Mixin private PlainHttp plainHttp = new PlainHttp();
 
   @Override
   void run() throws IOException, InterruptedException {
@@ -53,7 +55,7 @@ public final class AddNodeCommand extends FolderCommand {
       throw new ConfigException("--count must be at least 1");
     }
     try (LocalCluster local = LocalCluster.lock(dir);
-        DirectoryClient directory = new DirectoryClient(local.file())) {
+        DirectoryClient directory = new DirectoryClient(local.file(), plainHttp)) {
       ClusterFile cluster = local.file();
       if (cluster.separateHosts() != (host != null)) {
         throw new ConfigException("Give --host if, and only if, the cluster was made with --hosts");

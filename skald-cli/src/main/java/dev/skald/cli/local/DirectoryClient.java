@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.cli.option.PlainHttp;
 import dev.skald.client.ClientOptions;
 import dev.skald.client.HttpCall;
 import dev.skald.client.SkaldException;
@@ -21,10 +22,11 @@ final class DirectoryClient implements AutoCloseable {
 
   private final Transport transport;
 
-  DirectoryClient(ClusterFile cluster) {
+  DirectoryClient(ClusterFile cluster, PlainHttp plainHttp) {
     List<URI> nodes = cluster.nodes().stream().map(ClusterFile.Node::http).toList();
     ClientOptions options =
-        ClientOptions.overPlainHttp(nodes, cluster.adminToken())
+        plainHttp
+            .optionsFor(nodes, cluster.adminToken())
             .withRouteToLeaders(false)
             .withTimeout(PATIENCE);
     boolean https = nodes.stream().anyMatch(node -> node.getScheme().equals("https"));

@@ -1,10 +1,12 @@
 package dev.skald.cli.local;
 
+import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.directory.Overview;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code skald remove-node}. */
@@ -20,9 +22,11 @@ public final class RemoveNodeCommand extends FolderCommand {
   @Parameters(index = "0", paramLabel = "NODE", description = "The node's name, such as n3.")
   private String name = "";
 
+  @Mixin private PlainHttp plainHttp = new PlainHttp();
+
   @Override
   void run() throws IOException, InterruptedException {
-    try (DirectoryClient directory = new DirectoryClient(ClusterFile.read(dir))) {
+    try (DirectoryClient directory = new DirectoryClient(ClusterFile.read(dir), plainHttp)) {
       int told = -1;
       Overview.Node node = find(directory.remove(name));
       while (!node.state().equals("removed")) {

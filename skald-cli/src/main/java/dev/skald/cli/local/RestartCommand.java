@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.cli.option.PlainHttp;
 import dev.skald.node.config.ConfigException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class RestartCommand extends FolderCommand {
   private List<String> words = new ArrayList<>();
 
   @Mixin private Patience patience = new Patience();
+  @Mixin private PlainHttp plainHttp = new PlainHttp();
 
   @Override
   void run() throws IOException, InterruptedException {
@@ -37,7 +39,7 @@ public final class RestartCommand extends FolderCommand {
                   + " is not running under up, so give a command that restarts it; see --help");
         }
       }
-      Steadiness steadiness = new Steadiness(local.file(), patience.timeout());
+      Steadiness steadiness = new Steadiness(local.file(), plainHttp, patience.timeout());
       steadiness.await();
       for (ClusterFile.Node node : nodes) {
         long began = System.nanoTime();

@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.cli.option.PlainHttp;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,9 +19,11 @@ final class Steadiness {
   }
 
   private final ClusterFile cluster;
+  private final PlainHttp plainHttp;
   private final Duration timeout;
 
-  Steadiness(ClusterFile cluster, Duration timeout) {
+  Steadiness(ClusterFile cluster, PlainHttp plainHttp, Duration timeout) {
+    this.plainHttp = plainHttp;
     this.cluster = cluster;
     this.timeout = timeout;
   }
@@ -48,7 +51,7 @@ final class Steadiness {
 
   private void await(Check check) throws IOException, InterruptedException {
     long deadline = System.nanoTime() + timeout.toNanos();
-    try (DirectoryClient client = new DirectoryClient(cluster)) {
+    try (DirectoryClient client = new DirectoryClient(cluster, plainHttp)) {
       for (Optional<String> trouble = look(client, check);
           trouble.isPresent();
           trouble = look(client, check)) {

@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.cli.option.PlainHttp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,7 +46,7 @@ public final class UpgradeCommand extends FolderCommand {
   /** Takes one node away only while all others serve, so that every shard keeps its quorum. */
   private void replace(LocalCluster local, ClusterFile.Node old, ClusterFile.Node next)
       throws IOException, InterruptedException {
-    new Steadiness(local.file(), patience.timeout()).await();
+    new Steadiness(local.file(), new PlainHttp(), patience.timeout()).await();
     local.stop(List.of(old));
     try {
       local.start(List.of(next), patience.timeout());

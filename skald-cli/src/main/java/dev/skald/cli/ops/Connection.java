@@ -2,6 +2,7 @@ package dev.skald.cli.ops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.cli.option.PlainHttp;
 import dev.skald.client.ClientOptions;
 import dev.skald.client.Transport;
 import dev.skald.core.json.BadJsonException;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -42,10 +44,7 @@ final class Connection {
       description = "The only PEM certificate to trust for https.")
   private @Nullable Path authority;
 
-  @Option(
-      names = "--plain-http",
-      description = "Allow --url to send the token to another machine without TLS.")
-  private boolean plainHttp;
+  @Mixin private PlainHttp plainHttp = new PlainHttp();
 
   @Option(
       names = "--timeout",
@@ -70,10 +69,9 @@ final class Connection {
         tokenFile == null
             ? cluster.path("adminToken").asString(cluster.path("token").asString(""))
             : firstToken(tokenFile);
-    // cluster.json has http for other machines only if the cluster was made with --tls-by-proxy.
-    boolean plain = plainHttp || urls.isEmpty();
     ClientOptions options =
-        (plain ? ClientOptions.overPlainHttp(nodes, token) : ClientOptions.of(nodes, token))
+        plainHttp
+            .optionsFor(nodes, token)
             .withRouteToLeaders(false)
             .withTimeout(Duration.ofSeconds(timeoutSeconds));
     return new Transport(withTrust(options));

@@ -1,0 +1,2 @@
+/** Options that several kinds of command share. */
+package dev.skald.cli.option;
