@@ -5,6 +5,7 @@ import dev.skald.verify.figures.Plot;
 import dev.skald.verify.figures.Series;
 import dev.skald.verify.figures.Span;
 import dev.skald.verify.load.Checkouts;
+import dev.skald.verify.load.Engine;
 import dev.skald.verify.load.Jobs;
 import dev.skald.verify.trial.Trial;
 import java.util.List;
@@ -32,6 +33,9 @@ public final class Rebuild extends Scenario {
   @Option(names = "--steady", description = "Seconds to run first as `checkout` does (default: 0).")
   private int steadySeconds;
 
+  @Option(names = "--steady-rate", description = "The rate of those seconds (default: 20000).")
+  private double steadyRate = 20_000;
+
   @Option(names = "--silent", description = "Freezes the node first, so no connection breaks.")
   private boolean silent;
 
@@ -39,7 +43,7 @@ public final class Rebuild extends Scenario {
   List<String> prepare() {
     require(
         rate > 0 && customers > 0 && items > 0, "--rate, --customers and --items must be above 0");
-    require(steadySeconds >= 0, "--steady can't be below 0");
+    require(steadySeconds >= 0 && steadyRate > 0, "--steady or --steady-rate is too low");
     // So that snapshots are needed, however short the run.
     return List.of("--set", "retainedLog=256MiB");
   }
@@ -49,11 +53,12 @@ public final class Rebuild extends Scenario {
     LocalCluster cluster = trial.cluster();
     say(trial, "storing %,d wallets".formatted(scaled(customers)));
     Jobs.supply(trial.engine(), scaled(customers), scaled(items));
-    warmUp(trial, scaled(rate), Checkouts.standard(scaled(customers), scaled(items)));
+    Checkouts mix = Checkouts.standard(scaled(customers), scaled(items));
     if (steadySeconds > 0) {
-      mark(trial, "measuring");
-      Span steady = trial.hold(steadySeconds);
-      afterAudit(card -> CheckoutBench.score(card, trial, steady, memoryMebibytes()));
+      runSteadily(trial, mix);
+      trial.engine().atRate(scaled(rate), mix);
+    } else {
+      warmUp(trial, scaled(rate), mix);
     }
     trial.engine().probe(Trial.PROBES / 3 * cluster.size(), 200);
     Span normal = trial.hold(5);
@@ -85,6 +90,14 @@ public final class Rebuild extends Scenario {
           card.figure("longest gap meanwhile", gapMillis(trial, whole), "ms");
           card.atMost("another node was killed, and healthy again in", restartSeconds, "s", 10);
         });
+  }
+
+  private void runSteadily(Trial trial, Checkouts mix) {
+    Engine.Flow flow = warmUp(trial, scaled(steadyRate), mix);
+    mark(trial, "measuring");
+    Span span = trial.hold(steadySeconds);
+    flow.stop();
+    afterAudit(card -> CheckoutBench.score(card, trial, span, memoryMebibytes()));
   }
 
   /** Kills a node that keeps its disk, and times its return. */
