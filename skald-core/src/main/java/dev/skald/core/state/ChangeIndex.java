@@ -154,11 +154,9 @@ final class ChangeIndex {
     }
     Arrays.sort(places);
     visitor.breathe();
-    Change[] sorted = new Change[used];
-    Arrays.setAll(sorted, i -> change(places[i]));
-    visitor.breathe();
-    ChangeSorter.sort(sorted);
-    for (Change change : sorted) {
+    ChangeSorter.sort(places, this::change);
+    for (long place : places) {
+      Change change = change(place);
       visitor.visit(
           change.slab, change.keyAt, change.keyLength, change.valueAt, change.valueLength);
     }

@@ -1,56 +1,74 @@
 package dev.skald.core.state;
 
 import java.util.Arrays;
+import java.util.function.LongFunction;
 
 /**
  * Sorts changes by key. It compares five bytes at a time as plain numbers, because comparing whole
- * keys where they lie would miss the cache at every step.
+ * keys where they lie would miss the cache at every step. It holds no object for a change: a large
+ * array of those would keep them, and their slabs, alive long after the checkpoint.
  */
 final class ChangeSorter {
   private static final int BYTES_A_PASS = 5;
-  private static final int PLACE_BITS = 24;
+  private static final int INDEX_BITS = 24;
 
   /** So few that whole keys are quicker. */
   private static final int FEW = 8;
 
   private static final int DEEPEST = 60;
 
-  private final ChangeIndex.Change[] changes;
+  private final long[] places;
+  private final LongFunction<ChangeIndex.Change> changes;
   private final long[] order;
 
-  private ChangeSorter(ChangeIndex.Change[] changes) {
+  private ChangeSorter(long[] places, LongFunction<ChangeIndex.Change> changes) {
+    this.places = places;
     this.changes = changes;
-    order = new long[changes.length];
+    order = new long[places.length];
   }
 
-  static void sort(ChangeIndex.Change[] changes) {
-    new ChangeSorter(changes).sort(0, changes.length, 0);
+  /** {@code changes} gives the change that lies at a place. */
+  static void sort(long[] places, LongFunction<ChangeIndex.Change> changes) {
+    new ChangeSorter(places, changes).sort(0, places.length, 0);
   }
 
   /** Sorts a stretch whose keys agree in their first {@code depth} bytes. */
   private void sort(int from, int to, int depth) {
     if (to - from <= FEW || depth > DEEPEST) {
-      Arrays.sort(changes, from, to, (a, b) -> a.compareKey(b.slab(), b.keyAt(), b.keyLength()));
+      sortByWholeKeys(from, to);
       return;
     }
-    ChangeIndex.Change[] unsorted = Arrays.copyOfRange(changes, from, to);
+    long[] unsorted = Arrays.copyOfRange(places, from, to);
     for (int i = 0; i < unsorted.length; i++) {
-      order[from + i] =
-          (digits(unsorted[i], depth) << PLACE_BITS | i) ^ Long.MIN_VALUE; // Unsigned.
+      long digits = digits(changes.apply(unsorted[i]), depth);
+      order[from + i] = (digits << INDEX_BITS | i) ^ Long.MIN_VALUE; // Unsigned.
     }
     Arrays.sort(order, from, to);
     for (int i = from; i < to; i++) {
-      changes[i] = unsorted[(int) order[i] & (1 << PLACE_BITS) - 1];
+      places[i] = unsorted[(int) order[i] & (1 << INDEX_BITS) - 1];
     }
     int tieStart = from;
     for (int i = from + 1; i <= to; i++) {
-      if (i == to || order[i] >>> PLACE_BITS != order[tieStart] >>> PLACE_BITS) {
+      if (i == to || order[i] >>> INDEX_BITS != order[tieStart] >>> INDEX_BITS) {
         if (i - tieStart > 1) {
           sort(tieStart, i, depth + BYTES_A_PASS);
         }
         tieStart = i;
       }
     }
+  }
+
+  private void sortByWholeKeys(int from, int to) {
+    Long[] boxed = new Long[to - from];
+    Arrays.setAll(boxed, i -> places[from + i]);
+    Arrays.sort(boxed, (a, b) -> compare(changes.apply(a), changes.apply(b)));
+    for (int i = from; i < to; i++) {
+      places[i] = boxed[i - from];
+    }
+  }
+
+  private static int compare(ChangeIndex.Change a, ChangeIndex.Change b) {
+    return a.compareKey(b.slab(), b.keyAt(), b.keyLength());
   }
 
   /** Bytes beyond the key's end count as zeros, which leaves such ties to a later pass. */

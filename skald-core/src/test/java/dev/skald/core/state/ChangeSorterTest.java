@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -31,8 +32,10 @@ class ChangeSorterTest {
             .map(key -> new ChangeIndex.Change(key.bytes(), 0, key.bytes().length, 0, -1))
             .toArray(ChangeIndex.Change[]::new);
 
-    ChangeSorter.sort(changes);
+    long[] places = LongStream.range(0, changes.length).toArray();
+    ChangeSorter.sort(places, place -> changes[(int) place]);
 
-    assertThat(Arrays.stream(changes).map(ChangeIndex.Change::key)).containsExactlyElementsOf(keys);
+    assertThat(Arrays.stream(places).mapToObj(place -> changes[(int) place].key()))
+        .containsExactlyElementsOf(keys);
   }
 }
