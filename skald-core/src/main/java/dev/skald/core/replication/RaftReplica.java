@@ -284,6 +284,8 @@ public final class RaftReplica implements Replica {
   @Override
   public void close() {
     seat.close();
+    // The log outlives the replica, and would keep it and its store in memory.
+    seat.log.onSynced(() -> {});
     entrance.close();
     if (member != null) {
       member.close();

@@ -9,6 +9,7 @@ import dev.skald.core.replication.Message.Probe;
 import dev.skald.core.replication.Message.Report;
 import dev.skald.core.replication.Message.Vote;
 import dev.skald.core.replication.Message.VoteWanted;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,22 @@ class RestartTest {
 
     group.lose = packet -> false;
     group.await(3000, group::level);
+  }
+
+  @Test
+  void aLogDoesNotKeepAClosedReplicaInMemory() {
+    Run run = group.run(2);
+    run.replica.close();
+    Replica opened = new RaftReplica(2, group.spec, run, run.log, run.store, run);
+    opened.start();
+    opened.close();
+    var replica = new WeakReference<>(opened);
+    opened = null;
+    group.pass(1000);
+
+    System.gc();
+
+    assertThat(replica.get()).isNull();
   }
 
   @Test
