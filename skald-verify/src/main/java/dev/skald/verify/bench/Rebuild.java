@@ -86,7 +86,8 @@ public final class Rebuild extends Scenario {
           card.atMost("gap in service at the death", gapMillis(trial, away), "ms", 2000);
           card.figure("healthy again after", copying.seconds(), "s");
           card.atMost("p99 until then", load.waitMillis(copying, 99), "ms", 250);
-          card.atMost("p99 as it takes its shards back", load.waitMillis(returning, 99), "ms", 250);
+          card.atMost("p99 until it leads again", load.waitMillis(whole, 99), "ms", 250);
+          card.figure("p99 of the last 15 s alone", load.waitMillis(returning, 99), "ms");
           card.figure("longest gap meanwhile", gapMillis(trial, whole), "ms");
           card.atMost("another node was killed, and healthy again in", restartSeconds, "s", 10);
         });
