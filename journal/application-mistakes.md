@@ -54,8 +54,9 @@ operator, once.
 **Memory.** An `OutOfMemoryError` in a handler now quarantines its object, and anywhere else halts the node, as the flag did. A
 handler that fills the heap bit by bit may make another thread fail first, so the watchdog abandons a turn that has allocated a
 quarter of the heap, which leaves time to commit. MicroRaft catches every
-`Throwable`, and would carry on with its state half changed. A soft reference, which the JVM must clear before it throws, tells us.
-No test arranges that case.
+`Throwable`, and would carry on with its state half changed. We first watched a soft reference, which the JVM must clear before it
+throws. But an ordinary full collection clears it too, when a young one has just left no room: a node of 768 MiB halted at that check, in
+a scenario whose full collections freed half of the heap or more. `Tasks` now calls each task's body past that catch, so the failure itself arrives.
 
 **Stopping the thread.** We believed that abandoning the thread left one node at risk, at most. The test of that had no other load,
 so no other thread needed memory. With load, and a heap of 256 MiB, the node could halt before the quarantine had committed, and the next

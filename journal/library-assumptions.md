@@ -18,7 +18,7 @@ two shapes: a failure that nobody hears of, or a failure taken for something wor
 
 | We assume | Source | Found |
 |---|---|---|
-| A failure while handling a message reaches the caller | `RaftNodeStatusAwareTask.run`, `RaftLog.appendEntries` | **No.** Only an `Exception` from the store is fatal. Any `Error`, and its own exceptions, are logged, and we read the missing reply as a refusal while our log and its log differed. Both now halt the node (`ConsensusTest`) |
+| A failure while handling a message reaches the caller | `RaftNodeStatusAwareTask.run`, `RaftLog.appendEntries` | **No.** Only an `Exception` from the store is fatal. Any `Error`, and its own exceptions, are logged, and we read the missing reply as a refusal while our log and its log differed. `Tasks` now goes past that catch, and both halt the node (`ConsensusTest`) |
 | A new leader's log ends in an entry of its term | `RaftNodeImpl.toLeader` | It takes the role first, and a failed append is swallowed as above. Now checked; no test reaches it |
 | A `NopRaftStore` makes the leader count its whole log as flushed | `initTasks`, `findQuorumMatchIndex` | Yes, which is why we pass on only acknowledgements that the leader has synced too |
 | With flow-control number -1 it sends one empty append and no more | `FollowerState.responseReceived`, `sendAppendEntriesRequest` | Yes |

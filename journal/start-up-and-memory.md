@@ -116,3 +116,9 @@ At `95d81f5`, with default flags, in one run each:
 
 The earlier figures are from another hour of the same busy machine. The later ones include the pacer's fix and a checkout
 of six commits instead of eight, which probably did more for these tails than anything on this page.
+
+## A leak that only growth showed
+
+In `bench grow --nodes 12`, a node halted for want of heap in one run of two. A histogram showed 26 replicas on a node that held 9. A
+replica's share of the log outlives it, and kept its listener: so the replica, its batches, and its store's filter off the heap. With the listener
+cleared, two nodes' live heaps fell from 113 and 79 MB to 38 and 37. The halt itself was probably [a false alarm](application-mistakes.md), which the leak had made likely.

@@ -26,7 +26,6 @@ import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.NopRaftStore;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
-import java.lang.ref.SoftReference;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -42,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * A MicroRaft node as plain calls that return what it would have sent. It has no timers and sends
  * nothing. It takes every write as durable at once, so its callers must wait for the disk.
  *
- * <p>This is the only class that uses MicroRaft's internals. Rerun the simulation on any upgrade.
+ * <p>Only this class and {@link Tasks} use MicroRaft's internals. Rerun the simulation on any
+ * upgrade.
  */
 final class Consensus {
   /** From {@link #append}: the log lacks the previous entry, or the term is over. */
@@ -214,19 +214,10 @@ final class Consensus {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private @Nullable RaftMessage sent;
 
-    /** MicroRaft swallows an OutOfMemoryError, but the JVM clears this before it throws one. */
-    private SoftReference<Object> canary = new SoftReference<>(null);
-
     /** Returns the first message sent. Any others are copies for other peers, or appends. */
     @Nullable RaftMessage run() {
-      if (canary.get() == null) {
-        canary = new SoftReference<>(new Object());
-      }
       while (!tasks.isEmpty()) {
-        tasks.remove().run();
-      }
-      if (canary.refersTo(null)) {
-        throw new OutOfMemoryError("The heap ran out while Raft's state was changing");
+        Tasks.run(tasks.remove());
       }
       RaftMessage first = sent;
       sent = null;
@@ -271,28 +262,15 @@ final class Consensus {
 
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState term) {
-      try {
-        writer.saveTerm(term.getTerm(), Models.node(term.getVotedFor(), Log.NO_VOTE));
-      } catch (Error e) {
-        throw fatal(e);
-      }
+      writer.saveTerm(term.getTerm(), Models.node(term.getVotedFor(), Log.NO_VOTE));
     }
 
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
       for (LogEntry entry : entries) {
         byte[] payload = ((Models.Operation) entry.getOperation()).take();
-        try {
-          writer.append(entry.getIndex(), entry.getTerm(), payload);
-        } catch (Error e) {
-          throw fatal(e);
-        }
+        writer.append(entry.getIndex(), entry.getTerm(), payload);
       }
-    }
-
-    /** MicroRaft passes on its store's exceptions, but would log an error and go on. */
-    private static RuntimeException fatal(Error failure) {
-      return new IllegalStateException("the log could not take a write", failure);
     }
   }
 

@@ -34,19 +34,19 @@ class ConsensusTest {
 
   @Test
   void anErrorWhileAppendingIsThrown() {
-    assertThatThrownBy(() -> append(new Log.Entry(2, 2, 1, new byte[1]))).hasRootCause(failure);
+    assertThatThrownBy(() -> append(new Log.Entry(2, 2, 1, new byte[1]))).isSameAs(failure);
   }
 
   @Test
   void anErrorWhileSavingATermIsThrown() {
     assertThatThrownBy(() -> consensus.grants(0, new VoteWanted(3, last, false, false)))
-        .hasRootCause(failure);
+        .isSameAs(failure);
   }
 
   @Test
   void aFailureInsideMicroRaftIsThrown() {
     assertThatThrownBy(() -> append(new Log.Entry(7, 2, 1, new byte[1])))
-        .hasMessageContaining("MicroRaft failed");
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   private void append(Log.Entry entry) {
