@@ -182,8 +182,10 @@ work may have piled up for the dead node at any rate.
 | --- | --- | --- | --- |
 | Before | 16 | 1.40 to 2.19 | 13 |
 | With catching up, in three builds | 28 | 1.28 to 1.41 | 0 |
+| With all the changes below | 12 | 1.27 to 1.37 | 0 |
 
-The price is in the tail: the p99 over those runs was 1.9 to 3.1 s, against 1.5 to 2.4 s in the four earlier runs that we noted.
+The price is in the tail: the p99 over a run was 1.9 to 3.1 s in 20 runs with catching up, against 1.5 to 2.4 s in four without.
+At full size on our own machine, the peak was 1.33.
 
 Stricter scoring then found two more ways over the ceiling. Each is now a test.
 
@@ -191,7 +193,11 @@ Stricter scoring then found two more ways over the ceiling. Each is now a test.
   new leader had not. After a full restart in `nine-oclock` the provider saw 2.2 times normal. The time without a leader now counts, and the
   debt is stored: 1.39.
 - **Refunds were learnt as normal.** Overdue retries did not prolong a recovery. A shard left it with hundreds still to make, each followed
-  by a refund, and its normal rate rose from 65 to 90. `host-death --scale 0.2` gave 1.56 and 1.63, and 1.35 once they did.
+  by a refund, and its normal rate rose from 65 to 90. `host-death --scale 0.2` gave 1.56 and 1.63, and 1.35 and 1.18 once they did.
+
+A recovery therefore lasts as long as its clean-up, and new calls share its tokens meanwhile. That is probably why, at full size, the p99 was 46 ms
+10 s after `host-death`'s drain, and 55 ms half a minute after `brown-out`, where 22 and 17 ms were normal. In the simulation, keeping twice as
+many tokens for new calls made little difference, and the clean-up took 2 s longer, so we did not keep it.
 
 ## Pacing that protected nobody
 
@@ -214,8 +220,9 @@ On a shard of 5 calls a second, the normal rate was a noisy guess, the ceiling w
 The longer average has a cost: such a shard takes up to 40 s to follow a fall that is within chance.
 
 `bench grow --nodes 24` then had p99s of 1.8 and 1.3 s at 12 and 24 nodes, against 2.7 and 3.6 s on an earlier day. Its log shows most shards in
-recovery while shards split and move, since on a crowded machine those pauses pass 200 ms. We left that. Only the old leader
-knows that a change was planned, and catching up would pace most of the same calls.
+recovery while shards split and move, probably because on a crowded machine those pauses pass 200 ms. We left that. Only the old leader
+knows that a change was planned, and catching up would pace most of the same calls. With 12 nodes on one 8-core virtual machine, the stages' p99s went from
+1.7, 5.0, 1.9 and 2.1 s to 0.8, 2.3, 0.6 and 2.9 s, in one run each.
 
 A new cluster's rate climbs while its code is cold. One slow channel could start a recovery, whose normal rate then trailed the load by
 5 s. A shard whose rate has just risen now only catches up. That was not tried again on the 22 hosts where starts were refused.
