@@ -164,7 +164,8 @@ public final class HostDeath extends Scenario {
   private double pileUpCharges(Trial trial, List<Job> jobs) {
     double before = Insight.openSagas(trial, VICTIM);
     trial.cluster().provider().set(Map.of("latencyMedianMs", 15_000, "latencyP99Ms", 15_000));
-    launch(trial.engine(), jobs, 10);
+    // To accept them all in less would overload the one node that they are sent to.
+    launch(trial.engine(), jobs, patient ? 16 : 10);
     if (patient) {
       Pause.until(5, () -> Insight.openSagas(trial, VICTIM) - before >= jobs.size());
     }
