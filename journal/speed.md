@@ -97,4 +97,4 @@ These are single runs, and the undo's figure rests on under 300 samples. A refus
 calls that are a quarter of a checkout.
 
 The smaller quota used to begin along with the refusals, after 600 ms. That is a twentieth of a 12 s sale, and so enough to
-set its p99. It now begins after 60 ms.
+set its p99. It now begins after 60 ms. [The tails of the bad days](bad-days.md) has the later steps.

@@ -1,0 +1,82 @@
+# The tails of the bad days
+
+Figures are from three nodes of 4 cores, with other work on the machine's other cores. Each is one run.
+
+## Scoring that flattered
+
+| what it did | trouble | now |
+| --- | --- | --- |
+| The host's death only reported how many steps were accepted. | A cluster that refused them all would have passed. | They must be accepted, and in flight at the kill. |
+| The provider counted whole seconds, and only after the kill. | A peak that straddles two is hidden. | Any 1,000 ms, for the whole fault. This showed 2.2 times normal after 09:00's outage, where nothing had looked. |
+| Normal p99 meant twice normal. | Arbitrary. | The worst calm second, up to 1.5 times. A busy machine can now fail it by chance. |
+| Undos were timed from a page of the journal every 100 ms. | Some 400 samples, from 30 instants, so their p99 was the worst instant's. | Every undo, read afterwards. |
+| Checkouts sent to a dead cluster were waited for. | They then held all of the driver's connections, and new checkouts queued in the driver. | They are a series of their own, and one in 100 is waited for. |
+
+Our first bound on a brown-out's refunds was 7,200, the calls that nine shards may have in doubt. Runs gave 8,278 and 8,883. The
+reasoning was wrong, since that set turns over with each deadline and the minute spans two, so the bound is now twice that.
+Nine in ten of the sagas that miss their deadline there do cost a refund.
+
+## The flash sale at 20,000 a second
+
+Only the first two seconds were slow (p99 432 and 169 ms, then 35 to 85), and each node's C2 took up to a core in them. The JVM's
+log showed 30 sites deoptimised in the same tenth of a second, before the sale began: the scenario's first request for `/metrics`. It
+runs through the HTTP encoder, `CompletableFuture` and a dozen JDK methods that the hot path shares. Nothing was compiled again while the
+cluster was idle, so the sale met slow code.
+
+| option | verdict |
+| --- | --- |
+| `PerMethodTrapLimit=0` | It left 3 sites. But the start-up rehearsal's best time for a saga went from 29 to 37 µs, for ever. |
+| Keep the route off shared code | Most of the sites are in the JDK and Netty. |
+| Read the metrics during the warm-up | Chosen, since monitoring does. This changes the benchmark and not the node: an unmonitored node still has two slow seconds if its first scrape meets a surge. |
+
+The simulated provider's own pauses, 14 to 28 ms here and up to 112 ms in overload, also counted as checkouts' wait. With a young
+generation of 48 MB they are 8 and 10 to 29.
+
+## Undos at twice the capacity
+
+With every undo timed, the p99 was 56 to 69 ms, and the first second set it. An undo waits for one and a half commits and a
+hop, which is about seven rounds. In that second the hot shard's queue of reservations filled every 2 ms slice. Then, at 600 ms, all
+12,000 waiting starts were refused in one tick.
+
+| slice for new work | refusals begin | an undo's p99, ms | its p99 in the first second |
+| --- | --- | --- | --- |
+| 2 ms | at once | 62, 56, 69 | 82, 63, 110 |
+| 2 ms, yielding the core after each round | at once | 61 | 77 |
+| 500 µs | at once | 53, 43 | 67, 38 |
+| **500 µs** | **gradually** | 40 | 43 |
+| 250 µs | gradually | 40 | 37 |
+| 500 µs, and 25 starts a batch instead of 28 | gradually | 40 | 43 |
+
+Giving every kind of work 500 µs had a p99 of 47 ms, but some checkouts then waited 6 s, probably because calls were settled too
+slowly and the pacer blamed the provider. Undos and calls keep 2 ms. What is left is a median of 16 ms, and a collection of 15 ms on each
+node about once a second. Bounding the sockets read in each round might shorten the first, and was not built.
+
+## 09:00 with a node killed
+
+Nine leaders then share six loops, so three loops have two. Those are 90% busy, and end about 4 s after the others. A firing costs such a loop
+about 11 µs: 42% to read the object, 20% to scan the timers, 15% for the handler, and the rest flat.
+
+| firings a batch | slice | last firing, s | checkouts' p99, ms |
+| --- | --- | --- | --- |
+| 96 | 250 µs | 12.7, 15.6 | 126, 136 |
+| 160, with smaller scans | 250 µs | 12.1 | 133 |
+| 160 | 600 µs | 11.9 | 338 |
+| 160 | 100 µs | 16.8, 14.9 | 143, 137 |
+
+With no kill, 160 put the p99 at 122 ms, most of it in the first two seconds. So a burst begins at 96, and gets twice that once it is
+4 s late. No setting met both targets on this machine. Reading ahead on another thread would relieve the three loops, but we estimate
+that the two nodes need 68 of their 80 CPU-seconds either way, so it was not built. Cheaper firings are the way forward.
+
+## 09:00 with the cluster down
+
+We had blamed the checkouts' p99 on the pacing of those from the outage. That is half of it. For the first ten seconds each node also gives
+1.3 to 1.8 of its 4 cores to the compilers, while it takes in some 60,000 retried starts and fires the reminders.
+
+| overdue firings a batch, and slice | last firing after health | new checkouts' median is under 100 ms, after the first firing |
+| --- | --- | --- |
+| **384, 2 ms** | 6.8 s | 13 s |
+| 96, 250 µs | 14.8 s | 13 s |
+
+Holding the reminders back bought the checkouts nothing, so they keep their share. The two runs had different pacers. A shard can't tell
+a retry that never reached it from a new start, so new checkouts share the backlog until the retries are all in. Meeting 100 ms here
+needs nodes that [start with compiled code](start-up-and-memory.md).
