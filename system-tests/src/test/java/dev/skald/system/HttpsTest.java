@@ -63,6 +63,7 @@ class HttpsTest {
     System.setProperty("javax.net.ssl.trustStore", store.toString());
     try {
       Cli.succeed("stalled", "--dir", dir);
+      assertThat(Cli.run("remove-node", "n1", "--dir", dir).err()).contains("cluster of one node");
     } finally {
       System.setProperties(before);
     }

@@ -31,7 +31,7 @@ final class DirectoryClient implements AutoCloseable {
             .withTimeout(PATIENCE);
     boolean https = nodes.stream().anyMatch(node -> node.getScheme().equals("https"));
     transport =
-        new Transport(https ? options.withAuthority(Path.of(cluster.authority())) : options);
+        new Transport(https ? options.withExtraAuthority(Path.of(cluster.authority())) : options);
   }
 
   Overview list() throws IOException {
