@@ -25,11 +25,14 @@ import org.jspecify.annotations.Nullable;
  * refused.
  */
 final class RequestQueue {
+  /** Nothing is refused until the queue has not been empty for this long. */
+  private static final long BURST_MILLIS = 600;
+
   /**
-   * A request may wait until its wait and the time since the queue was empty add up to this. So
-   * refusals begin gradually: thousands at once would hold up the loop, and every undo on it.
+   * A request may then wait this long, and a millisecond less for each that passes. Refusing
+   * thousands at once would hold up the loop, and every undo on it.
    */
-  private static final long BURST_MILLIS = 900;
+  private static final long FIRST_PATIENCE_MILLIS = 300;
 
   /** How long a request may wait, however long the queue has stood. */
   private static final long STANDING_MILLIS = 40;
@@ -122,7 +125,10 @@ final class RequestQueue {
     long now = waiting.isEmpty() ? 0 : context.loop.millis();
     long stood = waiting.isEmpty() ? 0 : now - lastEmpty;
     crowded = stood > CROWDED_MILLIS;
-    long patience = Math.max(STANDING_MILLIS, BURST_MILLIS - stood);
+    if (stood <= BURST_MILLIS) {
+      return;
+    }
+    long patience = Math.max(STANDING_MILLIS, FIRST_PATIENCE_MILLIS - (stood - BURST_MILLIS));
     for (Iterator<Group> each = waiting.iterator(); each.hasNext(); ) {
       Group group = each.next();
       if (now - group.arrivedAt <= patience) {
