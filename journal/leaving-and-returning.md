@@ -69,8 +69,22 @@ only three seconds, and a planned pause still starts a recovery.
 
 ## With 43 million objects
 
-At 80 MB/s, an empty node took 11 s for each of its nine shards under 20,000 checkouts a second, with a p99 of 117 ms. That outlasted
-the 90 s that the scenario gives a cluster to be healthy, so the run failed. We raised the rate to 120 MB/s, which also shortens the
-time with two copies: 79 s, and a p99 of 195 ms. In that second run, on a machine loaded with tests, taking the shards back had a p99 of
-2,245 ms, against 120 ms in the first. We did not trace it; a cold leader's stall that starts the slow start would fit. The scenario's
-90 s does not grow with the data, so a much larger store would fail it again.
+At 80 MB/s, an empty node took 11 s for each of its nine shards under 20,000 checkouts a second, with a p99 of 117 ms. We raised the rate to 120 MB/s,
+which shortens the time with two copies: 79 s, and a p99 of 195 ms. The scenario's wait for health now grows with the data.
+
+Taking the shards back had a p99 of 120 ms in the first of those runs, and 2,245 ms in the second. Three more runs, on a slower machine:
+
+| checkouts a second | copy | p99 while copying | p99 of the 15 s in which it takes its shards back |
+| --- | --- | --- | --- |
+| 20,000 | 11 GB in 233 s | Overloaded: two nodes could not carry that rate | Overloaded |
+| 10,000 | 16 GB in 149 s | 144 ms | 324 ms |
+| 10,000, on a busy host | 16 GB in 159 s | 174 ms | 2,638 ms; 213 ms over the copy and these together |
+
+We had suspected cold caches, and then the calls' slow start. Reads only went from 25 to 35 µs. What is cold is the code, despite the
+rehearsal: from the first claim the compilers use two cores for 5 to 8 s, and the loops wait 700 to 1,200 ms a second for a core. In the second run, the first shard
+kept the others waiting for about 250 ms, which they took for an outage.
+
+That does not explain waits of seconds. In the third run 4% of the checkouts were slow, whatever their items, and their waits fell in
+clusters at 1.4, 2.6, 3.9, 5.2 and 6.6 s. Those are rounds of `Retry-After`, so their starts were refused, again and again. The likely source is
+[admission](speed.md#overload): a batch takes a quarter as many starts once the queue stands, and a cold leader commits too seldom for that to keep up.
+We did not log the refusals, and this is not fixed. The next thing to try is the full quota for a leader's first ten seconds.

@@ -40,7 +40,7 @@ cache held the files. Compaction is three quarters of the CPU, at roughly a micr
 it rewrites. That is about 0.7 of a core on each node at the full rate, and it grows with the
 logarithm of the store's size. Larger checkpoints and fewer rows are the levers that are left.
 
-Compaction runs at the lowest CPU priority, so it uses what the loops leave. If it falls 48 files
+Compaction runs in [the idle class](background-work.md#the-bad-minute), so it uses what the loops leave. If it falls 48 files
 behind, checkpoints wait for it, which slows the shard and so frees the CPU.
 
 ## Absent keys
