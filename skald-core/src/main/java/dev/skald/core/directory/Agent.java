@@ -15,6 +15,9 @@ public final class Agent {
   /** Until the directory has vouched for the map, since the node's health waits for that. */
   private static final long FIRST_HELLO_MILLIS = 100;
 
+  /** Spreads those out in a large cluster, whose nodes may all start together. */
+  private static final long FIRST_MILLIS_A_NODE = 4;
+
   private static final int MOST_FIRST_HELLOS = 100;
 
   /** Nodes that started a moment later are waiting for this one's report. */
@@ -67,7 +70,7 @@ public final class Agent {
   }
 
   private void tick() {
-    loop.schedule(firstHellos == 0 ? HELLO_MILLIS : FIRST_HELLO_MILLIS, this::tick);
+    loop.schedule(firstHellos == 0 ? HELLO_MILLIS : firstHelloMillis(), this::tick);
     firstHellos = Math.max(0, firstHellos - 1);
     if (unanswered++ > 0) {
       List<Integer> holders = holders();
@@ -83,6 +86,11 @@ public final class Agent {
         hello(all.get(loop.random().nextInt(all.size())).id());
       }
     }
+  }
+
+  private long firstHelloMillis() {
+    long spread = FIRST_MILLIS_A_NODE * env.atlas().nodes().size();
+    return Math.clamp(spread, FIRST_HELLO_MILLIS, HELLO_MILLIS);
   }
 
   private void hello(int node) {
