@@ -173,7 +173,7 @@ public final class Courier {
   private Hop hop(int node) {
     Hop hop = hops.get(node);
     if (hop == null) {
-      hop = new Hop(node, loop.millis());
+      hop = new Hop(node, loop.millis(), () -> owner.grid().pingMillis());
       hops.put(node, hop);
     }
     return hop;

@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
  * other, since each passes on whatever it is given.
  */
 public final class Grid {
+  private static final long LEAST_PING_MILLIS = 150;
+  private static final long PING_MILLIS_A_NEIGHBOUR = 10;
+
   private final int[] nodes;
   private final int width;
   private final int here;
@@ -41,6 +44,11 @@ public final class Grid {
   /** Whether a loop has so few peers that it should write to each itself, and without delay. */
   boolean small() {
     return small;
+  }
+
+  /** How often a link in use is pinged: 100 times a second at most, over all the neighbours. */
+  long pingMillis() {
+    return Math.max(LEAST_PING_MILLIS, PING_MILLIS_A_NEIGHBOUR * neighbours.size());
   }
 
   List<Integer> neighbours() {

@@ -3,18 +3,19 @@ package dev.skald.core.relay;
 import dev.skald.core.routing.Leaders;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * One loop's link to a node: what waits to go there, and whether it arrives. A link in use is
  * pinged a few times a second, and an idle one not at all.
  */
 final class Hop {
-  private static final long PING_MILLIS = 150;
   private static final long SILENT_MILLIS = 300;
   private static final int MOST_KEPT_BYTES = 1 << 20;
 
   final int node;
   final Bundle bundle = new Bundle();
+  private final LongSupplier pingMillis;
 
   /** The bundles written since the last answered ping, of which {@link #covered} await a pong. */
   private final List<byte[]> kept = new ArrayList<>();
@@ -29,13 +30,14 @@ final class Hop {
   /** Counted in ticks, so that a loop which was paused itself blames nobody. */
   private long silenceMillis;
 
-  Hop(int node, long now) {
+  Hop(int node, long now, LongSupplier pingMillis) {
     this.node = node;
-    pingedAt = now - PING_MILLIS;
+    this.pingMillis = pingMillis;
+    pingedAt = now - pingMillis.getAsLong();
   }
 
   boolean pingDue(long now) {
-    return now - pingedAt >= PING_MILLIS;
+    return now - pingedAt >= pingMillis.getAsLong();
   }
 
   /** Empties the bundle into a frame from {@code loop}, which is also a ping if one is due. */
@@ -65,7 +67,7 @@ final class Hop {
   /** Returns whether it has only now been silent for too long. */
   boolean tick() {
     silenceMillis += unanswered ? Leaders.TICK_MILLIS : 0;
-    return !down && silenceMillis > SILENT_MILLIS;
+    return !down && silenceMillis > Math.max(SILENT_MILLIS, pingMillis.getAsLong());
   }
 
   long silenceMillis() {
