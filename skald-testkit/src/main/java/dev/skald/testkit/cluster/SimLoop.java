@@ -70,7 +70,7 @@ final class SimLoop implements Loop {
   void take(Runnable event) {
     if (worker != null) {
       inbox.add(event);
-      if (wakeMicros == 0 && !roundDue && busyUntilMicros <= time.micros()) {
+      if (wakeMicros == 0 && !roundDue && leadMicros() == 0) {
         round();
       } else {
         wake(wakeMicros);
@@ -81,7 +81,7 @@ final class SimLoop implements Loop {
   private void wake(long delayMicros) {
     if (!roundDue) {
       roundDue = true;
-      time.afterMicros(Math.max(delayMicros, busyUntilMicros - time.micros()), round);
+      time.afterMicros(Math.max(delayMicros, leadMicros()), round);
     }
   }
 
@@ -125,7 +125,12 @@ final class SimLoop implements Loop {
 
   @Override
   public long nanos() {
-    return originNanos + Math.max(time.micros(), busyUntilMicros) * 1000;
+    return originNanos + (time.micros() + leadMicros()) * 1000;
+  }
+
+  /** How far slow handlers have taken this round beyond the rest of the world. */
+  private long leadMicros() {
+    return Math.max(0, busyUntilMicros - time.micros());
   }
 
   @Override
@@ -151,7 +156,18 @@ final class SimLoop implements Loop {
 
   @Override
   public void send(int to, byte[] frame) {
-    cluster.network().send(node.index(), to, frame);
+    if (leadMicros() == 0) {
+      cluster.network().send(node.index(), to, frame);
+      return;
+    }
+    // It must not arrive before the time that it was sent at, by this loop's clocks.
+    time.arriveAfterMicros(
+        leadMicros(),
+        () -> {
+          if (worker != null) {
+            cluster.network().send(node.index(), to, frame);
+          }
+        });
   }
 
   @Override
@@ -167,6 +183,7 @@ final class SimLoop implements Loop {
     inUserCode = false;
     if (handlerMicros > 0 && random.nextInt(4) == 0) {
       busyUntilMicros = Math.max(time.micros(), busyUntilMicros) + random.nextInt(handlerMicros);
+      time.runAheadTo(busyUntilMicros);
     }
     Hang.throwIfWanted();
   }

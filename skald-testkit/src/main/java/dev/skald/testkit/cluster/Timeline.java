@@ -22,6 +22,7 @@ public final class Timeline {
 
   private final PriorityQueue<Due> queue = new PriorityQueue<>();
   private long micros;
+  private long aheadMicros;
   private long skippedMillis;
   private long scheduled;
   private long lastArrivalMicros;
@@ -33,7 +34,12 @@ public final class Timeline {
 
   /** What a right clock shows, in epoch milliseconds. */
   public long trueMillis() {
-    return START_MILLIS + skippedMillis + micros / 1000;
+    return START_MILLIS + skippedMillis + Math.max(micros, aheadMicros) / 1000;
+  }
+
+  /** The event under way has taken until then, which only it can see on the clocks. */
+  void runAheadTo(long untilMicros) {
+    aheadMicros = untilMicros;
   }
 
   /** How many events there have been. */
@@ -76,6 +82,7 @@ public final class Timeline {
       queue.remove();
       micros = next.micros;
       next.task.run();
+      aheadMicros = 0;
     }
     return true;
   }
