@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +29,16 @@ public final class Inbox {
   private static final int WIDE_WINDOW = 1 << 20;
   private static final int NARROW_WINDOW = 32 << 10;
 
-  /** Receipts wait for the next tick, unless they confirm this much. */
+  /** Receipts wait for a tick, unless they confirm this much. */
   private static final int PROMPT_RECEIPT_BYTES = 24 << 10;
+
+  /**
+   * Beyond this many in a tick, receipts wait longer. In a large cluster, nearly every parcel would
+   * otherwise have one of its own.
+   */
+  private static final int RECEIPTS_PER_TICK = 24;
+
+  private static final int MOST_TICKS_OWED = 5;
 
   /** The receiving end of one channel. Its row is the mark. */
   private final class Source implements Row {
@@ -45,6 +53,7 @@ public final class Inbox {
     int node;
     boolean gap;
     int unconfirmedBytes;
+    long owedSinceTick;
 
     Source(int shard, Lane lane) {
       this.shard = shard;
@@ -80,7 +89,8 @@ public final class Inbox {
   private final Consumer<Receipt> ownReceipts;
   private final Map<Long, Source> sources = new HashMap<>();
   private final Queue[] queues = {new Queue(), new Queue()};
-  private final Set<Source> owedReceipts = new LinkedHashSet<>();
+  private final SequencedSet<Source> owedReceipts = new LinkedHashSet<>();
+  private long ticks;
 
   /** {@code ownReceipts} takes the receipts for what this shard has sent itself. */
   public Inbox(Context context, Consumer<Receipt> ownReceipts) {
@@ -118,7 +128,7 @@ public final class Inbox {
       source.gap = false;
     } else {
       source.gap |= early || number > source.expected;
-      owedReceipts.add(source);
+      owe(source);
     }
   }
 
@@ -195,7 +205,13 @@ public final class Inbox {
     if (source.unconfirmedBytes >= PROMPT_RECEIPT_BYTES) {
       sendReceipt(source);
     } else {
-      owedReceipts.add(source);
+      owe(source);
+    }
+  }
+
+  private void owe(Source source) {
+    if (owedReceipts.add(source)) {
+      source.owedSinceTick = ticks;
     }
   }
 
@@ -223,7 +239,13 @@ public final class Inbox {
   }
 
   public void tick() {
-    owedReceipts.forEach(this::sendReceipt);
-    owedReceipts.clear();
+    ticks++;
+    for (int sent = 0; !owedReceipts.isEmpty(); sent++) {
+      long waited = ticks - owedReceipts.getFirst().owedSinceTick;
+      if (sent >= RECEIPTS_PER_TICK && waited < MOST_TICKS_OWED) {
+        return;
+      }
+      sendReceipt(owedReceipts.removeFirst());
+    }
   }
 }
