@@ -171,7 +171,15 @@ public final class Context {
    * rounds, and undos wait for commits.
    */
   public void startShortSlice() {
-    sliceEnd = loop.nanos() + SHORT_SLICE_NANOS;
+    sliceEnd = loop.nanos() + (amongFewNodes() ? SHORT_SLICE_NANOS : SLICE_NANOS);
+  }
+
+  /**
+   * Whether holding back new work will shorten the loop's rounds. Among many nodes its work comes
+   * from the others' sagas, and the slowest would only refuse what it could have done.
+   */
+  public boolean amongFewNodes() {
+    return env.atlas().activeNodes() <= env.settings().directNodes();
   }
 
   /**

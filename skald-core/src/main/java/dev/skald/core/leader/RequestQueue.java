@@ -124,7 +124,7 @@ final class RequestQueue {
   void shed() {
     long now = waiting.isEmpty() ? 0 : context.loop.millis();
     long stood = waiting.isEmpty() ? 0 : now - lastEmpty;
-    crowded = stood > CROWDED_MILLIS;
+    crowded = stood > CROWDED_MILLIS && context.amongFewNodes();
     if (stood <= BURST_MILLIS) {
       return;
     }
