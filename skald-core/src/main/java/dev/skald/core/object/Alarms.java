@@ -21,13 +21,6 @@ final class Alarms {
   /** Paces a burst: it takes only this much of each commit, and leaves the rest to other work. */
   private static final int FIRINGS_PER_BATCH = 96;
 
-  /**
-   * Slow commits, as when a node is lost, would drag a burst out. Once this late, it takes more.
-   */
-  private static final long LATE_MILLIS = 4000;
-
-  private static final int LATE_FACTOR = 2;
-
   /** What fell due this long before the leader took over has waited enough, and goes faster. */
   private static final long OVERDUE_MILLIS = 3000;
 
@@ -51,24 +44,21 @@ final class Alarms {
   }
 
   void run() {
-    long due = schedules.nextDue();
-    boolean catchingUp = due < overdueBefore;
-    int factor =
-        catchingUp ? CATCH_UP_FACTOR : due < context.passed() - LATE_MILLIS ? LATE_FACTOR : 1;
+    boolean catchingUp = schedules.nextDue() < overdueBefore;
     if (catchingUp) {
       context.startSlice();
     } else {
       context.startBriefSlice();
     }
-    while (schedules.anyDue() && quota.take(CATCH_UP_FACTOR / factor)) {
+    while (schedules.anyDue() && quota.take(catchingUp ? 1 : CATCH_UP_FACTOR)) {
       context.hurry();
       if (readAhead-- <= 0) {
         List<Address> next = schedules.nextObjects(Rows.READ_AHEAD);
         ObjectRow.readAhead(context.rows, next);
         readAhead = next.size() - 1;
       }
-      ScheduleBook.Due first = schedules.firstDue();
-      fire(first.timer(), first.schedule());
+      ScheduleBook.Due due = schedules.firstDue();
+      fire(due.timer(), due.schedule());
     }
   }
 
