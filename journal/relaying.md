@@ -11,7 +11,7 @@ and the tunnels' share of each packet is outside the JVM, which used only 1.5 of
 
 ## Options
 
-Flat out on 4-core hosts, as [the sizing guide](../docs/sizing.md#scaling) describes. One audited run each, at 067fafc.
+Flat out on 4-core hosts, with 600 checkouts under way for each. One audited run each, at 067fafc.
 
 | checkouts a second | 6 hosts | 12 hosts | 22 hosts |
 | --- | --- | --- | --- |
@@ -28,7 +28,7 @@ the gathering. Sizes from 7 to 11 were not measured, so the first threshold is k
 **At 22 hosts nearly all of the gain is from gathering and pacing, and not from the grid**, which we had expected to be the
 cure. The grid is no faster there than the noise between runs, and sends most messages twice. It stays because a row's wait
 grows with N and the grid's with √N: by the rule below, a host of three loops among 100 would write to each peer every 20 ms
-in a row, and every 4 ms in a grid. It also bounds connections. That is arithmetic; 100 hosts were not to be had.
+in a row, and every 4 ms in a grid. It also bounds connections. That is arithmetic: [100 hosts](separate-machines.md#a-hundred-hosts) have run only as a grid.
 
 With 25 nodes in one JVM on 12 cores, over loopback, the grid took writes from 6.7 a checkout to 3.3, and the rate from
 18,100 to 19,900.
@@ -48,13 +48,19 @@ After a loop has written *k* bundles it waits *k* × 0.6 ms. So a quiet loop nev
 1,700 such writes a second at any size. Without a wait, a relay would fan each bundle out at once and save nothing.
 
 We guessed that a shorter wait would help latency where there are cores to spare. At the peak on 12 hosts, 0.15 ms gave a
-third more writes, slower commits, and a median of 80 to 96 ms against 70 to 78. Longer waits were not tried.
+third more writes, slower commits, and a median of 80 to 96 ms against 70 to 78. On 100 hosts flat out,
+1.2 ms saved a quarter of all writes to peers. It gained 6% while slow hosts were refusing starts, and nothing once they were not.
 
 ## Failures
 
 A relay is a new way to lose a frame between two healthy nodes. A link in use asks for a pong every 150 ms. After 300 ms of
 silence, or a broken connection, frames take another neighbour, preferably one in line with their destination. They may
 visit three relays. The same rule takes a small cluster's frames around a cut link.
+
+With 600 nodes a node has 48 neighbours, and little for each, so nearly every bundle drew a pong. At 5 checkouts a second, a node made
+650 writes. It now pings 100 times a second at most, so each of 48 links every 480 ms, and allows that much silence. That left 540
+writes at two thirds of the load, on less crowded machines, so the gain is not proven. The transport's own acknowledgements, up to ten a
+second on each connection, are not in those counts.
 
 - **Both directions use the same relay**, so a gateway that finds it dead knows which of its requests to send again.
 - **That was not enough.** The repeated request arrived by a detour, and its answer went to the dead relay, which the leader
@@ -71,5 +77,9 @@ leader's neighbour no longer sees its connection break, and learns of it from si
 
 Commits stay as frequent as the cluster grows, but parcels shrink to one message, each with its own rows and receipt. In
 the simulation, at 2,000 checkouts a second for each node, a checkout cost 3.7 parcels and 1.7 receipts on 6 nodes, and 5.2
-and 4.0 on 25. Sending receipts less often is the next thing to try. A closed loop also runs at the pace of its slowest
-host: here one host had 17% of its time idle while others had 36%.
+and 4.0 on 25. From 25 real hosts to 100, the profile grew most in folding those rows at checkpoints, sealing them, and visiting
+each busy channel at every tick.
+
+Beyond 24 receipts a tick, a shard now lets them wait up to 100 ms. On 100 hosts that saved about 3% of the bytes for a checkout, and no
+gain in rate could be told from the noise. A parcel still makes five changes to rows: itself twice, its channel twice, and the
+receiver's mark. Fewer of those is the next thing to try.

@@ -111,11 +111,67 @@ cause. For the first five minutes, 17 other machines of the same network ran the
 
 The audit of 23 million checkouts uses one thread, and takes five minutes.
 
-## Machines that could not be had
+## A hundred hosts
 
-The aim was 100 hosts, and then 600 processes on 150. Three requests for 31, 16 and 4 machines were refused, and so was one
-for 140 more. Of 28 and then 14 that were asked for later, 25 and 7 came. That is why the curve ends at 22 hosts, why the
-peak's hosts are unequal, and why the largest cluster has 120 processes on 15 machines.
+The method and the current figures are in [the sizing guide](../docs/sizing.md#scaling). Hosts had 2 cores, of which the tunnel took
+about 0.65. Each row is one run. The 25 are the mean of four clusters on the same 100 machines: against one cluster that we
+ran first, with fewer checkouts under way, the first row would have read 92%.
+
+| checkouts a second for each host | 25 | 100 | ratio |
+| --- | --- | --- | --- |
+| 7bfcf6a, two loops and two shards a host | 1,844 | 1,459 | 79% |
+| Silence is no longer taken for a change of leader | | 1,174 | |
+| One loop and one shard a host | 2,203 | 1,687 | 77% |
+| With shorter slices for new work (444a780; its audit was cut short) | | 1,652 | |
+| The full quota of starts | | 1,662 | |
+| Full slices too, and fewer receipts and pings (as at 98cfa0c) | 2,405 | 1,892 | **79%** |
+
+**Every shard paced its calls, with no fault.** Among 100 busy hosts some channel is always silent for 400 ms. Its node then tried
+another replica, which counted as a change of leader, and so as an outage. 157 to 200 of the 200 shards were in recovery at each
+look. A guess now counts only once a replica confirms it. With that, and a reworked slow start in the same build, at most 4 were after
+the first minute.
+
+**One slow host set the pace.** We took the second row for a regression. It was one machine, with a fifth of its time stolen, that
+refused 7,000 starts a second, so that clients' slots gathered there. The same machine held its 25 to 1,904 while the other three
+clusters did 2,300. In overload a shard took 28 starts a commit, to shorten its commits. That works among three nodes. Among 100 its work
+comes from others, so it still made only 50 commits a second, and 50 × 28 is the rate that we saw.
+
+Machines differ too much to compare runs of one setting each, so one warm cluster of 100 changed its settings every 20 s, for two rounds:
+
+| receipts wait up to | wait for each bundle | starts a commit in overload | slice for new work | for each host |
+| --- | --- | --- | --- | --- |
+| 20 ms | 0.6 ms | 28 | 0.5 ms | 1,708, 1,666 |
+| 100 ms | 0.6 ms | 28 | 0.5 ms | 1,595, 1,571 |
+| 100 ms | 1.2 ms | 28 | 0.5 ms | 1,711, 1,661 |
+| 100 ms | 0.6 ms | 112 | 0.5 ms | 1,874, 1,870 |
+| **100 ms** | **0.6 ms** | **112** | **2 ms** | **1,934, 2,010** |
+| 100 ms | 1.2 ms | 112 | 2 ms | 1,951, 1,971 |
+
+The first row follows the last, so it began with no pile of refused clients, which flatters it. This run was not audited. Bold is what
+runs beyond six nodes. It cut the p99 at 100 hosts from about 2.8 s to 0.6 s. Its cost to undos in a large cluster's overload was not measured.
+
+**The ratio did not move, because 25 hosts gained as much.** What remains is cost: a checkout takes 26% more of a machine at 100,
+two fifths of that in the node and the rest in the tunnel. In the profile, the node's part is [each parcel's rows](relaying.md#what-is-left).
+
+## Six hundred nodes
+
+Four nodes on each of 150 machines of 2 cores. Making their folders took 16 s.
+
+| run | healthy after | load | replicas moved, of 36 needed |
+| --- | --- | --- | --- |
+| The first | 112 s | 3,000 checkouts/s kept the machines full, and it fell behind. Stopped after 90 s, unaudited. | |
+| Fewer pings, and slower first reports to the directory | 107 s | 2,000/s, with faults: [the manual's run](../docs/sizing.md#many-nodes). | about 740 |
+| The same, with reports relayed through the grid | 95 s | 2,000/s for 150 s, with faults. Every promise held. | 36 |
+
+We expected the slow start to come from 6,000 first reports a second, but spreading them gained only 5 s. Four JVMs on two cores need
+over half a minute just to listen.
+
+The directory's leader is the weak point. It had 1,300 files open, and lost its lead more than a dozen times in six minutes; each
+successor must then shake hands with up to 600 nodes. Nodes that it had not heard in 30 s were rebuilt, since they were too few to pass for an outage.
+
+Relaying the reports is one line in `Frames.Kind.relayed`, and it ended those moves. It is **not adopted yet**. The directory still
+lost its lead ten times, and checkouts' p99 was 11 to 32 s in the second minute, against 7 to 23 s. It also changes small clusters,
+where a bystander took 317 ms to find a new leader in `MovingTest`, against a limit of 250. The next try should relay them only in a grid.
 
 ## Scaling, before bundles
 

@@ -86,7 +86,8 @@ one did 45,000, at 221 µs.
 
 Admission is a quota of starts for each commit, which needs no estimate of capacity: as the loops fill, commits slow
 down, and the rate of starts settles at what can be finished. With 64 starts a batch and twice the capacity offered, an
-undo's p99 was 132 ms. So the quota is now generous (112), and a quarter of that while the queue stands.
+undo's p99 was 132 ms. So the quota is now generous (112), and a quarter of that while the queue stands, in a cluster of
+[up to six nodes](separate-machines.md#a-hundred-hosts).
 
 | starts a batch in overload | finished, of the capacity | an undo's p99 in the flash sale |
 | --- | --- | --- |
