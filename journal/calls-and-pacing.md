@@ -115,7 +115,7 @@ which created it, so the mark is free. An unmarked call can be dropped at the de
 
 That is not enough by itself: a provider that fails fast lets every call be marked. So a shard stops making new calls
 while it has too many unsettled ones, which bounds the clean-up after any outage to a constant. Calls that have failed
-six times stop counting, or a few stored 500s would block a shard for a day.
+nine times stop counting, or a few stored 500s would block a shard for a day.
 
 A queue that is served oldest first, and is a whole deadline long, calls only for sagas that are about to expire. That was
 the source of 5,009 refunds in one drain. A call that has waited until its last moments is now passed over. Its saga is not
@@ -123,6 +123,21 @@ undone early, since the deadline is a promise too.
 
 Marks were first to be a flag on the row. An unmarked call could then sit ahead of marked ones with the window full,
 and nothing would move; moving the row removed the case.
+
+## New calls beside a clean-up
+
+While refunds and retries drained, new checkouts' p99 was 46 to 55 ms against a normal 17 to 22. Older work took its turn after any seven
+new calls in a row, which is just when tokens are short, and the reserve for new calls was only 11. One simulated shard, after a minute's brown-out:
+
+| rule, each added to the last | p99 for each 5 s of the clean-up, ms (normal: 22) | refunds |
+| --- | --- | --- |
+| As it was | 29, 29, 36 | 1,137 |
+| Older work's spare turns count towards its one in eight | 34, 29, 22 | 1,137 |
+| Twice the reserve, which makes a drain about a tenth slower | 26, 18, 20 | 1,138 |
+| A call counts as in doubt until its ninth failure, not its sixth | 25, 29, 24 | 869 |
+
+Calm periods of the same runs gave 16 to 29, so the last row's waits are within the noise. In a long brown-out many ordinary calls fail six
+times, and each then let another into doubt. They still stop speaking for the service at six: at nine, keys that always fail kept a shard in recovery.
 
 ## Cluster-wide limits
 

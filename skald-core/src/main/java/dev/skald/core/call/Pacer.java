@@ -21,8 +21,8 @@ final class Pacer {
   private static final double CEILING = 1.41;
 
   // In seconds at that pace: what may go at once, and how much of that is kept for new calls.
-  private static final double BURST = 0.06;
-  private static final double RESERVE = 0.025;
+  private static final double BURST = 0.085;
+  private static final double RESERVE = 0.05;
 
   /** A quiet shard's calls come in clumps by chance, and would otherwise wait for each other. */
   private static final double LEAST_BURST = 3;

@@ -21,8 +21,11 @@ final class ServiceQueue implements Row {
   /** One shard's calls at once, for a service with no limit of its own. */
   private static final int DEFAULT_IN_FLIGHT = 640;
 
-  /** A call that has failed this often no longer holds up new ones, or speaks for the service. */
-  private static final int HOPELESS_FAILURES = 6;
+  /** A call that has failed this often no longer speaks for the service. */
+  private static final int ODD_FAILURES = 6;
+
+  /** Nor, after this many, does it hold up new ones. */
+  private static final int HOPELESS_FAILURES = 9;
 
   /** A call that has waited this long is part of a backlog. */
   private static final long NEW_MILLIS = 250;
@@ -30,8 +33,11 @@ final class ServiceQueue implements Row {
   /** New calls pass a backlog of any size once it is this old. */
   private static final long OLD_MILLIS = 2000;
 
-  /** Older work gets a turn after this many new calls. */
-  private static final int NEW_IN_A_ROW = 7;
+  /** Older work is owed a turn for every so many new calls. */
+  private static final int NEW_FOR_A_TURN = 7;
+
+  /** Its spare turns count for up to this many, so that it need not cut into a clump of them. */
+  private static final int MOST_PAID_AHEAD = 8 * NEW_FOR_A_TURN;
 
   /** The share of a service's capacity that a backlog can count on while sagas are admitted. */
   private static final double LEFT_OVER = 0.3;
@@ -84,8 +90,10 @@ final class ServiceQueue implements Row {
   private boolean wasRecovering;
   private int inFlight;
   private int turn;
-  private int newInARow;
   private double usualMillis;
+
+  /** The new calls for which older work has had no turn. */
+  private int unpaid;
 
   /** The fresh calls. After a split it is a guess, until none is left. */
   private int waiting;
@@ -268,10 +276,16 @@ final class ServiceQueue implements Row {
     }
   }
 
-  /** Retries that wait only for their budget don't count, since some calls fail for ever. */
+  /** Some calls fail for ever, so their retries don't count, nor any that wait for the budget. */
   private boolean cleanUpWaits() {
     long late = context.passed() - NEW_MILLIS;
-    return undos.firstDue(late) != null || (pacer.affordsRetry() && marked.firstDue(late) != null);
+    Key retry = pacer.affordsRetry() ? marked.firstDue(late) : null;
+    return undos.firstDue(late) != null
+        || (retry != null && speaksForTheService(context.rows.require(retry, Call::read)));
+  }
+
+  private static boolean speaksForTheService(Call call) {
+    return call.failures() < ODD_FAILURES;
   }
 
   @Nullable Choice next() {
@@ -281,7 +295,7 @@ final class ServiceQueue implements Row {
     Key first = mayMark() ? fresh.firstDue(context.passed()) : null;
     boolean firstIsLate = shouldBePassed(waitedMillis(first));
     Key newCall = !firstIsLate ? first : newcomers.isEmpty() ? null : newcomers.getFirst();
-    if (newCall == null || newInARow >= NEW_IN_A_ROW) {
+    if (newCall == null || unpaid >= NEW_FOR_A_TURN) {
       Choice older = nextOlder(firstIsLate ? first : null, newCall != null);
       if (older != null) {
         return older;
@@ -333,7 +347,11 @@ final class ServiceQueue implements Row {
 
   void began(Pacer.Kind kind) {
     inFlight++;
-    newInARow = kind == Pacer.Kind.NEW ? Math.min(newInARow + 1, NEW_IN_A_ROW) : 0;
+    unpaid =
+        Math.clamp(
+            unpaid + (kind == Pacer.Kind.NEW ? 1L : -NEW_FOR_A_TURN),
+            -MOST_PAID_AHEAD,
+            NEW_FOR_A_TURN);
     pacer.began(kind == Pacer.Kind.RETRY);
     if (permits != null) {
       permits.use();
@@ -349,7 +367,7 @@ final class ServiceQueue implements Row {
 
   void ended(Flight flight, boolean settled) {
     inFlight--;
-    if (settled || counts(flight.call)) {
+    if (settled || speaksForTheService(flight.call)) {
       pacer.ended(flight.retry, settled);
     }
     if (settled) {
