@@ -87,4 +87,5 @@ kept the others waiting for about 250 ms, which they took for an outage.
 That does not explain waits of seconds. In the third run 4% of the checkouts were slow, whatever their items, and their waits fell in
 clusters at 1.4, 2.6, 3.9, 5.2 and 6.6 s. Those are rounds of `Retry-After`, so their starts were refused, again and again. The likely source is
 [admission](speed.md#overload): a batch takes a quarter as many starts once the queue stands, and a cold leader commits too seldom for that to keep up.
-We did not log the refusals, and this is not fixed. The next thing to try is the full quota for a leader's first ten seconds.
+We did not log the refusals. The full quota for a leader's first ten seconds did not help: on four small machines, with 2-core nodes and 2,500 checkouts a second,
+those 15 s had a p99 of 416, 1,073, 1,606 and 930 ms with it, and 303, 1,442, 518 and 598 without. So this is not fixed.

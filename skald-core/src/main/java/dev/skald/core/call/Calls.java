@@ -126,6 +126,11 @@ public final class Calls {
     queues.values().forEach(ServiceQueue::outage);
   }
 
+  /** The shard is behind with sagas' starts, so their calls are still to come. */
+  public void startsWait() {
+    queues.values().forEach(ServiceQueue::startsWait);
+  }
+
   /** Marks the calls that may go now. They are made once the batch commits. */
   public void dispatch(Listener listener) {
     for (ServiceQueue queue : queues.values()) {

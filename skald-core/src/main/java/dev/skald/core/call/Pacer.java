@@ -92,6 +92,11 @@ final class Pacer {
     troubledAt = now;
   }
 
+  /** Keeps a recovery from ending, but begins none. */
+  void prolong(long now) {
+    troubledAt = now;
+  }
+
   /** A load that was still climbing has no normal rate to be held to, so it only catches up. */
   void outage(long now) {
     if (recovering || !traffic.climbing()) {

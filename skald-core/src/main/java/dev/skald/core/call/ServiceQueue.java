@@ -177,6 +177,10 @@ final class ServiceQueue implements Row {
     pacer.stalled(context.loop.millis(), millis);
   }
 
+  void startsWait() {
+    pacer.prolong(context.loop.millis());
+  }
+
   void outage() {
     pacer.outage(context.loop.millis());
   }

@@ -179,6 +179,9 @@ public final class Leader {
       directory.tick();
     }
     starts.shed();
+    if (starts.stands()) {
+      calls.startsWait();
+    }
     others.shed();
   }
 

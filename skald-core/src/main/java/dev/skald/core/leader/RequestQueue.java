@@ -124,7 +124,7 @@ final class RequestQueue {
   void shed() {
     long now = waiting.isEmpty() ? 0 : context.loop.millis();
     long stood = waiting.isEmpty() ? 0 : now - lastEmpty;
-    crowded = stood > CROWDED_MILLIS && context.amongFewNodes();
+    crowded = stands() && context.amongFewNodes();
     if (stood <= BURST_MILLIS) {
       return;
     }
@@ -195,6 +195,11 @@ final class RequestQueue {
       }
       group.answer(position, failure.toResponse());
     }
+  }
+
+  /** Whether it has not been empty for a while. */
+  boolean stands() {
+    return !waiting.isEmpty() && context.loop.millis() - lastEmpty > CROWDED_MILLIS;
   }
 
   int size() {

@@ -46,6 +46,21 @@ class PacerTest {
     assertThat(pacer.recovering()).isFalse();
   }
 
+  @Test
+  void aRecoveryLastsWhileStartsWaitThoughNoCallDoes() {
+    pacer.outage(0);
+    long now = 0;
+    for (; now < 1000 * SECONDS; now += 20) {
+      pacer.prolong(now);
+      pacer.advance(now, 0, 0, false);
+    }
+    assertThat(pacer.recovering()).isTrue();
+
+    pacer.advance(now + 4000, 0, 0, false);
+    pacer.prolong(now + 4000);
+    assertThat(pacer.recovering()).isFalse();
+  }
+
   /** Makes and settles so many calls in each second, and gives the time at the end. */
   private long serve(IntUnaryOperator calls) {
     for (int second = 0; second < SECONDS; second++) {
