@@ -47,6 +47,9 @@ hop, which is about seven rounds. In that second the hot shard's queue of reserv
 | 250 µs | gradually | 40 | 37 |
 | 500 µs, and 25 starts a batch instead of 28 | gradually | 40 | 43 |
 
+The first gradual rule refused a lone request after 450 ms, which a move can take; nothing is now refused before 600 ms. Those sales lasted 5 to 7 s.
+The whole scenario then gave 64 ms: its first overload also recompiles code for a second, and one later stall of 0.4 s had a p99 of 88. So the margin is not won.
+
 Giving every kind of work 500 µs had a p99 of 47 ms, but some checkouts then waited 6 s, probably because calls were settled too
 slowly and the pacer blamed the provider. Undos and calls keep 2 ms. What is left is a median of 16 ms, and a collection of 15 ms on each
 node about once a second. Bounding the sockets read in each round might shorten the first, and was not built.
@@ -63,8 +66,8 @@ about 11 µs: 42% to read the object, 20% to scan the timers, 15% for the handle
 | 160 | 600 µs | 11.9 | 338 |
 | 160 | 100 µs | 16.8, 14.9 | 143, 137 |
 
-With no kill, 160 put the p99 at 122 ms, most of it in the first two seconds. So a burst begins at 96, and gets twice that once it is
-4 s late. No setting met both targets on this machine. Reading ahead on another thread would relieve the three loops, but we estimate
+With no kill, 160 put the p99 at 122 ms, most of it in the first two seconds. We then tried 96 at first, and twice that once a burst is
+4 s late. It fired no more a second, took the p99 from about 90 to 150 ms, and ended after 17.4 s with a kill, so it stays at 96. No setting met both targets on this machine. Reading ahead on another thread would relieve the three loops, but we estimate
 that the two nodes need 68 of their 80 CPU-seconds either way, so it was not built. Cheaper firings are the way forward.
 
 ## 09:00 with the cluster down
@@ -80,3 +83,10 @@ We had blamed the checkouts' p99 on the pacing of those from the outage. That is
 Holding the reminders back bought the checkouts nothing, so they keep their share. The two runs had different pacers. A shard can't tell
 a retry that never reached it from a new start, so new checkouts share the backlog until the retries are all in. Meeting 100 ms here
 needs nodes that [start with compiled code](start-up-and-memory.md).
+
+In a later, slower run the retries took over ten seconds to get in, and the provider saw 1.72 times its normal rate. We suspect that they passed for lasting demand.
+
+## 300,000 waiting, with no limit
+
+A backlog drains on its own shards' spare 0.38 of normal, which is 13 minutes at 3,000 checkouts a second. We raised the load to 15,000 to make that
+200 s, and it did. But on that day's machine it was more than two nodes could carry, so 14% of new checkouts were refused meanwhile.
