@@ -29,10 +29,13 @@ public record ClusterSpec(
     boolean keep,
     List<String> initOptions,
     List<String> javaOptions) {
-  private static final int LOWEST_PORT = 15_000;
+  private static final int LOWEST_PORT = 10_000;
 
-  /** Stays clear of the ports that the kernel gives to outgoing connections. */
-  private static final int HIGHEST_PORT = 29_000;
+  /**
+   * Stays clear of the ports that the kernel gives to outgoing connections, which on some machines
+   * begin at 16,384. One of those could take a node's port while it is down.
+   */
+  private static final int HIGHEST_PORT = 15_000;
 
   public ClusterSpec {
     if (!cpus.isEmpty()
