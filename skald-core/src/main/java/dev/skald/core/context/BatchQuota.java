@@ -16,11 +16,16 @@ public final class BatchQuota {
    * Whether the open batch may take more of this work now. If so, it is counted at {@code cost}.
    */
   public boolean take(int cost) {
+    return take(cost, 1);
+  }
+
+  /** As {@link #take(int)}, with only that share of the limit. */
+  public boolean take(int cost, double share) {
     if (batch != context.rows.batch()) {
       batch = context.rows.batch();
       used = 0;
     }
-    if (used >= limit) {
+    if (used >= share * limit) {
       // The work so far may have changed nothing, and then nothing else would bring a new batch.
       context.hurry();
       return false;

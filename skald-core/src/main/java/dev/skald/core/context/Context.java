@@ -41,6 +41,7 @@ public final class Context {
   private final long idleMillis;
   private long now;
   private long passed;
+  private long batchOpenedAt;
   private long sliceEnd;
   private boolean sliceRanOut;
 
@@ -61,6 +62,7 @@ public final class Context {
     passed = state.time();
     readClocks();
     idleMillis = now - state.time();
+    batchOpenedAt = loop.nanos();
     troubles = new Troubles(rows, () -> now);
     user = new UserCode(loop, rows, troubles, counters);
   }
@@ -158,7 +160,13 @@ public final class Context {
     List<Runnable> outputs = gated;
     gated = new ArrayList<>(outputs.size());
     awaited = false;
+    batchOpenedAt = loop.nanos();
     return outputs;
+  }
+
+  /** How long the batch has been open. Under load, that is the wait for the commit before it. */
+  public long batchAgeNanos() {
+    return loop.nanos() - batchOpenedAt;
   }
 
   /** Gives the next kind of work its own share of the loop's time. */

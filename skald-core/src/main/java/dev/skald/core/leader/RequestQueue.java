@@ -38,12 +38,18 @@ final class RequestQueue {
   private static final long STANDING_MILLIS = 40;
 
   /**
-   * Once the queue has not been empty for this long, a batch takes so many times fewer, which keeps
-   * commits short for accepted work.
+   * Once the queue has not been empty for this long, a batch takes only a share of its quota, which
+   * keeps commits short for accepted work.
    */
   private static final long CROWDED_MILLIS = 60;
 
-  private static final int CROWDED_COST = 4;
+  private static final double CROWDED_SHARE = 0.25;
+
+  /**
+   * The share grows with the batch's age, and is whole by this time. Where commits are slow anyway,
+   * small batches would serve less than the usual load, and the queue would stand for good.
+   */
+  private static final double WHOLE_QUOTA_NANOS = 32e6;
 
   private static final long MAX_BYTES = 32 << 20;
   private static final int MAX_ANSWER_BYTES = 16 << 20;
@@ -148,10 +154,11 @@ final class RequestQueue {
   }
 
   void drain() {
+    double share =
+        crowded ? Math.clamp(context.batchAgeNanos() / WHOLE_QUOTA_NANOS, CROWDED_SHARE, 1) : 1;
     while (!waiting.isEmpty()) {
       Group group = waiting.element();
-      if (!answers.take(0)
-          || !quota.take(cost(group.requests.get(group.next)) * (crowded ? CROWDED_COST : 1))) {
+      if (!answers.take(0) || !quota.take(cost(group.requests.get(group.next)), share)) {
         return;
       }
       if (group.next == 0) {
