@@ -7,13 +7,12 @@ import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.TextFiles;
+import dev.skald.node.security.Secrets;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -93,10 +92,8 @@ record ClusterFile(
 
   /** Replaces the file atomically. It holds tokens, so only its owner may read it. */
   void write() throws IOException {
-    Path draft = Files.createTempFile(Path.of(dir), "cluster", ".tmp");
     String json = Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsString(this);
-    Files.writeString(draft, json + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    Files.move(draft, in(Path.of(dir)), StandardCopyOption.ATOMIC_MOVE);
+    Secrets.write(in(Path.of(dir)), json + "\n");
   }
 
   /** The provider first, since the nodes call it. */
