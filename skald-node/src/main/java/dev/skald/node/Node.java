@@ -93,7 +93,7 @@ final class Node {
     }
 
     reactors =
-        IntStream.range(0, config.loops() + 1).mapToObj(i -> new Reactor(i, Node::halt)).toList();
+        IntStream.range(0, config.loops()).mapToObj(i -> new Reactor(i, Node::halt)).toList();
     cleanUp.push(new Watchdog(reactors, config.handlerTimeout())::close);
     cleanUp.push(this::stopLoops);
     Atlas atlas = config.atlas();
@@ -117,7 +117,7 @@ final class Node {
     questions = new Questions(transport, views::answer);
     server =
         new HttpServer(
-            reactors.subList(config.loops(), config.loops() + 1),
+            reactors,
             r -> new Api(r, coreOn(r), views, atlas::topology, guard, metrics.requests()),
             clientTls,
             HttpServer.Limits.of(http.maxConnections(), config.memory().requests()));

@@ -74,7 +74,7 @@ public final class Host {
       Loop routed = new CourierLoop(loops.get(i), courier);
       Replicas replicas =
           new Replicas(
-              env, routed, storage, slot -> slot % (loops.size() - 1) == loop, map::saved, this::deliver);
+              env, routed, storage, slot -> slot % loops.size() == loop, map::saved, this::deliver);
       workers.add(new Worker(env, routed, i, courier, replicas, i == 0 ? agent : null));
     }
   }
@@ -97,7 +97,7 @@ public final class Host {
     Input in = new Input(frame);
     boolean forLoop = Frames.kind(in).forLoop();
     int target = in.i32();
-    return forLoop ? Math.floorMod(target, workers.size()) : env.topology().shardOf(target).slot() % (workers.size() - 1);
+    return Math.floorMod(forLoop ? target : env.topology().shardOf(target).slot(), workers.size());
   }
 
   /** Whether it has all the replicas that it should, each caught up, and serves their shards. */
@@ -148,7 +148,7 @@ public final class Host {
 
   /** Acts on an order, if this node leads its shard. */
   public void carryOut(Order order) {
-    Worker worker = workers.get(env.topology().shardOf(order.shard()).slot() % (workers.size() - 1));
+    Worker worker = workers.get(env.topology().shardOf(order.shard()).slot() % workers.size());
     worker.execute(() -> worker.carryOut(order));
   }
 
@@ -173,7 +173,7 @@ public final class Host {
   }
 
   private void deliver(Birth birth, Store.@Nullable Export copy) {
-    Worker worker = workers.get(birth.child.slot() % (workers.size() - 1));
+    Worker worker = workers.get(birth.child.slot() % workers.size());
     worker.execute(() -> worker.replicas().newborns().take(birth, copy));
   }
 
