@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 
 /** A shard whose queue of starts has begun to stand. */
 class OverloadTest {
-  /** More than a quarter of what its slow commits can take, and less than all of it. */
-  private static final int RATE = 2000;
+  /** More than its slow commits would take at a crowded batch's least share, but not all. */
+  private static final int RATE = 2800;
 
   @Test
   void aShardWithSlowCommitsGetsOverABurst() {

@@ -43,7 +43,7 @@ final class RequestQueue {
    */
   private static final long CROWDED_MILLIS = 60;
 
-  private static final double CROWDED_SHARE = 0.25;
+  private static final double CROWDED_SHARE = 0.4;
 
   /**
    * The share grows with the batch's age, and is whole by this time. Where commits are slow anyway,
