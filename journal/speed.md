@@ -86,7 +86,7 @@ one did 45,000, at 221 µs.
 
 Admission is a quota of starts for each commit, which needs no estimate of capacity: as the loops fill, commits slow
 down, and the rate of starts settles at what can be finished. With 64 starts a batch and twice the capacity offered, an
-undo's p99 was 132 ms. So the quota is now generous (112), and a quarter of that while the queue stands, in a cluster of
+undo's p99 was 132 ms. So the quota became generous (112), and a quarter of that while the queue stood, in a cluster of
 [up to six nodes](separate-machines.md#a-hundred-hosts).
 
 | starts a batch in overload | finished, of the capacity | an undo's p99 in the flash sale |
@@ -98,4 +98,5 @@ These are single runs, and the undo's figure rests on under 300 samples. A refus
 calls that are a quarter of a checkout.
 
 The smaller quota used to begin along with the refusals, after 600 ms. That is a twentieth of a 12 s sale, and so enough to
-set its p99. It now begins after 60 ms. [The tails of the bad days](bad-days.md) has the later steps.
+set its p99. It now begins after 60 ms. [The tails of the bad days](bad-days.md) has the later steps, and
+[admission](admission.md) tells how that rule made a cluster collapse.
