@@ -19,6 +19,7 @@ import dev.skald.simulation.load.TripLoad;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.Nemesis;
+import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.cluster.Timeline;
@@ -91,6 +92,7 @@ final class Run {
     world.provider().setMoods(() -> Provider.Mood.NORMAL);
     settle();
     finishWork(loads);
+    awaitSlowedDisks();
     if (recipe.hangChance() > 0) {
       releaseQuarantines();
     }
@@ -169,6 +171,13 @@ final class Run {
     }
   }
 
+  /** Healing does not hasten what a slow disk had begun, which may take a minute. */
+  private void awaitSlowedDisks() {
+    List<Node> nodes = world.cluster().nodes();
+    time.runUntil(
+        () -> nodes.stream().noneMatch(node -> node.disk().slowed()), CLIENT_PATIENCE_MILLIS);
+  }
+
   /** Waits for the directory to finish moving replicas. */
   private void settle() {
     Cluster cluster = world.cluster();
@@ -193,6 +202,10 @@ final class Run {
     for (int i = 0; i < slices && !drained; i++) {
       drained = pace.drain(SLICE);
       loads.forEach(Load::catchUp);
+      if (i == 0 && !drained && nemesis.setAClockADaySlow()) {
+        // A call that was dated by that clock rightly seems too old to repeat.
+        operator.resolveOldCalls(world.provider(), world.post());
+      }
     }
     Invariant.EVERYTHING_ENDS.require(drained, () -> "Work is left: " + world.cluster().describe());
     time.awaitArrivals();

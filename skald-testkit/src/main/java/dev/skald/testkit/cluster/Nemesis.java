@@ -47,6 +47,7 @@ public final class Nemesis {
   private final Map<Node, Long> clockWrongUntilMicros = new HashMap<>();
 
   private final Reshaper reshaper;
+  private boolean clockWasADaySlow;
 
   private Runnable omen = () -> {};
   private long nextAmbushMicros;
@@ -66,6 +67,11 @@ public final class Nemesis {
     this.faults =
         faults.stream().filter(fault -> !alone || fault.survivableAlone()).sorted().toList();
     reshaper = new Reshaper(cluster);
+  }
+
+  /** Whether any clock has been set a day slow. */
+  public boolean setAClockADaySlow() {
+    return clockWasADaySlow;
   }
 
   /** How often each fault has struck. */
@@ -436,6 +442,7 @@ public final class Nemesis {
     long size = sizes[random.nextInt(sizes.length)];
     boolean alreadyWrong = node.clockError() != 0;
     node.setClockError(random.nextBoolean() ? size : -size);
+    clockWasADaySlow |= node.clockError() == -DAY_MILLIS;
     clockWrongUntilMicros.put(node, Long.MAX_VALUE);
     if (!alreadyWrong) {
       later(

@@ -16,6 +16,9 @@ final class SimProcess implements LogThreads {
 
   int snapshotSteps;
 
+  /** How many tasks began while the disk was slow, and have yet to end. */
+  int slowed;
+
   SimProcess(SimStorage.Scheduler scheduler, RandomGenerator random, IntSupplier slowdown) {
     this.scheduler = scheduler;
     this.random = random;
@@ -40,7 +43,15 @@ final class SimProcess implements LogThreads {
   /** Runs a task after about this long, and now and then after far longer. */
   void after(int typicalMicros, Runnable task) {
     long micros = 1L + random.nextInt(2 * typicalMicros);
-    schedule(micros * (random.nextInt(64) == 0 ? 20 : 1) * slowdown.getAsInt(), task);
+    int factor = slowdown.getAsInt();
+    int slow = factor > 1 ? 1 : 0;
+    slowed += slow;
+    schedule(
+        micros * (random.nextInt(64) == 0 ? 20 : 1) * factor,
+        () -> {
+          slowed -= slow;
+          task.run();
+        });
   }
 
   void end() {

@@ -158,6 +158,11 @@ public final class SimStorage {
     slowdown = factor;
   }
 
+  /** Whether work that began while the disk was slow is still under way. */
+  public boolean slowed() {
+    return process != null && process.slowed > 0;
+  }
+
   /** A store's durable rows. */
   public NavigableMap<byte[], byte[]> rows(int shard) {
     return Collections.unmodifiableNavigableMap(contents(shard).rows);
