@@ -47,6 +47,25 @@ class FailoverTest {
         stage -> assertServesAgain(stage, node -> stage.network.cut(List.of(0), List.of(1, 2))));
   }
 
+  @Test
+  void aNodeThatIsCutOffLetsItsWaitingClientsGo() {
+    Stage.play(
+        SHARDS,
+        stage -> {
+          Object cart = stage.cart("tea", "ada", 100);
+          Request start =
+              Request.start("checkout", stage.keyOn(1, "checkout"), Json.write(cart), 30_000);
+          List<Response> answers = new ArrayList<>();
+          Node node = stage.others(stage.leader(1)).getFirst();
+
+          stage.network.isolate(List.of(node.index()));
+          node.submit(List.of(start), answers::addAll);
+          stage.time.runFor(5000);
+
+          assertThat(answers).extracting(Response::status).containsExactly(503);
+        });
+  }
+
   /** Each checkout needs several shards, and the channels between them. */
   private static void assertServesAgain(Stage stage, Consumer<Node> fault) {
     List<Request> checkouts = new ArrayList<>();

@@ -212,6 +212,7 @@ public final class Worker {
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
     boolean allHealthy = true;
     boolean leaderless = false;
+    boolean stranded = !replicas.all().isEmpty();
     int led = 0;
     List<ShardSpec> held = new ArrayList<>();
     List<Integer> taking = new ArrayList<>();
@@ -219,6 +220,7 @@ public final class Worker {
       slot.tick(retiring);
       boolean fit = slot.checkHealth(gateway());
       allHealthy &= fit;
+      stranded &= !fit && slot.test(Shard::sound);
       leaderless |= !slot.test(Shard::led);
       led += slot.test(Shard::leads) ? 1 : 0;
       if (fit && slot.spec().isOn(env.node())) {
@@ -230,6 +232,9 @@ public final class Worker {
       if (secondEnds) {
         slot.endSecond();
       }
+    }
+    if (stranded) {
+      gateway().stranded();
     }
     if (secondEnds) {
       replicas.tidy();

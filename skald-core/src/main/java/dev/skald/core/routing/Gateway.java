@@ -231,6 +231,13 @@ public final class Gateway {
     takeSent(group -> group.repeatable && nodes.test(group.target)).forEach(this::lost);
   }
 
+  /** This node reaches no leader, so clients who wait here would do better at another. */
+  public void stranded() {
+    long now = loop.millis();
+    takeSent(group -> group.waitMillis > 0 && now >= group.deadline - group.waitMillis)
+        .forEach(group -> finish(group, Response.problem(503, "this node reaches no leader")));
+  }
+
   public void tick() {
     long now = loop.millis();
     takeSent(group -> overdue(group, now)).forEach(this::lost);
