@@ -80,7 +80,7 @@ spins is left alone: an error there could break a lock or a class that the progr
 
 The first version loaded JNA when it was needed, looked every 50 ms and logged before it acted. At full speed it lost the race in five runs of five.
 JNA now loads at start-up, memory is looked at every 10 ms, and the error comes before the log. It has been run on JDK 25 only. The race can still be lost:
-in [the final check](final-check.md), one fill in eight halted a node of 1 GiB, on a machine with cores to spare.
+in one check from outside, one fill in eight halted a node of 1 GiB, on a machine with cores to spare. In [the next](final-check.md), none of eight did.
 
 **What the real processes showed.** A handler that was always slow ran seven times where we expected two. A retry ran the code in
 the retry's own batch, the hang dropped that batch with its answer, and the gateway sent the retry again. An operator's retry of a
