@@ -109,6 +109,24 @@ so the gain can't be split between them. The kill's gap fell from 2.7 to 5.0 s t
 period. The rebuild raised checkouts' p99 to 545 ms. From then on, events' p99 was over a second in seven periods, for no known
 cause. For the first five minutes, 17 other machines of the same network ran the 120 processes and their faults.
 
+That run had seven hosts of 8 cores and five of 6:
+
+| period | checkouts' p50, ms | p99 for each 10 s, ms |
+| --- | --- | --- |
+| The first 10 s of load, on a new cluster | 877 | 2,523 |
+| Twelve hosts | 62 to 92 | 145 to 264 |
+| The reminders fire; the last after 6.0 s | 96 | 227 |
+| The 10 s of the host's death; a gap of 0.9 to 1.6 s, by client | 104 | 6,160 |
+| Eleven hosts | 75 to 95 | 182 to 383 |
+| Five minutes later, its 12 replicas are rebuilt in about 50 s | 105 to 132 | 297 to 545 |
+| Afterwards | 82 to 98 | 250 to 557 |
+
+Of 23.0 million checkouts, 563 were refused and none was dropped. Of 184 million events, 8,033 were refused. Events' p99 was 64 to
+142 ms on twelve hosts, and reached 1 to 5 s in several periods during and after the rebuild.
+
+A second long run, near 3bb6c6f on twelve hosts of 8 cores, is in [the sizing guide](../docs/sizing.md#the-peak). It refused less, but its median was 96 to 125 ms.
+We can't say whether the code or the machines made it slower. Its two periods with a p99 of 10 s may be the pacer's answer to a stall, which we did not log.
+
 The audit of 23 million checkouts uses one thread, and takes five minutes.
 
 ## A hundred hosts
