@@ -202,10 +202,6 @@ final class Run {
     for (int i = 0; i < slices && !drained; i++) {
       drained = pace.drain(SLICE);
       loads.forEach(Load::catchUp);
-      if (i == 0 && !drained && nemesis.setAClockADaySlow()) {
-        // A call that was dated by that clock rightly seems too old to repeat.
-        operator.resolveOldCalls(world.provider(), world.post());
-      }
     }
     Invariant.EVERYTHING_ENDS.require(drained, () -> "Work is left: " + world.cluster().describe());
     time.awaitArrivals();

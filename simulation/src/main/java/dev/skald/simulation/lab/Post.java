@@ -5,7 +5,6 @@ import dev.skald.api.Attempt;
 import dev.skald.api.Refusal;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionStage;
@@ -13,7 +12,6 @@ import java.util.concurrent.CompletionStage;
 /** A service that is called by blocking code, and remembers the keys used for each reference. */
 public final class Post {
   private final Map<String, Set<String>> keys = new HashMap<>();
-  private final Map<String, Letter> byKey = new HashMap<>();
 
   /** Is applied with its reference as the result, or refused. */
   public record Letter(String reference, boolean refuse, Flaw flaw)
@@ -24,18 +22,12 @@ public final class Post {
       return attempt.blocking(
           () -> {
             post.keys.computeIfAbsent(reference, unused -> new TreeSet<>()).add(key);
-            post.byKey.put(key, this);
             if (flaw.pass(refuse)) {
               throw new Refusal("asked to refuse");
             }
             return reference;
           });
     }
-  }
-
-  /** The letter that came under that key. */
-  public Optional<Letter> find(String key) {
-    return Optional.ofNullable(byKey.get(key));
   }
 
   /** How many different letters with that reference there have been. */

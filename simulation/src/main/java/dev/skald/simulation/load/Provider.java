@@ -68,7 +68,6 @@ public final class Provider implements Outside.Server {
   private final Timeline time;
   private final RandomGenerator random;
   private final Map<String, Seen> keys = new HashMap<>();
-  private final Map<String, FakeRequest> requests = new HashMap<>();
   private final Map<String, Charge> charges = new HashMap<>();
   private final Map<String, List<String>> chargeIds = new HashMap<>();
   private final Map<String, Set<String>> chargeKeys = new HashMap<>();
@@ -115,7 +114,6 @@ public final class Provider implements Outside.Server {
     calls++;
     FakeRequest request = new FakeRequest(sent);
     String key = request.header("Idempotency-Key").orElseThrow();
-    requests.put(key, request);
     if (sent.body() instanceof Payments.Charge charge) {
       Set<String> used = chargeKeys.computeIfAbsent(charge.reference(), unused -> new TreeSet<>());
       used.add(key);
@@ -146,14 +144,6 @@ public final class Provider implements Outside.Server {
               });
     }
     return answer;
-  }
-
-  /** Settles the request that came under that key, as an operator would by hand, if one came. */
-  public void settle(String key, Consumer<Http.Response> reply) {
-    FakeRequest request = requests.get(key);
-    if (request != null) {
-      process(key, request, 0, reply);
-    }
   }
 
   private void process(

@@ -47,7 +47,6 @@ public final class Nemesis {
   private final Map<Node, Long> clockWrongUntilMicros = new HashMap<>();
 
   private final Reshaper reshaper;
-  private boolean clockWasADaySlow;
 
   private Runnable omen = () -> {};
   private long nextAmbushMicros;
@@ -67,11 +66,6 @@ public final class Nemesis {
     this.faults =
         faults.stream().filter(fault -> !alone || fault.survivableAlone()).sorted().toList();
     reshaper = new Reshaper(cluster);
-  }
-
-  /** Whether any clock has been set a day slow. */
-  public boolean setAClockADaySlow() {
-    return clockWasADaySlow;
   }
 
   /** How often each fault has struck. */
@@ -442,7 +436,6 @@ public final class Nemesis {
     long size = sizes[random.nextInt(sizes.length)];
     boolean alreadyWrong = node.clockError() != 0;
     node.setClockError(random.nextBoolean() ? size : -size);
-    clockWasADaySlow |= node.clockError() == -DAY_MILLIS;
     clockWrongUntilMicros.put(node, Long.MAX_VALUE);
     if (!alreadyWrong) {
       later(
