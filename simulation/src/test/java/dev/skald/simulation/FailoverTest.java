@@ -48,21 +48,21 @@ class FailoverTest {
   }
 
   @Test
-  void aNodeThatIsCutOffLetsItsWaitingClientsGo() {
+  void aNodeThatIsCutOffLetsItsWaitingClientsGoOnLoopsWithoutAReplicaToo() {
     Stage.play(
-        SHARDS,
+        1,
         stage -> {
-          Object cart = stage.cart("tea", "ada", 100);
-          Request start =
-              Request.start("checkout", stage.keyOn(1, "checkout"), Json.write(cart), 30_000);
+          byte[] cart = Json.write(stage.cart("tea", "ada", 100));
           List<Response> answers = new ArrayList<>();
-          Node node = stage.others(stage.leader(1)).getFirst();
+          Node node = stage.others(stage.leader(0)).getFirst();
 
           stage.network.isolate(List.of(node.index()));
-          node.submit(List.of(start), answers::addAll);
+          for (int i = 0; i < 20; i++) {
+            node.submit(List.of(Request.start("checkout", "c" + i, cart, 30_000)), answers::addAll);
+          }
           stage.time.runFor(5000);
 
-          assertThat(answers).extracting(Response::status).containsExactly(503);
+          assertThat(answers).hasSize(20).allMatch(answer -> answer.status() == 503);
         });
   }
 

@@ -75,7 +75,8 @@ public final class Host {
       Replicas replicas =
           new Replicas(
               env, routed, storage, slot -> slot % loops.size() == loop, map::saved, this::deliver);
-      workers.add(new Worker(env, routed, i, courier, replicas, i == 0 ? agent : null));
+      workers.add(
+          new Worker(env, routed, i, courier, replicas, this::stranded, i == 0 ? agent : null));
     }
   }
 
@@ -116,6 +117,12 @@ public final class Host {
   /** Whether it is healthy and each replica hears its leader, so that a peer may be stopped. */
   public boolean steady() {
     return healthy() && workers.stream().allMatch(Worker::allLed);
+  }
+
+  /** Whether it has replicas, and none of them reaches a leader. */
+  private boolean stranded() {
+    return workers.stream().anyMatch(Worker::anyOutOfTouch)
+        && workers.stream().allMatch(Worker::allOutOfTouch);
   }
 
   /** A count would not do: a replica just dropped could stand in for one not yet opened. */

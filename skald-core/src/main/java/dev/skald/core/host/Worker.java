@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class Worker {
   private final int index;
   private final Courier courier;
   private final Replicas replicas;
+  private final BooleanSupplier nodeStranded;
   private final Map<Address, Long> pardonedAt = new HashMap<>();
 
   /** Only the first loop has it, and the directory's frames come there. */
@@ -51,6 +53,8 @@ public final class Worker {
   // For other threads, as of the last tick.
   private volatile boolean healthy;
   private volatile boolean allLed;
+  private volatile boolean anyOutOfTouch;
+  private volatile boolean allOutOfTouch;
   private volatile int leading;
   private volatile List<ShardSpec> sound = List.of();
   private volatile List<Integer> takingOrders = List.of();
@@ -61,6 +65,7 @@ public final class Worker {
       int index,
       Courier courier,
       Replicas replicas,
+      BooleanSupplier nodeStranded,
       @Nullable Agent agent) {
     this.agent = agent;
     this.env = env;
@@ -68,6 +73,7 @@ public final class Worker {
     this.index = index;
     this.courier = courier;
     this.replicas = replicas;
+    this.nodeStranded = nodeStranded;
   }
 
   /** Opens and starts this loop's replicas. Call it before anything else. */
@@ -208,11 +214,14 @@ public final class Worker {
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
     courier.tick();
     gateway().tick();
+    if (nodeStranded.getAsBoolean()) {
+      gateway().stranded();
+    }
     replicas.newborns().tick();
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
     boolean allHealthy = true;
     boolean leaderless = false;
-    boolean stranded = !replicas.all().isEmpty();
+    int lost = 0;
     int led = 0;
     List<ShardSpec> held = new ArrayList<>();
     List<Integer> taking = new ArrayList<>();
@@ -220,7 +229,7 @@ public final class Worker {
       slot.tick(retiring);
       boolean fit = slot.checkHealth(gateway());
       allHealthy &= fit;
-      stranded &= !fit && slot.test(Shard::sound);
+      lost += !fit && slot.test(Shard::sound) ? 1 : 0;
       leaderless |= !slot.test(Shard::led);
       led += slot.test(Shard::leads) ? 1 : 0;
       if (fit && slot.spec().isOn(env.node())) {
@@ -233,13 +242,12 @@ public final class Worker {
         slot.endSecond();
       }
     }
-    if (stranded) {
-      gateway().stranded();
-    }
     if (secondEnds) {
       replicas.tidy();
     }
     healthy = allHealthy;
+    anyOutOfTouch = lost > 0;
+    allOutOfTouch = lost == replicas.all().size();
     allLed = !leaderless;
     leading = led;
     sound = held;
@@ -253,6 +261,15 @@ public final class Worker {
   /** Whether each of its replicas knows its leader. */
   boolean allLed() {
     return allLed;
+  }
+
+  /** Whether any of its replicas is sound, yet reaches no leader. */
+  boolean anyOutOfTouch() {
+    return anyOutOfTouch;
+  }
+
+  boolean allOutOfTouch() {
+    return allOutOfTouch;
   }
 
   int leading() {
