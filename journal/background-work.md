@@ -95,7 +95,8 @@ all that it points to, until the next marking. The sorter now orders plain numbe
 
 ## What is left
 
-**No run has had ten good minutes.** These three were on a slower machine, at 480 CPU-µs a checkout, with other work on its other cores.
+At 16920f1, on a quiet machine at 446 CPU-µs a checkout, [all ten minutes were good](../docs/performance.md#with-43-million-objects). That build also
+lacks [the cliff after a hiccup](admission.md), so we can't say how much was the machine. The three runs before it were on a slower one, at 480 CPU-µs a checkout, with other work on its other cores.
 The loops were 85% busy, and in two of the runs the p99 was over 100 ms with no compaction at all.
 
 | p99 in ms, by minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |

@@ -20,7 +20,11 @@ machine. On quiet ones it gave 5,746, 16,971 and 20,182 (from 12,000, in 6 s ste
 | `10c5784` | Fixes from the review, some on the hot path. The search began at 7,000, so its steps differ. | 25,676, 23,545, 25,676 | 357 to 386 |
 | `1319ae7` | [Six commits instead of eight](own-messages.md). Alternated with `b26329e`, which gave 28,989, 31,612 and 31,612 on that machine. | 26,583, 31,612, 31,612 | 305 to 348 |
 | `95991aa` | [Paced compaction](background-work.md). Alternated with `719885b`: 28,284, 22,776, 29,536. | 29,536, 36,680, 33,636 | 279 to 335 |
-| `4429c9c` | The release. Alternated with the baseline, which gave 6,771, 15,422 and 18,340. The first pair met a busy host. | 23,784, 32,210, 32,210 | 299 to 381 |
+| `4429c9c` | Alternated with the baseline, which gave 6,771, 15,422 and 18,340. The first pair met a busy host. | 23,784, 32,210, 32,210 | 299 to 381 |
+| `16920f1` | [Batches that grow when commits are slow](admission.md). Alternated with DBOS, while short builds ran on other cores. | 33,856, 33,856, 29,730 | 260 to 322 |
+
+The release, `9037975`, alternated three times with `3e8c7f1` at 25,000 a second: p99s of 127, 64 and 47 ms against 105, 51 and 90. At 500 a second their
+medians were 10.2, 6.1 and 5.8 ms against 6.6, 5.8 and 8.8. So the host's drift hides any difference.
 
 Machines differ by more than most steps do: `b26329e` is `10c5784` with a few fixes. So only alternating runs compare.
 Until `95991aa`, nearly every search had one step, after about a million checkouts, with a p99 of 300 ms or more at a rate
