@@ -82,6 +82,9 @@ The first version loaded JNA when it was needed, looked every 50 ms and logged b
 JNA now loads at start-up, memory is looked at every 10 ms, and the error comes before the log. It has been run on JDK 25 only. The race can still be lost:
 in one check from outside, one fill in eight halted a node of 1 GiB, on a machine with cores to spare. In [the next](final-check.md), none of eight did.
 
+Then `PoisonTest`, with its heap of 256 MiB, found its shard without a leader for a minute, probably because two nodes had lost the race in turn. Repeated side by side, a node halted in 5 runs of 66
+with a look every 10 ms, and in none of 49 with one every 2 ms. Small heaps are now looked at that often. This came after the final check.
+
 **What the real processes showed.** A handler that was always slow ran seven times where we expected two. A retry ran the code in
 the retry's own batch, the hang dropped that batch with its answer, and the gateway sent the retry again. An operator's retry of a
 spinning handler would have cost as many cores. The code now waits until the retry has committed.

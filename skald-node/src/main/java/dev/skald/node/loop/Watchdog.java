@@ -38,8 +38,9 @@ public final class Watchdog implements AutoCloseable {
   /** The classes loaded in one period that show such a first time. */
   private static final int COLD_CLASSES = 8;
 
-  /** Memory is looked at this many times in a period, as a small heap can fill in a few. */
-  private static final int GLANCES = 5;
+  /** Memory is looked at this many times in a period: the smaller the heap, the sooner it fills. */
+  private static final long GLANCES =
+      Math.clamp((8L << 30) / Runtime.getRuntime().maxMemory(), 5, 25);
 
   /** How far down a stack to look for what a thread is waiting on. */
   private static final int FRAMES = 48;
