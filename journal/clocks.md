@@ -45,3 +45,15 @@ recent reading from the other follower.
 A reading counts for up to 2.5 s after it was asked for, or until a newer one if it is the only one. A clock that has just been
 put right is "wrong" for that long. A suspended virtual machine whose monotonic clock stands still takes its old ceilings for
 fresh ones, until the next frame from a peer.
+
+## A call that a slow clock dated
+
+Seed 1330502828, one of 240,000, left a call waiting for an operator. Its shard had two clocks, one a day slow, so the call seemed a day old once that was put right.
+
+| option | verdict |
+| --- | --- |
+| Date calls by the later clock | If that one is the wrong one, the call is repeated after the service has forgotten its key. Not built. |
+| Bound the age by the leader's monotonic clock | It stands still while a laptop sleeps, with the same result. Not built. |
+| No first attempts while the clocks disagree | One dead node and one wrong clock would stop all calls. Not built. |
+| The simulation resolves such calls, in runs that had a clock a day slow (`decd4fd`) | Taken back: a planted bug that had failed 63 seeds of 8,000 then failed 7. |
+| **The call waits, and the seed is a known false alarm** | Chosen. A strict test would resolve only calls that were dated while their shard had two clocks. |

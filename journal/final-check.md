@@ -1,6 +1,6 @@
 # The final check
 
-The promises of 0.1.0 were listed, and checked from outside on the final code, **9037975**. Results are of that commit, unless they name another
+The promises of 0.1.0 were listed, and checked from outside on **9037975**. One [change to the watchdog](application-mistakes.md) came after it, and was not checked in this way. Results are of that commit, unless they name another
 or are under [the earlier checks](#the-earlier-checks).
 
 **No promise about safety was broken, and none of 120,000 fresh seeds failed. A provider saw 901 calls in one second against a limit of 900,

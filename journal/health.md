@@ -30,3 +30,13 @@ The old rule is `/health/steady`, on which `skald restart`, `upgrade` and `statu
 everyone says so 2.5 s later than it did. The simulation loses its next disk on the looser word, which tests the second question.
 
 A move still fails the health of its members for a moment, since the new group has not yet caught up.
+
+## Clients that wait on a node that is cut off
+
+A node that was cut off held each start for its whole wait, so checkouts' p99 was 34 s around a partition with a gap of under 1 s. It now answers 503 after 4 s, which made that 4.2 to 4.4 s.
+
+| rule | trouble |
+| --- | --- |
+| End a wait that has been silent for 1.2 s | It never fired in the test, probably because each new guess at the leader sends the request again. |
+| End it after 4 s, if none of the loop's replicas reaches a leader | Loops without replicas held 60 of 120 clients for 24 s. A loop with one leaderless replica turned away 27 of 55 clients of healthy shards. |
+| **The same, judged by all of the node's replicas** | Chosen. A cut of 3 s is too short for it, and gave a p99 of 21 s. |

@@ -23,7 +23,7 @@ machine. On quiet ones it gave 5,746, 16,971 and 20,182 (from 12,000, in 6 s ste
 | `4429c9c` | Alternated with the baseline, which gave 6,771, 15,422 and 18,340. The first pair met a busy host. | 23,784, 32,210, 32,210 | 299 to 381 |
 | `16920f1` | [Batches that grow when commits are slow](admission.md). Alternated with DBOS, while short builds ran on other cores. | 33,856, 33,856, 29,730 | 260 to 322 |
 
-The release, `9037975`, alternated three times with `3e8c7f1` at 25,000 a second: p99s of 127, 64 and 47 ms against 105, 51 and 90. At 500 a second their
+`9037975` alternated three times with `3e8c7f1` at 25,000 a second: p99s of 127, 64 and 47 ms against 105, 51 and 90. At 500 a second their
 medians were 10.2, 6.1 and 5.8 ms against 6.6, 5.8 and 8.8. So the host's drift hides any difference.
 
 Machines differ by more than most steps do: `b26329e` is `10c5784` with a few fixes. So only alternating runs compare.
