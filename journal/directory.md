@@ -27,6 +27,24 @@ counts silence from its own start. So a failover can only put a rebuild off. An 
 is repeated. The one place where this needs care is removal: a move to the leaving node might have committed unseen. The node
 goes only when every shard has reported, after any such order would have lapsed, that it is elsewhere.
 
+## Unheard is not dead
+
+With [600 starved nodes](separate-machines.md#six-hundred-nodes), the directory's leader did not hear live nodes for 30 s, and
+rebuilt them. Only a node's own reports counted.
+
+| Option | Verdict |
+|---|---|
+| A shard's leader declines to replace a follower that it hears | The order would stand, and use up the allowance for real rebuilds. And a moment's silence would do to move it. |
+| A leader reports the followers that are in step | One sample a second of a 30 ms window, which a starved node keeps missing. |
+| Every report names the peers whose replication frames came since the last | Chosen. It adds a byte or two for each of about 12 peers. |
+
+Only a shard whose leader has reported within 3.5 s gets an order, and that report names the followers that it heard. So a node
+that still answers its leader is not rebuilt, however many reports are lost. A peer's word only puts off a rebuild, by up to a
+second after a real death. To be given replicas a node must report itself, since it could not hear of orders otherwise.
+
+The price: a node that reaches a single peer is not rebuilt either, though its other shards are down to two copies. That was
+already so for a node that reached only the directory.
+
 ## Planning
 
 The planner is a function from one survey to a few orders: rebuild, drain, part replicas that share a machine or zone, split,

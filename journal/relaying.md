@@ -73,6 +73,15 @@ second on each connection, are not in those counts.
 What a relay holds when it dies is lost, and is sent again from its source: a parcel after 400 ms. A node that is not a dead
 leader's neighbour no longer sees its connection break, and learns of it from silence.
 
+## Reports to the directory
+
+Reports and their answers are relayed once there is more than one row. The directory's leader then has about 2√N links for
+them, and not N, and a new leader need not shake hands with every node. In a single row it has those links anyway, so they stay
+direct, and an idle small cluster sends no bundles or pings.
+
+Marking both kinds as relayed was not enough: the agent sent on the bare loop, past its courier, so only the answers were relayed.
+`RelayTest` showed that by counting the leader's links.
+
 ## What is left
 
 Commits stay as frequent as the cluster grows, but parcels shrink to one message, each with its own rows and receipt. In

@@ -187,9 +187,13 @@ over half a minute just to listen.
 The directory's leader is the weak point. It had 1,300 files open, and lost its lead more than a dozen times in six minutes; each
 successor must then shake hands with up to 600 nodes. Nodes that it had not heard in 30 s were rebuilt, since they were too few to pass for an outage.
 
-Relaying the reports is one line in `Frames.Kind.relayed`, and it ended those moves. It is **not adopted yet**. The directory still
-lost its lead ten times, and checkouts' p99 was 11 to 32 s in the second minute, against 7 to 23 s. It also changes small clusters,
-where a bystander took 317 ms to find a new leader in `MovingTest`, against a limit of 250. The next try should relay them only in a grid.
+The trial of relaying was one line in `Frames.Kind.relayed`, and it ended those moves. The directory still
+lost its lead ten times, and checkouts' p99 was 11 to 32 s in the second minute, against 7 to 23 s. It also changed small clusters,
+where a bystander took 317 ms to find a new leader in `MovingTest`, against a limit of 250.
+
+Reports are now [relayed only in a grid](relaying.md#reports-to-the-directory), and [a peer's word](directory.md#unheard-is-not-dead)
+keeps a node from being rebuilt. Both are checked only in the simulation. By the code, that one line can have relayed only the
+directory's answers, so the third row is not a measurement of what runs now.
 
 ## Scaling, before bundles
 

@@ -140,6 +140,30 @@ class GrowthTest {
   }
 
   @Test
+  void aNodeThatOnlyItsPeersHearIsRebuiltOnceItDiesAndNoSooner() {
+    play(
+        9,
+        9,
+        0,
+        (stage, operator) -> {
+          settled(operator);
+          Topology before = stage.cluster.topology();
+
+          // It shares no shard with the directory's nodes.
+          stage.network.cut(List.of(5), List.of(0, 1, 2));
+          stage.time.runFor(3 * REBUILD_MILLIS);
+
+          assertThat(operator.look().orElseThrow().nodes().get(5).alive()).isFalse();
+          assertThat(stage.cluster.topology().shards()).isEqualTo(before.shards());
+
+          stage.cluster.node(5).losePower();
+          stage.time.runFor(REBUILD_MILLIS - 2500);
+          assertThat(stage.cluster.topology().shards()).isEqualTo(before.shards());
+          stage.await(() -> stage.cluster.topology().shardsOn(5).isEmpty());
+        });
+  }
+
+  @Test
   void aMassLossRebuildsOnlyWhatAnOperatorAsksFor() {
     play(
         9,

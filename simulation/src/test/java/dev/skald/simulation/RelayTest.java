@@ -2,16 +2,20 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.directory.Overview;
 import dev.skald.core.port.Settings;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.core.wire.Input;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.lab.Trip;
 import dev.skald.simulation.load.Client;
 import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +23,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Frames that go through a third node. Shard i is led by node i. Sixteen nodes make four rows, in
@@ -105,9 +110,7 @@ class RelayTest {
               frame -> {
                 if (frame.from() == 5 && frame.to() != 5 && frame.kind().relayed()) {
                   direct.add(frame.to());
-                } else if (frame.from() == 5
-                    && frame.to() != 5
-                    && frame.kind() == Frames.Kind.BUNDLE) {
+                } else if (frame.from() == 5 && frame.to() != 5 && bundlesARequest(frame)) {
                   written.add(frame.to());
                 }
               });
@@ -118,6 +121,72 @@ class RelayTest {
           assertThat(written).containsExactlyInAnyOrder(1, 4, 6, 7, 9, 13);
           assertThat(direct).isEmpty();
         });
+  }
+
+  @Test
+  void inAGridTheDirectoryHearsAllThroughItsNeighbours() {
+    Stage.play(
+        layout(16),
+        stage -> {
+          Set<Integer> linked = new HashSet<>();
+          stage.network.watch(
+              frame -> {
+                if ((frame.from() == 0) != (frame.to() == 0)
+                    && frame.kind() != Frames.Kind.REPLICATION) {
+                  linked.add(frame.from() + frame.to());
+                }
+              });
+          stage.time.runFor(5000);
+          assertThat(linked).containsExactlyInAnyOrder(1, 2, 3, 4, 8, 12);
+          assertAllReport(stage);
+        });
+  }
+
+  @Test
+  void inAGridReportsGoAroundACutLink() {
+    Stage.play(
+        layout(16),
+        stage -> {
+          // Node 8 relays for others too.
+          stage.network.cut(List.of(8), List.of(0));
+          stage.time.runFor(5000);
+          assertAllReport(stage);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 12})
+  void inASingleRowReportsNeedNoBundlesOrPings(int nodes) {
+    Stage.play(
+        layout(nodes),
+        stage -> {
+          stage.time.runFor(2000);
+          Set<Frames.Kind> kinds = new HashSet<>();
+          stage.network.watch(frame -> kinds.add(frame.kind()));
+          stage.time.runFor(2000);
+          assertThat(kinds)
+              .containsExactlyInAnyOrder(
+                  Frames.Kind.REPLICATION, Frames.Kind.HELLO, Frames.Kind.BULLETIN);
+        });
+  }
+
+  /** Other bundles carry the reports to the directory, which come at any moment. */
+  private static boolean bundlesARequest(Network.Frame frame) {
+    if (frame.kind() != Frames.Kind.BUNDLE) {
+      return false;
+    }
+    for (Input in = new Input(frame.bytes(), 6, frame.bytes().length); in.remaining() > 0; ) {
+      in.skip(3); // The origin, the destination and the count of relays.
+      if (Frames.kind(new Input(in.bytes())) == Frames.Kind.REQUEST) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void assertAllReport(Stage stage) {
+    assertThat(new Reshaper(stage.cluster).look().orElseThrow().nodes())
+        .allMatch(Overview.Node::alive);
   }
 
   /** A trip that begins on shard 0 and visits another. It has three seconds. */

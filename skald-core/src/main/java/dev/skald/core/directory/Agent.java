@@ -7,6 +7,8 @@ import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Input;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A node's line to the directory. It runs on the loop that the directory's shard would. */
 public final class Agent {
@@ -39,6 +41,8 @@ public final class Agent {
   private final Environment env;
   private final Loop loop;
   private final Owner owner;
+  private final Set<Integer> heard = ConcurrentHashMap.newKeySet();
+  private List<Integer> peers = List.of();
   private long version;
   private int target;
   private int unanswered;
@@ -69,6 +73,11 @@ public final class Agent {
     return vouched;
   }
 
+  /** One of this node's replicas has heard from its peer on {@code node}. Any thread. */
+  public void heard(int node) {
+    heard.add(node);
+  }
+
   private void tick() {
     loop.schedule(firstHellos == 0 ? HELLO_MILLIS : firstHelloMillis(), this::tick);
     firstHellos = Math.max(0, firstHellos - 1);
@@ -77,6 +86,8 @@ public final class Agent {
       target = holders.get((holders.indexOf(target) + 1) % holders.size());
     }
     redirected = false;
+    peers = List.copyOf(heard);
+    peers.forEach(heard::remove);
     hello(target);
     if (unanswered > 3) {
       // The directory may have left all the nodes that this one knew it on. Anyone can say where.
@@ -94,7 +105,7 @@ public final class Agent {
   }
 
   private void hello(int node) {
-    loop.send(node, new Hello(version, vouched ? 0 : run, owner.led()).toFrame());
+    loop.send(node, new Hello(version, vouched ? 0 : run, owner.led(), peers).toFrame());
   }
 
   /** Answers a {@link Hello} that came to this node though it does not lead the directory. */

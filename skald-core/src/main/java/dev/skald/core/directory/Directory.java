@@ -55,6 +55,10 @@ public final class Directory {
   private final Register register;
   private final long openedAt;
   private final Map<Integer, Long> heardAt = new HashMap<>();
+
+  /** When each node was last known to be running, by its own word or a peer's. */
+  private final Map<Integer, Long> aliveAt = new HashMap<>();
+
   private final Map<Integer, Long> neededAt = new HashMap<>();
   private final Map<Integer, Report> reports = new HashMap<>();
   private final Map<Integer, Run> runs = new HashMap<>();
@@ -77,6 +81,8 @@ public final class Directory {
     Hello hello = Hello.read(frame);
     long now = context.loop.millis();
     heardAt.put(sender, now);
+    aliveAt.put(sender, now);
+    hello.peers().forEach(peer -> aliveAt.put(peer, now));
     NodeSpec node = register.node(sender);
     if (node != null && node.state() == State.JOINING) {
       LOG.info("{} has joined the cluster.", node.name());
@@ -181,10 +187,11 @@ public final class Directory {
     Set<Integer> dead = new HashSet<>();
     long rebuildAfter = context.env.growth().rebuildAfter().toMillis();
     for (NodeSpec node : register.nodes()) {
-      long silence = now - heardAt.getOrDefault(node.id(), openedAt);
+      long silence = now - aliveAt.getOrDefault(node.id(), openedAt);
+      Long heard = heardAt.get(node.id());
       if (silence >= Math.max(SILENCE_MILLIS, rebuildAfter)) {
         dead.add(node.id());
-      } else if (silence < SILENCE_MILLIS && heardAt.containsKey(node.id())) {
+      } else if (heard != null && now - heard < SILENCE_MILLIS) {
         live.add(node.id());
       }
     }

@@ -12,16 +12,19 @@ import java.util.List;
  * @param version how much of the directory's record the node has seen
  * @param run names this run of the node's process until its map is vouched for, and is then 0
  * @param led the shards that it leads
+ * @param peers the nodes that its replicas have heard from since its last report
  */
-record Hello(long version, long run, List<ShardSpec> led) {
+record Hello(long version, long run, List<ShardSpec> led, List<Integer> peers) {
   static Hello read(Input in) {
-    return new Hello(in.varlong(), in.varlong(), in.list(ShardSpec::read));
+    return new Hello(in.varlong(), in.varlong(), in.list(ShardSpec::read), in.list(Input::varint));
   }
 
   byte[] toFrame() {
     Output out = Frames.start(Frames.Kind.HELLO, Directory.SHARD, 128);
     out.varint(version).varint(run).varint(led.size());
     led.forEach(shard -> shard.writeTo(out));
+    out.varint(peers.size());
+    peers.forEach(out::varint);
     return out.toBytes();
   }
 }

@@ -12,7 +12,7 @@ import java.util.Set;
  *
  * @param nodes by id, which has no gaps
  * @param live the nodes heard from just now
- * @param dead those that have been silent long enough to be replaced
+ * @param dead those that neither it nor their peers have heard for so long that they are replaced
  * @param led the shards whose leaders have just reported
  */
 record Survey(

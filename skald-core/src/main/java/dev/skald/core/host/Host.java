@@ -64,19 +64,22 @@ public final class Host {
             storage,
             loops.getFirst(),
             () -> onEachLoop(worker -> worker.replicas().follow()));
-    agent = new Agent(env, loops.getFirst(), new AgentsOwner());
     grid = new Grid(atlas.nodes(), node, settings.directNodes());
     atlas.onChange(this::redrawGrid);
+    List<CourierLoop> routedLoops = new ArrayList<>();
     for (int i = 0; i < loops.size(); i++) {
-      int loop = i;
       Courier courier =
           new Courier(loops.get(i), i, loops.size(), node, atlas, new CouriersOwner(i));
-      Loop routed = new CourierLoop(loops.get(i), courier);
+      routedLoops.add(new CourierLoop(loops.get(i), courier));
+    }
+    agent = new Agent(env, routedLoops.getFirst(), new AgentsOwner());
+    for (int i = 0; i < loops.size(); i++) {
+      int loop = i;
+      CourierLoop routed = routedLoops.get(i);
       Replicas replicas =
           new Replicas(
               env, routed, storage, slot -> slot % loops.size() == loop, map::saved, this::deliver);
-      workers.add(
-          new Worker(env, routed, i, courier, replicas, this::stranded, i == 0 ? agent : null));
+      workers.add(new Worker(env, routed, i, routed.courier(), replicas, this::stranded, agent));
     }
   }
 

@@ -43,8 +43,8 @@ public final class Worker {
   private final BooleanSupplier nodeStranded;
   private final Map<Address, Long> pardonedAt = new HashMap<>();
 
-  /** Only the first loop has it, and the directory's frames come there. */
-  private final @Nullable Agent agent;
+  /** It runs on the first loop, and the directory's frames come there. */
+  private final Agent agent;
 
   private @Nullable Gateway gateway;
   private long ticks;
@@ -66,7 +66,7 @@ public final class Worker {
       Courier courier,
       Replicas replicas,
       BooleanSupplier nodeStranded,
-      @Nullable Agent agent) {
+      Agent agent) {
     this.agent = agent;
     this.env = env;
     this.loop = loop;
@@ -79,7 +79,7 @@ public final class Worker {
   /** Opens and starts this loop's replicas. Call it before anything else. */
   public void start() {
     replicas.follow();
-    if (agent != null) {
+    if (index == 0) {
       agent.start();
     }
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
@@ -111,6 +111,9 @@ public final class Worker {
             turnAway(node, kind, target, in);
           } else {
             slot.heard(node);
+            if (kind == Frames.Kind.REPLICATION) {
+              agent.heard(node);
+            }
             boolean forLeader = kind == Frames.Kind.REQUEST || kind.isRedirected();
             if (forLeader && slot.spec().generation() > 0 && !slot.test(Shard::leads)) {
               // The sender may not know that the leader is a member at all.
@@ -127,7 +130,7 @@ public final class Worker {
 
   private void forDirectory(int node, Frames.Kind kind, Input frame) {
     ShardSlot slot = replicas.get(Directory.SHARD);
-    if (agent == null) {
+    if (index != 0) {
       throw new MalformedException("the directory is not in that shard");
     } else if (kind == Frames.Kind.BULLETIN) {
       agent.receive(node, frame);

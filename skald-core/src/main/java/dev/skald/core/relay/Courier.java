@@ -67,7 +67,7 @@ public final class Courier {
   /** As {@link Loop#send}, though the frame may wait for a {@link #flush}. */
   public void send(int node, byte[] frame) {
     if (node == self
-        || !Frames.kind(new Input(frame)).relayed()
+        || !carries(Frames.kind(new Input(frame)))
         || frame.length > Bundle.MAX_ENTRY_BYTES) {
       loop.send(node, frame);
     } else if (owner.grid().small() && !hop(node).down()) {
@@ -76,6 +76,11 @@ public final class Courier {
     } else {
       pass(new Bundle.Entry(self, node, MOST_RELAYS, frame));
     }
+  }
+
+  /** Reports are relayed only where that spares the directory a connection to every node. */
+  private boolean carries(Frames.Kind kind) {
+    return kind.relayed() && !(kind.forDirectory() && owner.grid().singleRow());
   }
 
   /** Takes the rest of a bundle that {@code node} addressed to loop {@code target}. */

@@ -46,6 +46,11 @@ public final class Grid {
     return small;
   }
 
+  /** Whether every node is a neighbour of every other. */
+  boolean singleRow() {
+    return nodes.length <= width;
+  }
+
   /** How often a link in use is pinged: 100 times a second at most, over all the neighbours. */
   long pingMillis() {
     return Math.max(LEAST_PING_MILLIS, PING_MILLIS_A_NEIGHBOUR * neighbours.size());

@@ -61,10 +61,15 @@ public final class Frames {
     /** Whether any node may have these for any other, so that they may go through a third. */
     public boolean relayed() {
       return switch (this) {
-        case REPLICATION, INVITATION, HELLO, BULLETIN, SPLIT_NOTICE, BUNDLE, PONG -> false;
+        case REPLICATION, INVITATION, SPLIT_NOTICE, BUNDLE, PONG -> false;
         case ROLL_CALL, PRESENT, CLAIM -> false;
         default -> true;
       };
+    }
+
+    /** Whether it goes between a node and the directory. */
+    public boolean forDirectory() {
+      return this == HELLO || this == BULLETIN;
     }
 
     /** Whether the target is a loop, rather than a shard. */
