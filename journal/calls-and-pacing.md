@@ -158,6 +158,24 @@ partition, and we chose the limit.
 A service with a rate limit has no slow start. Its owner has said what it can take, and pacing at 1.38 times normal would make a
 backlog of 300,000 last twelve minutes for nothing.
 
+## One call over the limit
+
+A provider once counted 901 calls in a second under a limit of 900. The same seed then gave 873, so that run can't be traced. Reading the
+keeper showed two ways to get there, and each is now a test that failed first.
+
+**A call was counted when it was launched, and the service counts it when it arrives.** The 3% that we left unused covered 30 ms of delay. The
+simulated provider alone pauses for longer, and a TLS handshake takes longer still. With requests held up for 150 ms, the simulation's service saw 335 under a limit of 300.
+
+| a call counts until a second after | trouble |
+| --- | --- |
+| Its answer | The only exact rule. But a service that takes 300 ms would get 77% of its limit, and one that takes 2 s a third. |
+| Its launch, with a wider margin | A fast service pays as much as a slow one. |
+| Its request is written | Misses a pause at the service, and actions that use another client. |
+| **Its answer, or 150 ms if that is sooner** | Chosen. A longer delay can still bunch calls, which the manual says. |
+
+**A new keeper knew nothing of the last second.** It dealt again after 0.4 s, which is safe only if its predecessor's calls were evenly spread. Holders
+could report their last second, but a dead one can't, so it now waits that second out. That adds 0.75 s to such a failover.
+
 ## The burst that looked throttled
 
 A fourfold burst with no fault had a p99 of 168 ms, and 360 ms in another run. It was not paced. The second and third bursts of that run had 45 and

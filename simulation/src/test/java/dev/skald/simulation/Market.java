@@ -70,6 +70,9 @@ final class Market {
   /** How many of the next keys are to fail for ever. */
   int keysToBreak;
 
+  /** Requests sent before this time are held up, and all arrive then. */
+  long heldUntil;
+
   int refunds;
   int mostInFlight;
 
@@ -98,7 +101,7 @@ final class Market {
     cluster = new Cluster(app, new Layout(nodes, 1, shards, Settings.DEFAULT), 1, null);
     time = cluster.time();
     random = cluster.newRandom();
-    cluster.outside().serve(Provider.ADDRESS.getHost(), this::serve);
+    cluster.outside().serve(Provider.ADDRESS.getHost(), this::deliver);
     while (!cluster.healthy()) {
       time.runFor(10);
     }
@@ -165,6 +168,15 @@ final class Market {
           (refused ? 1000 : 0) + random.nextLong(backOff / 2, backOff),
           () -> start(visit, failures + 1));
     }
+  }
+
+  private CompletionStage<Http.Response> deliver(Http.Request request) {
+    if (now() >= heldUntil) {
+      return serve(request);
+    }
+    CompletableFuture<Http.Request> arrival = new CompletableFuture<>();
+    time.afterMillis(heldUntil - now(), () -> arrival.complete(request));
+    return arrival.thenCompose(this::serve);
   }
 
   private CompletionStage<Http.Response> serve(Http.Request request) {

@@ -320,6 +320,34 @@ class PacingTest {
     assertThat(market.flood).allMatch(visit -> visit.accepted && !visit.missedDeadline);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20, 2000})
+  void theLimitHoldsAtTheServiceThoughCallsAreHeldUpOnTheWay(int latencyMillis) {
+    Market market = new Market(3, 3, Duration.ofDays(1), 300, 0);
+    market.latencyMillis = latencyMillis;
+    market.rate = 400;
+    for (int i = 0; i < 5; i++) {
+      market.run(2.1);
+      market.heldUntil = market.now() + 150;
+    }
+    market.run(2);
+
+    assertThat(market.peak(0)).isBetween(250, 300);
+  }
+
+  @Test
+  void aNewKeeperOfTheLimitWaitsOutItsPredecessorsSecond() {
+    Market market = warm(3, 1, Duration.ofDays(1), 300);
+    long crash = market.now();
+    int keeper = market.cluster.leaders().get(0).leader();
+    market.cluster.node(keeper).crash();
+    market.cluster.nodes().stream().filter(Node::up).forEach(node -> node.suspect(keeper));
+    market.run(4);
+
+    assertThat(market.calls).noneMatch(at -> at > crash + 10 && at < crash + 1150);
+    assertThat(market.peak(crash)).isBetween(250, 300);
+  }
+
   @Test
   void limitsBelowTheNumberOfShardsHold() {
     Market market = new Market(3, 48, DEADLINE, 0, 4);

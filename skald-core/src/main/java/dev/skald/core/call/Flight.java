@@ -75,7 +75,7 @@ final class Flight implements Attempt {
 
   /** Makes the call. Its mark must have been committed. */
   void launch() {
-    queue.launched(retry);
+    queue.launched(this);
     try {
       CompletionStage<?> stage = context.user.run(call.owner(), this::begin);
       stage.whenComplete(this::endFromAnyThread);

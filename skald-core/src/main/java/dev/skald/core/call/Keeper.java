@@ -19,10 +19,15 @@ final class Keeper {
   /** A new keeper first hears what is in flight. */
   private static final long LISTEN_MILLIS = 2 * Permits.REPEAT_MILLIS;
 
+  /**
+   * Nobody can tell it of a dead holder's last calls, so under a rate it waits out their second.
+   */
+  private static final long LAST_SECOND_MILLIS = 1000 + Permits.WAY_MILLIS;
+
   /** A holder that is silent for this long is taken to be dead, with its calls ended. */
   private static final long FORGET_MILLIS = 5 * Permits.REPEAT_MILLIS;
 
-  /** The rest of the rate allows for uneven delays on the way to the service. */
+  /** The rest of the rate allows for a forgotten holder that wakes, and makes its few calls. */
   private static final double USED_SHARE = 0.97;
 
   private static final double BURST_SECONDS = 0.03;
@@ -61,7 +66,7 @@ final class Keeper {
     this.service = service;
     bucket = new Bucket(since, 0);
     lastSecond = new LastSecond(since);
-    opensAt = since + LISTEN_MILLIS;
+    opensAt = since + (service.maxPerSecond() > 0 ? LAST_SECOND_MILLIS : LISTEN_MILLIS);
   }
 
   static int hashOf(String service) {

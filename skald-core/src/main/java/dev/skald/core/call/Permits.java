@@ -5,6 +5,8 @@ import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /** One leader's permits to call a service that has limits. It asks the service's {@link Keeper}. */
 final class Permits {
@@ -13,10 +15,20 @@ final class Permits {
 
   private static final long SILENCE_MILLIS = 3 * REPEAT_MILLIS;
 
+  /**
+   * A service counts a call when it arrives. Until it is answered, a call is taken to be on its way
+   * for this long, which covers a handshake or a pause at either end.
+   */
+  static final long WAY_MILLIS = 150;
+
   private final Context context;
   private final String service;
   private final int keeperHash;
   private final long holder;
+
+  /** When each call that may not have arrived was launched, the oldest first. */
+  private final SequencedMap<Flight, Long> onTheWay = new LinkedHashMap<>();
+
   private long received;
   private long used;
   private long spent;
@@ -42,11 +54,12 @@ final class Permits {
     used++;
   }
 
-  void launched() {
-    spent++;
+  void launched(Flight flight) {
+    onTheWay.put(flight, context.loop.millis());
   }
 
-  void ended() {
+  void ended(Flight flight) {
+    spent += onTheWay.remove(flight) == null ? 0 : 1;
     ended++;
   }
 
@@ -60,6 +73,10 @@ final class Permits {
   /** Gives up the permits beyond the {@code ready} calls, and tells the keeper of any change. */
   void report(int ready) {
     long now = context.loop.millis();
+    while (!onTheWay.isEmpty() && now - onTheWay.firstEntry().getValue() >= WAY_MILLIS) {
+      onTheWay.pollFirstEntry();
+      spent++;
+    }
     long surplus = Math.max(0, received - used - ready);
     used += surplus;
     spent += surplus;

@@ -362,10 +362,10 @@ final class ServiceQueue implements Row {
     }
   }
 
-  void launched(boolean retry) {
-    pacer.launched(context.loop.millis(), retry);
+  void launched(Flight flight) {
+    pacer.launched(context.loop.millis(), flight.retry);
     if (permits != null) {
-      permits.launched();
+      permits.launched(flight);
     }
   }
 
@@ -378,7 +378,7 @@ final class ServiceQueue implements Row {
       usualMillis += (context.loop.millis() - flight.markedAt - usualMillis) / 16;
     }
     if (permits != null) {
-      permits.ended();
+      permits.ended(flight);
     }
   }
 

@@ -8,7 +8,7 @@ import dev.skald.core.wire.Output;
  * What one leader has done with its permits for one service. The first three are running totals, so
  * a report that is lost, late or repeated does no harm.
  *
- * @param spent those whose calls have been made, or that were not needed
+ * @param spent those whose calls have arrived, or that were not needed
  * @param ended those of the spent that are no longer in flight
  * @param wanted how many more it could use now
  */
