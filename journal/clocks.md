@@ -46,14 +46,44 @@ A reading counts for up to 2.5 s after it was asked for, or until a newer one if
 put right is "wrong" for that long. A suspended virtual machine whose monotonic clock stands still takes its old ceilings for
 fresh ones, until the next frame from a peer.
 
-## A call that a slow clock dated
+## The age of a call's key
 
-Seed 1330502828, one of 240,000, left a call waiting for an operator. Its shard had two clocks, one a day slow, so the call seemed a day old once that was put right.
+A key's age ran from `passed` at the first attempt to `now` at the retry. With two clocks a day apart, that is a day at once.
+
+- **A fast clock** made every retry seem too old, and it was looked at again after 60 s. Checkouts' p99 was 63 and 66 s on real machines.
+- **A slow clock** left a call waiting for an operator in seed 1330502828, one of 240,000. The leader's clock was put right 58 ms after it had dated the call.
+  Since a shard's time never goes back, this needs a shard that is new, or has been idle or degraded for most of a lifetime.
 
 | option | verdict |
 | --- | --- |
 | Date calls by the later clock | If that one is the wrong one, the call is repeated after the service has forgotten its key. Not built. |
-| Bound the age by the leader's monotonic clock | It stands still while a laptop sleeps, with the same result. Not built. |
+| Bound the age by the leader's monotonic clock | It stands still while a laptop sleeps, with the same result. Built without its witness, it fails `UnknownChargeTest`. |
+| Measure the age on each wall clock, and take the larger | It mends a clock that stays fast, but not one that is put right. Not built. |
 | No first attempts while the clocks disagree | One dead node and one wrong clock would stop all calls. Not built. |
 | The simulation resolves such calls, in runs that had a clock a day slow (`decd4fd`) | Taken back: a planted bug that had failed 63 seeds of 8,000 then failed 7. |
-| **The call waits, and the seed is a known false alarm** | Chosen. A strict test would resolve only calls that were dated while their shard had two clocks. |
+| **The monotonic clock, with a peer as its witness** | Chosen. The seed passes, and the simulation's check is unchanged. |
+
+Replication frames already carry both of a peer's clocks. So `Stopwatch` sees three other clocks move against its own monotonic one:
+
+| what happened | own wall clock | peer's wall clock | peer's monotonic clock | verdict |
+| --- | --- | --- | --- | --- |
+| One wall clock stepped | either one jumps | | | vouched for |
+| The leader slept | jumps | jumps | jumps | not |
+| The leader was suspended, with both of its clocks | | jumps | jumps | not |
+| All slept, as on one laptop | jumps | jumps | | not |
+| The peer restarted | | | jumps | not by that peer |
+
+A jump is over 30 s, so that a late frame seldom looks like one, and each bound has a minute added. That is too coarse for `turn.now()`, or for a `keyLifetime` of
+seconds. A peer vouches only by a round trip after the last jump of any clock. Two things are timed:
+
+- **First attempts,** only while the clocks disagree, and at most 4,096 for a leader. When `passed` catches up, the row gets a later date, which the next leader inherits.
+- **The last agreement,** by followers too. That covers the calls of a leader that died.
+
+No stored format or frame changed. A call that only seems too old is looked at every second, and not on an event, since its row is indexed by time alone.
+
+**Wrong guesses.** A test of random sleeps, steps and restarts broke two versions. The first looked only for forward jumps, and so missed a sleep behind
+an unseen step back. The second let one peer vouch after the other had shown that the leader slept. The mend for that first took any two jumps for such proof, and so a restart
+after an old sleep. And a retry under a fast clock comes a second late, by design, which the first draft of its test had not allowed for.
+
+**What can still fool it:** the leader's and the peer's monotonic clocks stand still for equally long, and one of their wall clocks loses just that time too.
+That is exactly what a step of the other wall clock looks like. It breaks the assumption that monotonic clocks keep running, on two machines at once.

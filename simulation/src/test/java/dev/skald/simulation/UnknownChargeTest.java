@@ -6,6 +6,7 @@ import dev.skald.core.json.Json;
 import dev.skald.core.routing.Request;
 import dev.skald.simulation.load.Provider;
 import dev.skald.simulation.load.Provider.Mood;
+import dev.skald.testkit.cluster.Node;
 import dev.skald.tidewell.Checkout;
 import dev.skald.tidewell.Order;
 import dev.skald.tidewell.Stock;
@@ -16,11 +17,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A charge whose outcome is unknown ends as one charge with an order, or as neither. */
 class UnknownChargeTest {
   private static final String ID = "order";
+  private static final long DAY_MILLIS = 86_400_000;
 
   @Test
   void aChargeThatTimesOutAndLandsLaterIsMadeOnce() {
@@ -102,6 +106,118 @@ class UnknownChargeTest {
           stage.cluster.node(2).start();
           outliveTheKey(stage);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aRetryIsPromptWhileOneOfTwoClocksIsADayFast(int fast) {
+    Stage.play(
+        1,
+        stage -> {
+          leaveTwoClocks(stage, stage.cluster.node(fast), DAY_MILLIS);
+          forgetWhatWasTimed(stage);
+          buy(stage, () -> stage.provider.calls() == 1 ? Mood.DROP_REPLY : Mood.NORMAL);
+          // A fast clock puts off each retry by a second.
+          stage.time.runFor(2000);
+          assertThat(stage.status(Checkout.SAGA, ID)).isEqualTo("completed");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFastClockDoesNotHoldUpTheCallsOfALeaderThatDied(int fast) {
+    Stage.play(
+        1,
+        stage -> {
+          stage.cluster.node(fast).setClockError(DAY_MILLIS);
+          stage.time.runFor(5000);
+          Node leader = stage.leader(0);
+          buy(stage, () -> Mood.FAIL_AFTER);
+          stage.await(() -> stage.provider.calls() > 0);
+          leader.losePower();
+          stage.time.runFor(4000);
+
+          stage.provider.setMoods(() -> Mood.NORMAL);
+          stage.time.runFor(8000);
+          assertThat(stage.status(Checkout.SAGA, ID)).isEqualTo("completed");
+        });
+  }
+
+  @Test
+  void aCallThatOnlySeemsTooOldIsRepeatedOnceTheClocksAgree() {
+    Stage.play(
+        1,
+        stage -> {
+          Node fast = stage.cluster.node(1);
+          leaveTwoClocks(stage, fast, DAY_MILLIS);
+          buy(stage, () -> Mood.FAIL_AFTER);
+          stage.await(() -> stage.provider.calls() > 0);
+          forgetWhatWasTimed(stage);
+          stage.await(() -> stage.stalled().contains("forget its key"));
+
+          stage.provider.setMoods(() -> Mood.NORMAL);
+          fast.setClockError(0);
+          stage.time.runFor(4000);
+          assertThat(stage.status(Checkout.SAGA, ID)).isEqualTo("completed");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aCallThatASlowClockDatedIsDatedAgainForLaterLeaders(int slow) {
+    Stage.play(
+        1,
+        stage -> {
+          beginAChargeWithASlowClock(stage, stage.cluster.node(slow), () -> Mood.FAIL_AFTER);
+          stage.cluster.node(2).start();
+          stage.time.runFor(4000);
+          stage.blackout();
+          stage.provider.setMoods(() -> Mood.NORMAL);
+          assertBought(stage);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aCallThatASlowClockDatedStillStopsBeforeItsKeyExpires(int slow) {
+    Stage.play(
+        1,
+        stage -> {
+          beginAChargeWithASlowClock(
+              stage,
+              stage.cluster.node(slow),
+              () -> stage.provider.calls() == 1 ? Mood.DROP_REPLY : Mood.FAIL_BEFORE);
+          // All sleep for as long as the clock is slow, and it is still slow afterwards.
+          stage.provider.setKeyLifetime(Duration.ofHours(24));
+          stage.provider.setMoods(() -> Mood.NORMAL);
+          stage.time.skip(DAY_MILLIS);
+          stage.time.runFor(4000);
+          stage.cluster.node(2).start();
+          stage.time.runFor(90_000);
+          assertThat(stage.provider.calls()).isEqualTo(1);
+          assertStalledWithStockReturned(stage, "key");
+        });
+  }
+
+  private static void leaveTwoClocks(Stage stage, Node wrong, long error) {
+    stage.cluster.node(2).crash();
+    wrong.setClockError(error);
+    stage.time.runFor(4000);
+  }
+
+  /** The monotonic clocks stand still for an hour. */
+  private static void forgetWhatWasTimed(Stage stage) {
+    stage.time.skip(Duration.ofHours(1).toMillis());
+    stage.time.runFor(1000);
+  }
+
+  /** A shard's time never goes back, so a day must pass for it to be so far behind. */
+  private static void beginAChargeWithASlowClock(Stage stage, Node slow, Supplier<Mood> moods) {
+    leaveTwoClocks(stage, slow, -DAY_MILLIS);
+    stage.time.skip(DAY_MILLIS);
+    stage.time.runFor(4000);
+    buy(stage, moods);
+    stage.await(() -> stage.provider.calls() > 0);
   }
 
   /** The provider fails for 22 hours, and works again only once it has forgotten the key. */

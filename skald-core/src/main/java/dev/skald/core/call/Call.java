@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * An unsettled call. It is the value of its row in a service's queue.
  *
  * @param result for an undo, what the call being undone returned
- * @param firstAt when it was marked as possibly made, or 0 if it certainly was not
+ * @param firstAt a time that had passed when it was marked as possibly made, or 0 if it was not
  */
 public record Call(
     Address owner,

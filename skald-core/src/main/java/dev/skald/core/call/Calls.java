@@ -34,6 +34,13 @@ public final class Calls {
   private static final int STALLED_FAILURES = 3;
 
   private static final long EXPIRED_RECHECK_MILLIS = 60_000;
+
+  /** For a call that may only seem too old, because the clocks disagree. */
+  private static final long DOUBTFUL_RECHECK_MILLIS = 1000;
+
+  /** Each look rewrites the call's row, so beyond this many in that time they wait as if old. */
+  private static final int MOST_DOUBTFUL = 2048;
+
   private static final long DEADLINE_CHECK_MILLIS = 200;
 
   /** The most calls to one service that a round looks at. */
@@ -60,12 +67,16 @@ public final class Calls {
   /** Answers for actions' continuations. An action may ask for one from any thread. */
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
 
+  private final KeyAges ages;
   private final long openedAt;
   private long nextDeadlineCheck;
+  private long doubtfulSince;
+  private int doubtful;
 
   public Calls(Context context) {
     this.context = context;
-    openedAt = nextDeadlineCheck = context.loop.millis();
+    ages = new KeyAges(context);
+    openedAt = nextDeadlineCheck = doubtfulSince = context.loop.millis();
     context.rows.forEachKey(Table.SERVICE, key -> queue(key.from(1).string()));
   }
 
@@ -157,7 +168,7 @@ public final class Calls {
       return;
     }
     queue.remove(from, queued);
-    if (keyMayExpire(queue, before)) {
+    if (before.firstAt() != 0 && ages.most(before) >= oldestKeyMillis(queue)) {
       String reason =
           "its outcome is unknown, and "
               + queue.name
@@ -166,14 +177,12 @@ public final class Calls {
           queue,
           before,
           Math.max(before.failures() + 1, STALLED_FAILURES),
-          EXPIRED_RECHECK_MILLIS,
+          recheckMillis(queue, before),
           reason,
           listener);
       return;
     }
-    // A key's age runs from a time that had passed to the best guess, so a wrong clock can only add
-    // to it.
-    Call call = before.firstAt() == 0 ? before.with(Math.max(1, context.passed()), 0) : before;
+    Call call = before.firstAt() == 0 ? ages.begin(before) : ages.correct(before);
     // A stalled call keeps its row, which its trouble points to.
     Key row =
         from == queue.marked
@@ -189,11 +198,22 @@ public final class Calls {
     context.afterCommit(flight::launch);
   }
 
-  private boolean keyMayExpire(ServiceQueue queue, Call call) {
+  /** The age from which a call is no longer repeated. */
+  private long oldestKeyMillis(ServiceQueue queue) {
     ServiceModel model = context.env.catalog().service(queue.name);
-    return call.firstAt() != 0
-        && model != null
-        && context.now() - call.firstAt() >= model.service().keyLifetime().toMillis() / 10 * 9;
+    return model == null ? Long.MAX_VALUE : model.service().keyLifetime().toMillis() / 10 * 9;
+  }
+
+  /** When to look again at a call that seems too old. */
+  private long recheckMillis(ServiceQueue queue, Call call) {
+    long now = context.loop.millis();
+    if (now - doubtfulSince >= DOUBTFUL_RECHECK_MILLIS) {
+      doubtfulSince = now;
+      doubtful = 0;
+    }
+    return ages.least(call) < oldestKeyMillis(queue) && doubtful++ < MOST_DOUBTFUL
+        ? DOUBTFUL_RECHECK_MILLIS
+        : EXPIRED_RECHECK_MILLIS;
   }
 
   /** Gives attempts their answers and records how they have ended, while the batch has room. */
@@ -225,6 +245,7 @@ public final class Calls {
   private void conclude(
       ServiceQueue queue, Call call, byte @Nullable [] result, String reason, Listener listener) {
     queue.changed(call, null);
+    ages.end(call);
     if (call.failures() >= STALLED_FAILURES) {
       context.troubles.clear(call.owner(), Troubles.Kind.CALL, call.idempotencyKey());
     }
@@ -242,7 +263,7 @@ public final class Calls {
       long delayMillis,
       String reason,
       Listener listener) {
-    Call call = before.with(before.firstAt(), failures);
+    Call call = before.with(ages.correct(before).firstAt(), failures);
     Key row = ServiceQueue.keyOf(queue.marked, context.after(delayMillis), call.key());
     queue.marked.add(row, call);
     queue.changed(before, call);

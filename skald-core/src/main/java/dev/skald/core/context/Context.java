@@ -86,6 +86,21 @@ public final class Context {
     return passed;
   }
 
+  /** Whether {@link #now} and {@link #passed} are close. */
+  public boolean clocksAgree() {
+    return ShardClock.agree(passed, now);
+  }
+
+  /** As {@link #now}, but what the clocks last agreed on may overrule a fast one. */
+  public long latest() {
+    return Math.max(passed, clock.latest());
+  }
+
+  /** The most that can have passed since {@link Loop#millis} gave {@code start}. It may be ages. */
+  public long longestSince(long start) {
+    return clock.longestSince(start);
+  }
+
   /** How long the shard had gone without a batch when this leader took it. */
   public long idleMillis() {
     return idleMillis;

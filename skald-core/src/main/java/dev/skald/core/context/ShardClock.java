@@ -21,6 +21,9 @@ public final class ShardClock {
   /** How long a tight ceiling is preferred to the looser ones that follow it. */
   private static final long KEEP_MILLIS = 1000;
 
+  /** How long after it was asked for a ceiling counts. */
+  private static final long CEILING_MILLIS = KEEP_MILLIS + FRESH_MILLIS;
+
   /** A stamp is not echoed for longer than this, since monotonic clocks drift apart. */
   private static final long ECHO_MILLIS = 10_000;
 
@@ -54,6 +57,12 @@ public final class ShardClock {
   /** Random, so that the echo of an earlier run's stamp means nothing. */
   private final int firstStamp;
 
+  private final Stopwatch stopwatch;
+
+  // The last that now() gave while the clocks agreed, and the monotonic time then.
+  private long agreed;
+  private long agreedAt = UNKNOWN;
+
   public ShardClock(Loop loop, ShardSpec spec, int node) {
     this.loop = loop;
     // A learner never leads. Members may differ on the order of the nodes, so they are sorted.
@@ -66,6 +75,7 @@ public final class ShardClock {
     }
     startedAt = loop.millis();
     firstStamp = loop.random().nextInt();
+    stopwatch = new Stopwatch(loop, CEILING_MILLIS);
   }
 
   /** Writes this clock's reading, a stamp, and each peer's last stamp plus the time it was held. */
@@ -97,9 +107,29 @@ public final class ShardClock {
     peer.stamp = stamp;
     int echo = places[index] == 0 ? firstEcho : secondEcho;
     int roundTrip = stamp(at) - echo;
-    if (echo != NO_STAMP && roundTrip >= 0 && roundTrip <= at - startedAt + 2 * ROUNDING_MILLIS) {
+    boolean echoed =
+        echo != NO_STAMP && roundTrip >= 0 && roundTrip <= at - startedAt + 2 * ROUNDING_MILLIS;
+    stopwatch.heard(index, reading, stamp, echoed ? at - roundTrip : UNKNOWN);
+    if (echoed) {
       bound(peer, at - roundTrip);
+      if (roundTrip <= FRESH_MILLIS && agreedAt < at - KEEP_MILLIS) {
+        noteAgreement(at);
+      }
     }
+  }
+
+  /** It waits out a doubt, since a ceiling from before a sleep would still seem fresh. */
+  private void noteAgreement(long at) {
+    long now = now();
+    if (at - stopwatch.doubtedAt() > CEILING_MILLIS && agree(passed(), now)) {
+      agreed = now;
+      agreedAt = at;
+    }
+  }
+
+  /** Whether a floor and a ceiling are so close that a stopwatch could do no better. */
+  static boolean agree(long passed, long now) {
+    return now - passed <= Stopwatch.SLACK_MILLIS;
   }
 
   /** The peer's latest reading was taken after {@code askedAt}. */
@@ -138,10 +168,23 @@ public final class ShardClock {
       return own;
     }
     long ceiling =
-        older >= at - KEEP_MILLIS - FRESH_MILLIS
+        older >= at - CEILING_MILLIS
             ? median(own, at + peers[0].mostAhead, at + peers[1].mostAhead)
             : Math.max(own, at + newer.mostAhead);
     return Math.abs(ceiling - own) <= TOLERANCE_MILLIS ? own : ceiling;
+  }
+
+  /**
+   * As {@link #now}, but a fast clock that is one of only two does not count if the clocks have
+   * agreed before. It may be a minute late, so delays don't start from it.
+   */
+  long latest() {
+    return Math.min(now(), agreed + longestSince(agreedAt));
+  }
+
+  /** As {@link Stopwatch#longestSince}. */
+  long longestSince(long start) {
+    return stopwatch.longestSince(start);
   }
 
   private static long freshReading(Peer peer, long at) {

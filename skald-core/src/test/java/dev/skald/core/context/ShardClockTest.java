@@ -7,16 +7,20 @@ import dev.skald.core.routing.Topology;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test is run with each node as the leader. */
 class ShardClockTest {
   private static final long DAY = 86_400_000;
+  private static final long MINUTE = 60_000;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final long[] errors = new long[3];
+  private final long[] origins = new long[3];
   private final ShardClock[] clocks = new ShardClock[3];
   private long time = 1_800_000_000_000L;
 
@@ -81,6 +85,100 @@ class ShardClockTest {
     assertThat(clocks[leader].now()).isBetween(time, time + 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aStepOfEitherOfTwoClocksAddsNothingToAnAge(int leader) {
+    int peer = (leader + 1) % 3;
+    for (int wrong : new int[] {leader, peer}) {
+      start(leader);
+      talk(leader, peer);
+      long began = time;
+      long start = millis(leader);
+      errors[wrong] = DAY;
+      talk(leader, peer);
+      assertThat(clocks[leader].latest()).isBetween(time, time + 2 * MINUTE);
+      assertThat(clocks[leader].longestSince(start)).isEqualTo(time - began + MINUTE);
+      errors[wrong] = 0;
+    }
+  }
+
+  /** A machine that is suspended loses the time on both of its clocks. One that sleeps does not. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void noMixOfSleepsRestartsAndOneWrongClockShortensAnAge(int leader) {
+    int bounded = 0;
+    for (int run = 0; run < 2000; run++) {
+      Arrays.fill(errors, 0);
+      IntStream.range(0, 3).forEach(this::start);
+      int wrong = random.nextInt(3);
+      long began = time;
+      long start = millis(leader);
+      for (int step = 0; step < 12; step++) {
+        int peer = (leader + random.nextInt(1, 3)) % 3;
+        long span = random.nextLong(1L << random.nextInt(14, 28));
+        switch (random.nextInt(10)) {
+          case 0 -> errors[wrong] = random.nextInt(-1, 2) * DAY;
+          case 1 -> sleep(span, 0, 1, 2);
+          case 2 -> sleep(span, random.nextInt(3));
+          case 3 -> {
+            sleep(span, wrong);
+            errors[wrong] -= span;
+          }
+          case 4 -> start(peer);
+          case 5 -> {
+            began = time;
+            start = millis(leader);
+          }
+          default -> {}
+        }
+        // Each fault shows, at least to one peer, before the next.
+        talk(leader, peer);
+        long longest = clocks[leader].longestSince(start);
+        assertThat(longest).isGreaterThanOrEqualTo(time - began);
+        assertThat(clocks[leader].latest()).isGreaterThanOrEqualTo(time - 10);
+        bounded += longest < Stopwatch.UNBOUNDED ? 1 : 0;
+      }
+    }
+    assertThat(bounded).isGreaterThan(2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aPeerThatDiedWhileTheLeaderWasSuspendedVouchesForNothing(int leader) {
+    int peer = (leader + 1) % 3;
+    talk(leader, peer);
+    talk(leader, (leader + 2) % 3);
+    long start = millis(leader) - 1;
+    sleep(DAY, leader);
+    errors[leader] = -DAY;
+
+    roundTrip(leader, peer, 0, 0);
+    assertThat(clocks[leader].longestSince(start)).isGreaterThan(DAY);
+    talk(leader, peer);
+    assertThat(clocks[leader].longestSince(start)).isGreaterThan(DAY);
+    assertThat(clocks[leader].latest()).isGreaterThanOrEqualTo(time);
+  }
+
+  /** Time passes, but not on the monotonic clocks of these nodes. */
+  private void sleep(long millis, int... nodes) {
+    time += millis;
+    for (int node : nodes) {
+      origins[node] += millis;
+    }
+  }
+
+  private long millis(int node) {
+    return time - origins[node];
+  }
+
+  /** Five seconds of heartbeats. */
+  private void talk(int leader, int peer) {
+    for (int beat = 0; beat < 10; beat++) {
+      time += 500;
+      roundTrip(leader, peer, 0, 0);
+    }
+  }
+
   private void roundTrip(int leader, int peer, long there, long back) {
     Input question = frameOf(leader);
     time += there;
@@ -95,7 +193,7 @@ class ShardClockTest {
   }
 
   private void start(int node) {
-    long origin = time + random.nextInt();
+    origins[node] = time + random.nextInt();
     Loop loop =
         (Loop)
             Proxy.newProxyInstance(
@@ -104,7 +202,7 @@ class ShardClockTest {
                 (proxy, method, arguments) ->
                     switch (method.getName()) {
                       case "wallMillis" -> time + errors[node];
-                      case "millis" -> time - origin;
+                      case "millis" -> millis(node);
                       default -> random;
                     });
     clocks[node] = new ShardClock(loop, Topology.even(3, 1).shards().getFirst(), node);
