@@ -44,6 +44,36 @@ server has no redirects at all.
   would fail behind NAT. Each answer names the node that gave it (`self`), which lets the client match `localhost:9010` to
   `127.0.0.1:9010`. The price: a client given three of a hundred nodes routes to those three only.
 
+## A wait whose request or answer was lost
+
+Around a partition of 3 s, checkouts' p99 was once 21 s. A leader says nothing while a saga runs, so a gateway took silence for loss only 1.2 s after the
+wait's end. Only a change of leader, or a broken connection, made it ask sooner, and only if its own node saw that.
+
+| option | verdict |
+| --- | --- |
+| Wait a second at a time | Each slow saga would cost a request and a commit a second, through the queue that refuses in overload. Not built. |
+| Send again after any sign of a failed link | One lost frame, or a cut that only the leader's side notices, gives no sign. Not built. |
+| **Ask each leader, once a second, which of the older waits it does not hold** | Chosen. It is one frame each way for a loop and a shard, with no commit. |
+
+A saga that ends within half a second costs its leader one entry in a set. A leader that ignores the question is treated like any silent one. The
+question is a request frame with no requests, so an older build ignores it.
+
+These are virtual times from the healing to the answer, for a wait of 20 s, over five seeds of `WaitingClientsTest`:
+
+| fault | before | after |
+| --- | --- | --- |
+| One request or answer lost | 21.2 s | 0.8 to 0.9 s |
+| The client's node cut off for 0.2 to 1.5 s | 19.7 to 21.0 s | 0.3 to 0.6 s |
+| The same for 3 s, if it has a replica of the shard | up to 0.1 s | up to 0.1 s |
+| The same for 3 s, if it has none | 18.2 s | 0.1 to 1.0 s |
+| The leader cut off for 3 s, and the client's node has no replica | 18.2 s | before the healing |
+
+The tracing also showed that a request that was sent again began its whole wait anew, and so could end in 503 where 202 was due. It now takes only what is left.
+
+**A wrong guess.** After 3 s in which a third of all frames were lost, some checkouts took another 10 s, though each was answered within 1.3 s of its end or the healing.
+We blamed the slow start, but no shard was paced. The simulated network reorders frames that leave together, and a channel drops each parcel that comes
+early, so it gained only a parcel or two for each resend. TCP does not reorder, and this was left.
+
 ## What remains
 
 A request of its own costs the client about 340 µs of CPU, against 7 µs for a call in a batch. Saga starts are not batched,

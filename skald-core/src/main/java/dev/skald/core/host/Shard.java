@@ -14,6 +14,7 @@ import dev.skald.core.port.Store;
 import dev.skald.core.replication.RaftReplica;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Callers;
 import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
@@ -197,8 +198,12 @@ final class Shard implements Replica.Owner {
     Exchange.Caller caller = Exchange.Caller.read(node, frame);
     int end = frame.i32();
     Office office = office();
+    if (office != null && end == Exchange.INQUIRY) {
+      office.callers().answerInquiry(loop, caller, frame);
+      return;
+    }
     if (office != null && end <= office.rangeEnd()) {
-      office.leader().receiveRequests(caller, frame);
+      office.leader().receiveRequests(office.callers().hold(caller), frame);
       return;
     }
     if (office != null) {
@@ -288,6 +293,7 @@ final class Shard implements Replica.Owner {
     hangs.forEach(leader::quarantine);
     return new Office(
         leader,
+        new Callers(),
         new Mover(context, replica, succession, spec, leadingTerm),
         new Splitter(context, replica, checkpointer),
         context.shard.end());

@@ -4,6 +4,7 @@ import dev.skald.core.leader.Leader;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Store;
 import dev.skald.core.replication.Replica;
+import dev.skald.core.routing.Callers;
 import dev.skald.core.state.CommittedState;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -19,7 +20,7 @@ final class Tenure {
    *
    * @param rangeEnd where the shard's hashes end
    */
-  record Office(Leader leader, Mover mover, Splitter splitter, int rangeEnd) {
+  record Office(Leader leader, Callers callers, Mover mover, Splitter splitter, int rangeEnd) {
     /** Whether the leader has filled its last batch. */
     boolean closing() {
       return mover.closing() || splitter.closing();

@@ -4,6 +4,7 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** The frames between a gateway and a leader: a group of requests, and what comes back. */
 public final class Exchange {
@@ -14,18 +15,23 @@ public final class Exchange {
     /** Nothing was done. The leader, if known, and any trouble at this node follow. */
     NOT_LEADER,
     /** The leadership ended, and any of it may have been done. */
-    UNKNOWN
+    UNKNOWN,
+    /** For an inquiry. The ids follow of those groups that the leader does not hold. */
+    MISSING
   }
+
+  /** In place of the end of a range, it marks a request frame as an inquiry. */
+  public static final int INQUIRY = 0;
 
   private static final Fate[] FATES = Fate.values();
 
-  /** Where a group's answer goes. */
-  public record Caller(int node, int loop, long id) {
+  /** Where a group's answer goes. {@code onAnswer} is given the id when it is sent. */
+  public record Caller(int node, int loop, long id, LongConsumer onAnswer) {
     /**
      * Reads the start of a request frame, up to the end of the range that the gateway had in mind.
      */
     public static Caller read(int node, Input frame) {
-      return new Caller(node, frame.varint(), frame.varlong());
+      return new Caller(node, frame.varint(), frame.varlong(), id -> {});
     }
 
     public void answer(Loop from, List<Response> responses) {
@@ -42,7 +48,12 @@ public final class Exchange {
       from.send(node, start(Fate.UNKNOWN).toBytes());
     }
 
+    void missing(Loop from, List<Long> groups) {
+      from.send(node, writeIds(start(Fate.MISSING), groups));
+    }
+
     private Output start(Fate fate) {
+      onAnswer.accept(id);
       return Frames.start(Frames.Kind.RESPONSE, loop, 48).varint(id).u8(fate.ordinal());
     }
   }
@@ -51,14 +62,35 @@ public final class Exchange {
 
   static byte[] requestFrame(
       ShardSpec shard, int loop, long id, List<Request> requests, int bytes) {
-    Output frame =
-        Frames.start(Frames.Kind.REQUEST, shard.id(), bytes)
-            .varint(loop)
-            .varint(id)
-            .i32(shard.end())
-            .varint(requests.size());
+    return writeRequests(shard.id(), shard.end(), loop, id, requests, bytes).toBytes();
+  }
+
+  /** It begins as a group of no requests, which a build without inquiries ignores. */
+  static byte[] inquiryFrame(int shard, int loop, long id, List<Long> groups) {
+    return writeIds(writeRequests(shard, INQUIRY, loop, id, List.of(), 32), groups);
+  }
+
+  private static Output writeRequests(
+      int shard, int end, int loop, long id, List<Request> requests, int bytes) {
+    Output frame = Frames.start(Frames.Kind.REQUEST, shard, bytes);
+    frame.varint(loop).varint(id).i32(end).varint(requests.size());
     requests.forEach(request -> request.writeTo(frame));
+    return frame;
+  }
+
+  private static byte[] writeIds(Output frame, List<Long> ids) {
+    frame.varint(ids.size());
+    ids.forEach(frame::varint);
     return frame.toBytes();
+  }
+
+  static List<Long> readInquiry(Input frame) {
+    readRequests(frame);
+    return readIds(frame);
+  }
+
+  static List<Long> readIds(Input frame) {
+    return frame.list(Input::varlong);
   }
 
   public static List<Request> readRequests(Input frame) {

@@ -35,9 +35,11 @@ public final class Gateway {
   private static final class Submission {
     final Response[] responses;
     final Consumer<List<Response>> done;
+    final long at;
     int unanswered;
 
-    Submission(int size, Consumer<List<Response>> done) {
+    Submission(int size, long at, Consumer<List<Response>> done) {
+      this.at = at;
       this.responses = new Response[size];
       this.done = done;
       unanswered = size;
@@ -83,12 +85,21 @@ public final class Gateway {
       waitMillis = Math.max(waitMillis, request.waitMillis());
       repeatable &= request.repeatable();
     }
+
+    /** Sending a request again does not lengthen its wait. */
+    List<Request> requestsAt(long now) {
+      long waited = now - submission.at;
+      return waitMillis == 0 || waited == 0
+          ? requests
+          : requests.stream().map(request -> request.afterWaiting(waited)).toList();
+    }
   }
 
   private final Loop loop;
   private final int index;
   private final Atlas atlas;
   private final Leaders leaders;
+  private final Inquiries inquiries;
 
   /** By the id of their latest attempt. An answer to an earlier attempt is ignored. */
   private final Map<Long, Group> sent = new LinkedHashMap<>();
@@ -105,6 +116,7 @@ public final class Gateway {
     this.leaders = leaders;
     // An answer meant for an earlier run of this process must match nothing.
     nextId = loop.random().nextLong() >>> 8;
+    inquiries = new Inquiries(loop, index, leaders, () -> nextId++);
   }
 
   public void submit(List<Request> requests, Consumer<List<Response>> done) {
@@ -112,7 +124,7 @@ public final class Gateway {
       done.accept(List.of());
       return;
     }
-    Submission submission = new Submission(requests.size(), done);
+    Submission submission = new Submission(requests.size(), loop.millis(), done);
     Map<Integer, Group> groups = new LinkedHashMap<>(4);
     for (int i = 0; i < requests.size(); i++) {
       Request request = requests.get(i);
@@ -126,7 +138,7 @@ public final class Gateway {
     for (Group group : groups.values()) {
       boolean full = pendingBytes > MAX_PENDING_BYTES;
       pendingBytes += group.bytes;
-      group.deadline = loop.millis() + group.waitMillis + PATIENCE_MILLIS;
+      group.deadline = submission.at + group.waitMillis + PATIENCE_MILLIS;
       if (full) {
         finish(group, Response.problem(429, "this node has too many requests under way"));
       } else {
@@ -170,14 +182,15 @@ public final class Gateway {
     group.target = leaders.of(group.shard);
     group.sentAt = loop.millis();
     sent.put(id, group);
-    loop.send(
-        group.target, Exchange.requestFrame(group.range, index, id, group.requests, group.bytes));
+    List<Request> requests = group.requestsAt(group.sentAt);
+    loop.send(group.target, Exchange.requestFrame(group.range, index, id, requests, group.bytes));
   }
 
   public void receive(Input frame) {
     long id = frame.varlong();
     Group group = sent.get(id);
     if (group == null) {
+      inquiries.receive(id, frame).forEach(this::lostIfUnanswered);
       return;
     }
     switch (Exchange.readFate(frame)) {
@@ -201,10 +214,15 @@ public final class Gateway {
           unsent.add(group);
         }
       }
-      case UNKNOWN -> {
-        sent.remove(id);
-        lost(group);
-      }
+      case UNKNOWN -> lostIfUnanswered(id);
+      case MISSING -> throw new MalformedException("that is an answer to an inquiry");
+    }
+  }
+
+  private void lostIfUnanswered(long id) {
+    Group group = sent.remove(id);
+    if (group != null) {
+      lost(group);
     }
   }
 
@@ -240,6 +258,9 @@ public final class Gateway {
 
   public void tick() {
     long now = loop.millis();
+    if (inquiries.begin(now)) {
+      inquire(now);
+    }
     takeSent(group -> overdue(group, now)).forEach(this::lost);
     for (int left = unsent.size(); left > 0; left--) {
       Group group = unsent.remove();
@@ -254,8 +275,21 @@ public final class Gateway {
     }
   }
 
+  private void inquire(long now) {
+    sent.forEach(
+        (id, group) -> {
+          if (group.waitMillis > 0
+              && group.repeatable
+              && now - group.sentAt >= Inquiries.FROM_MILLIS) {
+            inquiries.add(group.shard, group.target, id);
+          }
+        });
+    inquiries.send();
+  }
+
   private boolean overdue(Group group, long now) {
-    boolean silent = now - group.sentAt > group.waitMillis + SILENCE_MILLIS;
+    long answerDue = Math.max(group.sentAt, group.submission.at + group.waitMillis);
+    boolean silent = now - answerDue > SILENCE_MILLIS;
     if (silent) {
       leaders.guessPast(group.shard, group.target);
     }

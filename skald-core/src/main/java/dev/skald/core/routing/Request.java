@@ -138,6 +138,11 @@ public record Request(
     return op == Op.START || op == Op.SAGA ? number : 0;
   }
 
+  /** The same request, with what is left of its wait after {@code millis}. */
+  Request afterWaiting(long millis) {
+    return waitMillis() == 0 ? this : with(name, body, (int) Math.max(0, number - millis));
+  }
+
   /** Throws IllegalArgumentException if a part of it is beyond the limits. */
   void check() {
     Address.checkKey("The key", key);
