@@ -85,6 +85,18 @@ in one check from outside, one fill in eight halted a node of 1 GiB, on a machin
 Then `PoisonTest`, with its heap of 256 MiB, found its shard without a leader for a minute, probably because two nodes had lost the race in turn. Repeated side by side, a node halted in 5 runs of 66
 with a look every 10 ms, and in none of 49 with one every 2 ms. Small heaps are now looked at that often. This came after the final check.
 
+**Can it be made certain?** Either the culprit must be stopped without a race, or the next leader must learn its name from a node that dies without a word.
+These options were only reasoned about, and none was built.
+
+| Option | Verdict |
+| --- | --- |
+| Name the culprit to the peers while halting | That needs the loops, TLS and the heap, which are what has failed. |
+| After a failover, commit each stored message's name before running it | The second node still runs it, so it costs two nodes, and a commit for each message. |
+| Keep ballast behind a soft reference | It lengthens the race by some milliseconds. |
+| JVMTI's allocation samples, which run on the allocating thread, and could hold it | The only one with no race. But every loop would call through native code into Java from its allocations, at an unknown cost. The thread would be held at any allocation, even with the shard's lock, and the error would have to be thrown through that callback. |
+
+So two nodes can still halt in turn, if each loses the race.
+
 **What the real processes showed.** A handler that was always slow ran seven times where we expected two. A retry ran the code in
 the retry's own batch, the hang dropped that batch with its answer, and the gateway sent the retry again. An operator's retry of a
 spinning handler would have cost as many cores. The code now waits until the retry has committed.
