@@ -83,6 +83,10 @@ final class Market {
   private int ids;
 
   Market(int nodes, int shards, Duration deadline, int maxPerSecond, int maxInFlight) {
+    this(new Layout(nodes, 1, shards, Settings.DEFAULT), deadline, maxPerSecond, maxInFlight);
+  }
+
+  Market(Layout layout, Duration deadline, int maxPerSecond, int maxInFlight) {
     Saga<Sale, String> saga =
         Saga.of(
             "sale",
@@ -98,7 +102,7 @@ final class Market {
             .service(
                 Service.of("payments", Payments.class, Payments.at(Provider.ADDRESS))
                     .withLimits(maxPerSecond, maxInFlight));
-    cluster = new Cluster(app, new Layout(nodes, 1, shards, Settings.DEFAULT), 1, null);
+    cluster = new Cluster(app, layout, 1, null);
     time = cluster.time();
     random = cluster.newRandom();
     cluster.outside().serve(Provider.ADDRESS.getHost(), this::deliver);

@@ -2,13 +2,16 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.port.Settings;
+import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A shard whose queue of starts has begun to stand. */
 class OverloadTest {
-  /** More than its slow commits would take at a crowded batch's least share, but not all. */
+  /** Most of what its slow commits can take, so that any smaller quota would never catch up. */
   private static final int RATE = 2800;
 
   @Test
@@ -26,5 +29,22 @@ class OverloadTest {
 
     assertThat(market.p99(later, end)).as("%s", market).isLessThan(2 * market.p99(calm, burst));
     assertThat(market.flood).allMatch(visit -> visit.accepted);
+  }
+
+  @Test
+  void aShardWhoseLoopIsFullFinishesWhatItAcceptsAndRefusesTheRest() {
+    Layout slow = new Layout(3, 1, 1, Settings.DEFAULT, true);
+    Market market = new Market(slow, Duration.ofSeconds(30), 0, 0);
+    market.flood(0, 100, 0.001);
+    market.drain();
+    double capacity =
+        100 * 1000.0 / market.flood.stream().mapToLong(v -> v.wait).max().orElseThrow();
+    market.flood.clear();
+    market.flood(0, (int) (30 * capacity), 10);
+    market.drain();
+
+    List<Market.Visit> accepted = market.flood.stream().filter(visit -> visit.accepted).toList();
+    assertThat((double) accepted.size()).isBetween(9 * capacity, 20 * capacity);
+    assertThat(accepted).allMatch(visit -> visit.wait < 2000);
   }
 }

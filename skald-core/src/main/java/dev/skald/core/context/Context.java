@@ -18,12 +18,6 @@ public final class Context {
   /** A batch takes no more work beyond this size. One more turn can add some megabytes. */
   private static final int BATCH_BYTES = 512 << 10;
 
-  /** How long one kind of work may keep the loop. */
-  private static final long SLICE_NANOS = 2_000_000;
-
-  private static final long SHORT_SLICE_NANOS = 500_000;
-  private static final long BRIEF_SLICE_NANOS = 250_000;
-
   private static final long MAX_CLOCK_LEAD_MILLIS = 1000;
 
   public final Environment env;
@@ -34,6 +28,7 @@ public final class Context {
   public final Counters counters;
   public final Troubles troubles;
   public final UserCode user;
+  public final Slices slices;
 
   private final ShardClock clock;
   private List<Runnable> gated = new ArrayList<>();
@@ -42,8 +37,6 @@ public final class Context {
   private long now;
   private long passed;
   private long batchOpenedAt;
-  private long sliceEnd;
-  private boolean sliceRanOut;
 
   public Context(
       Environment env,
@@ -65,13 +58,13 @@ public final class Context {
     batchOpenedAt = loop.nanos();
     troubles = new Troubles(rows, () -> now);
     user = new UserCode(loop, rows, troubles, counters);
+    slices = new Slices(env, loop, user);
   }
 
   /** Called at the start of each round of work. */
   public void readClocks() {
     passed = Math.max(passed, clock.passed());
     now = Math.max(passed, clock.now());
-    sliceRanOut = false;
   }
 
   /** A time that is not behind the true one, from which deadlines and lifetimes are counted. */
@@ -184,46 +177,8 @@ public final class Context {
     return loop.nanos() - batchOpenedAt;
   }
 
-  /** Gives the next kind of work its own share of the loop's time. */
-  public void startSlice() {
-    sliceEnd = loop.nanos() + SLICE_NANOS;
-  }
-
-  /**
-   * As {@link #startSlice}, for work that floods in a burst. Every commit on the loop takes several
-   * rounds, and undos wait for commits.
-   */
-  public void startShortSlice() {
-    sliceEnd = loop.nanos() + (amongFewNodes() ? SHORT_SLICE_NANOS : SLICE_NANOS);
-  }
-
-  /**
-   * Whether holding back new work will shorten the loop's rounds. Among many nodes its work comes
-   * from the others' sagas, and the slowest would only refuse what it could have done.
-   */
-  public boolean amongFewNodes() {
-    return env.atlas().activeNodes() <= env.settings().directNodes();
-  }
-
-  /**
-   * As {@link #startSlice}, for work that nobody waits for: every hop of other work waits this
-   * long.
-   */
-  public void startBriefSlice() {
-    sliceEnd = loop.nanos() + BRIEF_SLICE_NANOS;
-  }
-
   /** Whether the batch has room, and the slice has time, for another turn. */
   public boolean hasRoom() {
-    if (user.lastReturn() - sliceEnd > 0) {
-      sliceRanOut = true;
-      return false;
-    }
-    return !batchIsFull();
-  }
-
-  /** Whether any work in this round stopped for want of time. */
-  public boolean sliceRanOut() {
-    return sliceRanOut;
+    return slices.hasTime() && !batchIsFull();
   }
 }

@@ -98,6 +98,9 @@ final class Tenure {
     if (proposing || store.damaged()) {
       return more;
     }
+    if (more && leader.wantsMoreTurns()) {
+      return true;
+    }
     if (leader.wantsCommit()) {
       byte[] batch = leader.seal();
       propose(current.mover().closing() ? Succession.mark(batch) : batch);

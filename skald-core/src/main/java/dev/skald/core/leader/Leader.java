@@ -6,6 +6,8 @@ import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.Receipt;
 import dev.skald.core.context.Context;
+import dev.skald.core.context.Slices;
+import dev.skald.core.context.Slices.Length;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.object.ObjectEngine;
@@ -32,6 +34,12 @@ public final class Leader {
 
   private static final int CALLS_PER_BATCH = 2048;
 
+  /** What new work may still take of those, while a crowded shard is behind with accepted work. */
+  private static final double LEAST_SHARE = 0.2;
+
+  /** How long a crowded shard keeps a batch open, at most. */
+  private static final long FILLING_NANOS = 14_000_000;
+
   /** The most rows that are looked at in a tick, to remove those that a split has taken away. */
   private static final int SWEPT_PER_TICK = 512;
 
@@ -49,6 +57,7 @@ public final class Leader {
 
   private List<Runnable> awaitingCommit = List.of();
   private List<Runnable> released = List.of();
+  private boolean filling;
   private boolean ticked;
   private boolean maySweep = true;
 
@@ -116,35 +125,74 @@ public final class Leader {
    * loop.
    */
   public boolean runTurns() {
+    Slices slices = context.slices;
     context.readClocks();
-    context.startSlice();
+    slices.beginRound(starts.stands() || others.stands());
+    boolean behind = runUrgent();
+    boolean moreDue = runDue();
+    slices.start(Length.SHORT);
+    inbox.drain(Lane.ORDINARY, dispatcher::handle);
+    behind |= slices.takeRanOut();
+    runRequests(behind && slices.crowded() ? LEAST_SHARE : 1);
+    runOwnMessages();
+    slices.start(Length.FULL);
+    stalls.look(outbox.silenceMillis());
+    calls.dispatch(dispatcher);
+    sweep();
+    slices.endRound();
+    boolean moreAwaited = slices.takeRanOut() || behind;
+    filling = moreAwaited && slices.crowded();
+    return moreAwaited || moreDue;
+  }
+
+  /** Returns whether time ran out. */
+  private boolean runUrgent() {
+    context.slices.start(Length.FULL);
     outbox.handOwnTo(inbox);
     inbox.drain(Lane.URGENT, dispatcher::handle);
+    context.slices.start(Length.FULL);
     calls.settle(dispatcher);
-    context.startSlice();
+    return context.slices.takeRanOut();
+  }
+
+  /** Returns whether time ran out. */
+  private boolean runDue() {
+    context.slices.start(Length.FULL);
     sagas.runDue();
     objects.runDue();
-    context.startShortSlice();
-    inbox.drain(Lane.ORDINARY, dispatcher::handle);
-    context.startShortSlice();
-    others.drain();
-    context.startShortSlice();
-    starts.drain();
-    context.startSlice();
+    return context.slices.takeRanOut();
+  }
+
+  private void runRequests(double share) {
+    context.slices.start(Length.SHORT);
+    others.drain(share);
+    context.slices.start(Length.SHORT);
+    starts.drain(share);
+  }
+
+  private void runOwnMessages() {
+    context.slices.start(Length.FULL);
     while (outbox.handOwnTo(inbox)) {
       inbox.drain(Lane.URGENT, dispatcher::handle);
       inbox.drain(Lane.ORDINARY, dispatcher::handle);
     }
-    context.startSlice();
-    stalls.look(outbox.silenceMillis());
-    calls.dispatch(dispatcher);
+  }
+
+  private void sweep() {
     if (maySweep && context.sweep.underWay() && context.hasRoom()) {
       maySweep = false;
       context.sweep.advance(Math.min(SWEPT_PER_TICK, 4 * context.env.settings().queueWindow()));
       // The first such commit also tells the followers that the split has committed.
       context.hurry();
     }
-    return context.sliceRanOut();
+  }
+
+  /**
+   * Whether the open batch should wait for the turns that the last round left. A crowded shard's
+   * short rounds would otherwise make many small commits, just when it can least afford them.
+   */
+  public boolean wantsMoreTurns() {
+    return filling && context.batchAgeNanos() < FILLING_NANOS;
   }
 
   /**

@@ -37,19 +37,8 @@ final class RequestQueue {
   /** How long a request may wait, however long the queue has stood. */
   private static final long STANDING_MILLIS = 40;
 
-  /**
-   * Once the queue has not been empty for this long, a batch takes only a share of its quota, which
-   * keeps commits short for accepted work.
-   */
-  private static final long CROWDED_MILLIS = 60;
-
-  private static final double CROWDED_SHARE = 0.4;
-
-  /**
-   * The share grows with the batch's age, and is whole by this time. Where commits are slow anyway,
-   * small batches would serve less than the usual load, and the queue would stand for good.
-   */
-  private static final double WHOLE_QUOTA_NANOS = 32e6;
+  /** A queue stands once it has not been empty for this long. */
+  private static final long STANDS_AFTER_MILLIS = 60;
 
   private static final long MAX_BYTES = 32 << 20;
   private static final int MAX_ANSWER_BYTES = 16 << 20;
@@ -104,7 +93,6 @@ final class RequestQueue {
   private final Set<Group> begun = new LinkedHashSet<>();
   private long waitingBytes;
   private long lastEmpty;
-  private boolean crowded;
 
   RequestQueue(Context context, int perBatch, Dispatcher dispatcher) {
     this.context = context;
@@ -130,7 +118,6 @@ final class RequestQueue {
   void shed() {
     long now = waiting.isEmpty() ? 0 : context.loop.millis();
     long stood = waiting.isEmpty() ? 0 : now - lastEmpty;
-    crowded = stands() && context.amongFewNodes();
     if (stood <= BURST_MILLIS) {
       return;
     }
@@ -153,9 +140,8 @@ final class RequestQueue {
     group.caller.answer(context.loop, Collections.nCopies(group.requests.size(), BUSY));
   }
 
-  void drain() {
-    double share =
-        crowded ? Math.clamp(context.batchAgeNanos() / WHOLE_QUOTA_NANOS, CROWDED_SHARE, 1) : 1;
+  /** Runs requests until the open batch has taken that share of its quota. */
+  void drain(double share) {
     while (!waiting.isEmpty()) {
       Group group = waiting.element();
       if (!answers.take(0) || !quota.take(cost(group.requests.get(group.next)), share)) {
@@ -206,7 +192,7 @@ final class RequestQueue {
 
   /** Whether it has not been empty for a while. */
   boolean stands() {
-    return !waiting.isEmpty() && context.loop.millis() - lastEmpty > CROWDED_MILLIS;
+    return !waiting.isEmpty() && context.loop.millis() - lastEmpty > STANDS_AFTER_MILLIS;
   }
 
   int size() {

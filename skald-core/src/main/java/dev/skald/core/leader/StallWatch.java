@@ -28,7 +28,6 @@ final class StallWatch {
   private long leaderChangedAt;
   private long lookedAt;
   private boolean committing;
-  private long sealedAt;
   private double usualMillis;
 
   StallWatch(Context context, Calls calls) {
@@ -42,7 +41,6 @@ final class StallWatch {
 
   void sealed() {
     committing = true;
-    sealedAt = context.loop.millis();
   }
 
   void committed() {
@@ -60,7 +58,8 @@ final class StallWatch {
       leaderChangedAt = now;
     }
     long pause = now - lookedAt;
-    long wait = Math.max(silenceMillis, Math.max(pause, committing ? now - sealedAt : 0));
+    long commit = committing ? context.batchAgeNanos() / 1_000_000 : 0;
+    long wait = Math.max(silenceMillis, Math.max(pause, commit));
     judgeWait(wait);
     if (now - leaderChangedAt < RECENT_MILLIS) {
       judgeOutage(silenceMillis);

@@ -8,6 +8,7 @@ import dev.skald.core.context.BatchQuota;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.Slices;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.routing.Address;
@@ -18,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Fires schedules. A firing consumes its occurrence in the same batch as its effects. */
 final class Alarms {
-  /** Paces a burst: it takes only this much of each commit, and leaves the rest to other work. */
-  private static final int FIRINGS_PER_BATCH = 96;
+  private static final int FIRINGS_PER_BATCH = 384;
+
+  /** Paces a burst: it takes only this share of them, and leaves the rest to other work. */
+  private static final double USUAL_SHARE = 0.25;
 
   /** What fell due this long before the leader took over has waited enough, and goes faster. */
   private static final long OVERDUE_MILLIS = 3000;
-
-  private static final int CATCH_UP_FACTOR = 4;
 
   private final Context context;
   private final Turns turns;
@@ -39,18 +40,14 @@ final class Alarms {
     this.context = context;
     this.turns = turns;
     this.schedules = schedules;
-    quota = new BatchQuota(context, FIRINGS_PER_BATCH * CATCH_UP_FACTOR);
+    quota = new BatchQuota(context, FIRINGS_PER_BATCH);
     overdueBefore = context.now() - OVERDUE_MILLIS;
   }
 
   void run() {
     boolean catchingUp = schedules.nextDue() < overdueBefore;
-    if (catchingUp) {
-      context.startSlice();
-    } else {
-      context.startBriefSlice();
-    }
-    while (schedules.anyDue() && quota.take(catchingUp ? 1 : CATCH_UP_FACTOR)) {
+    context.slices.start(catchingUp ? Slices.Length.FULL : Slices.Length.BRIEF);
+    while (schedules.anyDue() && quota.take(1, catchingUp ? 1 : USUAL_SHARE)) {
       context.hurry();
       if (readAhead-- <= 0) {
         List<Address> next = schedules.nextObjects(Rows.READ_AHEAD);

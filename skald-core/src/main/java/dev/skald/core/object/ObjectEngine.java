@@ -5,6 +5,7 @@ import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.Slices;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.model.ObjectModel;
@@ -79,7 +80,7 @@ public final class ObjectEngine {
   /** Does a batch's share of the work that has fallen due. */
   public void runDue() {
     alarms.run();
-    context.startBriefSlice();
+    context.slices.start(Slices.Length.BRIEF);
     events.run();
     purger.run();
   }

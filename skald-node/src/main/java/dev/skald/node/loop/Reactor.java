@@ -51,6 +51,12 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   /** Tasks that keep adding tasks give way to sockets after this many. */
   private static final int TASKS_A_ROUND = 4096;
 
+  /** A commit lets out many writes to clients and services, and the next must not wait for all. */
+  private static final int CLOSING_TASKS_A_ROUND = 12;
+
+  /** A longer queue of them shrinks by one part in this many each round. */
+  private static final int CLOSING_ROUNDS = 8;
+
   private final int index;
   private final Consumer<Throwable> fatal;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -95,7 +101,10 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     launch(job, io::initialize);
   }
 
-  /** Runs a task after this round's work and flush. Call it on this loop. */
+  /**
+   * Runs a task after the work and flush of this round or, if many wait, of one soon after. Call it
+   * on this loop.
+   */
   public void atEndOfRound(Runnable task) {
     closingTasks.add(task);
   }
@@ -181,9 +190,16 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     moreWork |= runTasks();
     job.flush();
     wakeOthers();
-    for (Runnable task; (task = closingTasks.poll()) != null; ) {
+    moreWork |= runClosingTasks();
+  }
+
+  /** Returns whether any are left. */
+  private boolean runClosingTasks() {
+    int count = Math.max(CLOSING_TASKS_A_ROUND, closingTasks.size() / CLOSING_ROUNDS);
+    for (Runnable task; count > 0 && (task = closingTasks.poll()) != null; count--) {
       task.run();
     }
+    return !closingTasks.isEmpty();
   }
 
   private boolean runTasks() {

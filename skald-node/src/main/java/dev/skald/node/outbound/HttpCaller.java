@@ -82,7 +82,7 @@ public final class HttpCaller {
                   new TimeoutException(
                       call.origin + " did not answer in " + timeoutMillis + " ms"));
             });
-    serveSoon();
+    loop.atEndOfRound(pool::serveOne);
   }
 
   private void serveSoon() {
@@ -132,22 +132,28 @@ public final class HttpCaller {
     }
 
     void serve() {
-      while (!waiting.isEmpty()) {
-        ServiceConnection ready = idle.pollLast();
-        if (ready != null) {
-          if (ready.isOpen()) {
-            ready.send(takeWaiting());
-          }
-          continue;
-        }
-        if (route == null || seconds - lookedUpAt > LOOK_UP_SECONDS) {
-          lookUp();
-        }
-        if (route == null || !mayConnect(this)) {
-          return;
-        }
-        connect(takeWaiting(), route, preferred, route.addresses.size());
+      while (serveOne()) {}
+    }
+
+    /** Sends the first waiting call, or opens a connection for it, and says whether it could. */
+    boolean serveOne() {
+      if (waiting.isEmpty()) {
+        return false;
       }
+      for (ServiceConnection ready; (ready = idle.pollLast()) != null; ) {
+        if (ready.isOpen()) {
+          ready.send(takeWaiting());
+          return true;
+        }
+      }
+      if (route == null || seconds - lookedUpAt > LOOK_UP_SECONDS) {
+        lookUp();
+      }
+      if (route == null || !mayConnect(this)) {
+        return false;
+      }
+      connect(takeWaiting(), route, preferred, route.addresses.size());
+      return true;
     }
 
     private Call takeWaiting() {
@@ -231,7 +237,7 @@ public final class HttpCaller {
       connection.idleSince = seconds;
       idle.addLast(connection);
       if (!waiting.isEmpty()) {
-        serveSoon();
+        loop.atEndOfRound(this::serveOne);
       }
     }
   }

@@ -18,7 +18,9 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
@@ -76,6 +78,25 @@ class ReactorTest {
   void stop() {
     loops.close();
     watchdog.close();
+  }
+
+  @Test
+  void manyClosingTasksAreSpreadOverRoundsInOrderWithNothingElseToWakeTheLoop() {
+    List<Integer> order = new CopyOnWriteArrayList<>();
+    Map<Long, Integer> byRound = new ConcurrentHashMap<>();
+    List<Integer> tasks = IntStream.range(0, 400).boxed().toList();
+    loop.execute(
+        () ->
+            tasks.forEach(
+                task ->
+                    loop.atEndOfRound(
+                        () -> {
+                          byRound.merge(loop.rounds(), 1, Integer::sum);
+                          order.add(task);
+                        })));
+
+    eventually(() -> assertThat(order).isEqualTo(tasks));
+    assertThat(byRound.values()).allMatch(count -> count <= 50);
   }
 
   @Test
