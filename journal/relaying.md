@@ -68,6 +68,9 @@ second on each connection, are not in those counts.
   the other way if none comes, all but requests, which may not repeat.
 - **Pinging idle links** would also have cured that, but an idle node's cost would grow with the cluster.
 - **A node that is stopping** tells its neighbours first, so a rolling restart loses no call.
+- **A detour reorders parcels,** and the receiver drops those that come early. It used to forget the gap once the overtaken parcel
+  came, and the sender ignored requests for 50 ms after sending again. In the simulation, a channel then gained one parcel
+  in 400 ms. The receiver now remembers the highest that it dropped, and the sender heeds any request that shows progress.
 - **Silence is counted in ticks**, or a node that had been paused would blame all its neighbours.
 
 What a relay holds when it dies is lost, and is sent again from its source: a parcel after 400 ms. A node that is not a dead

@@ -6,6 +6,8 @@ import dev.skald.core.channel.Lane;
 import dev.skald.core.routing.Request;
 import dev.skald.core.state.Table;
 import dev.skald.simulation.check.FinalState;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Relay;
 import dev.skald.simulation.lab.Trip;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.tidewell.Checkout;
@@ -13,11 +15,37 @@ import dev.skald.tidewell.Stock;
 import dev.skald.tidewell.Wallet;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Steps, replies and undos that pass each other. The saga is on shard 0, and its object on shard 1.
  */
 class LateMessagesTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aParcelThatOvertakesAnotherIsAskedForAgainAtOnce(int attempt) {
+    Stage.play(
+        2,
+        stage -> {
+          String sender = stage.keyOn(0, "relay");
+          String hearer = stage.keyOn(1, "relay");
+          Network.Trap held = stage.trap(0, 1, Lane.ORDINARY);
+          stage.call("relay", sender, new Relay.Emit(hearer, 1, Flaw.NONE, 0));
+          stage.call("relay", sender, new Relay.Emit(hearer, 1, Flaw.NONE, 0));
+          assertThat(stage.time.runUntil(() -> held.caught().size() == 2 * attempt, 1000)).isTrue();
+          held.open();
+
+          stage.network.deliver(held.caught().get(1));
+          stage.network.deliver(held.caught().get(0));
+          // The sender's own patience is 400 ms.
+          stage.time.runFor(150);
+
+          assertThat(stage.client.state("relay", hearer, Relay.class).heard())
+              .containsEntry(sender, 2);
+        });
+  }
+
   @Test
   void aStepDelayedPastCompensationRestartsAndRetentionHasNoEffect() {
     Stage.play(

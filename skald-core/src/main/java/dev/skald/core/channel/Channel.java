@@ -66,6 +66,7 @@ final class Channel implements Row {
   private long heardAt;
   private long patience = FIRST_PATIENCE_MILLIS;
   private long rewoundAt;
+  private long rewoundTo;
 
   /** A channel with nothing on it, for the hashes from {@code destination} up to {@code end}. */
   Channel(Context context, int destination, int end, Lane lane) {
@@ -263,7 +264,9 @@ final class Channel implements Row {
       patience = FIRST_PATIENCE_MILLIS;
       waitingSince = heardAt = now;
     }
-    if (receipt.resendFrom() >= 0 && now - rewoundAt >= REWIND_GAP_MILLIS) {
+    // A request for what it has just sent again may have crossed that on the way.
+    if (receipt.resendFrom() > rewoundTo
+        || (receipt.resendFrom() >= 0 && now - rewoundAt >= REWIND_GAP_MILLIS)) {
       rewind(receipt.resendFrom(), now);
     }
     sendWhatFits();
@@ -311,6 +314,7 @@ final class Channel implements Row {
       sentBytes -= sent.removeLast();
     }
     rewoundAt = now;
+    rewoundTo = number;
   }
 
   private void sendWhatFits() {

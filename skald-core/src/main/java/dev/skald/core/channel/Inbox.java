@@ -51,7 +51,10 @@ public final class Inbox {
     long committed;
     long expected;
     int node;
-    boolean gap;
+
+    /** The highest parcel that has come too early since the last receipt, or -1. */
+    long tooEarly = -1;
+
     int unconfirmedBytes;
     long owedSinceTick;
 
@@ -125,9 +128,10 @@ public final class Inbox {
       queue.arrivals.add(arrival);
       queue.bytes += arrival.size();
       source.expected++;
-      source.gap = false;
     } else {
-      source.gap |= early || number > source.expected;
+      if (early || number > source.expected) {
+        source.tooEarly = Math.max(source.tooEarly, number);
+      }
       owe(source);
     }
   }
@@ -223,14 +227,14 @@ public final class Inbox {
             context.shard.end(),
             source.lane,
             source.committed,
-            source.gap ? source.expected : -1,
+            source.tooEarly >= source.expected ? source.expected : -1,
             window);
     if (source.isOwn()) {
       ownReceipts.accept(receipt);
     } else {
       context.loop.send(source.node, receipt.toFrame(source.shard));
     }
-    source.gap = false;
+    source.tooEarly = -1;
     source.unconfirmedBytes = 0;
   }
 
