@@ -85,7 +85,7 @@ direct, and an idle small cluster sends no bundles or pings.
 Marking both kinds as relayed was not enough: the agent sent on the bare loop, past its courier, so only the answers were relayed.
 `RelayTest` showed that by counting the leader's links.
 
-## What is left
+## Small parcels
 
 Commits stay as frequent as the cluster grows, but parcels shrink to one message, each with its own rows and receipt. In
 the simulation, at 2,000 checkouts a second for each node, a checkout cost 3.7 parcels and 1.7 receipts on 6 nodes, and 5.2
@@ -93,5 +93,44 @@ and 4.0 on 25. From 25 real hosts to 100, the profile grew most in folding those
 each busy channel at every tick.
 
 Beyond 24 receipts a tick, a shard now lets them wait up to 100 ms. On 100 hosts that saved about 3% of the bytes for a checkout, and no
-gain in rate could be told from the noise. A parcel still makes five changes to rows: itself twice, its channel twice, and the
-receiver's mark. Fewer of those is the next thing to try.
+gain in rate could be told from the noise.
+
+A parcel then made up to five changes to rows: itself twice, its channel twice, and the receiver's mark. Among 100 simulated nodes
+those were 22 of a checkout's 36 changes.
+
+| option | verdict |
+| --- | --- |
+| Keep the parcel in its channel's row | Among 100 nodes a channel has several parcels unconfirmed, and each would be written again with the next. Not built. |
+| Don't write the channel's row for a new parcel, and find the later parcels when loading | In a trial, 30.6 changes and 8% fewer bytes in the log. Part of the next. |
+| That, and one row for all of a batch's small parcels: a **sheet** | Chosen. |
+| Every parcel on a sheet | One silent receiver would keep all that its sender had sent to anyone. |
+| Sheets for marks too | Five changes a checkout remain there, but of 12 bytes each, and they have no end at which to be deleted. Not built. |
+
+A sheet is deleted with the last of its parcels. A parcel gets a row of its own, as before, once it passes 512 bytes or its channel
+has 64 on sheets, so nothing is ever copied, and older data needs no conversion. A channel's row is still written at each receipt, so
+a new leader knows which of a sheet's parcels are done with.
+
+- **The receiver splits:** both channels hold the same places on the sheets.
+- **The sender splits:** the upper half needs each channel's count, and the sheets are not its own. So the last batch before a split
+  brings every busy channel's row up to date.
+
+These figures are **simulated**, for each checkout, before → after. Nodes had one loop and one shard, and took 1,000 one-line checkouts
+a second with no card; the three had 12 shards and took 10,000 each. Frames took 3 ms, and checkpoints came every 4 MB. The changes were
+counted by a temporary edit to `Rows.seal`. CPU is the whole simulation's, less its store's sorted map, in two runs side by side.
+
+| nodes | changes to rows | of them, for channels | bytes of log | rows checkpointed, on three replicas | CPU, µs |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 17.9 → 14.7 | 5.3 → 2.0 | 620 → 592 | 8.0 → 7.6 | 72, 78 → 76, 77 |
+| 25 | 29.1 → 19.2 | 15.3 → 5.4 | 841 → 748 | 9.3 → 7.6 | 147, 149 → 146, 152 |
+| 100 | 35.8 → 21.1 | 21.9 → 7.2 | 933 → 798 | 9.4 → 5.7 | 197, 200 → 188, 194 |
+
+From 25 nodes to 100, a checkout now gains 1.9 changes and 50 bytes, where it gained 6.7 and 92. **The CPU saved is about 4% at 100
+nodes, and within the noise below that.** Whether it lifts 79% to 80% is not known: it has not run on real hosts.
+
+A first measurement said 10%. The simulation's log is so small that it forced a checkpoint at nearly every batch, which made each
+change far dearer than it is.
+
+## What is left
+
+Each busy channel is still visited at every tick, for 2.3% of the simulation's CPU at 100 nodes. Visiting a fifth of them each time
+would save most of that, but a sender would follow a new leader up to 80 ms later. Finding a parcel's mark took 4%.

@@ -169,7 +169,8 @@ The first row follows the last, so it began with no pile of refused clients, whi
 runs beyond six nodes. It cut the p99 at 100 hosts from about 2.8 s to 0.6 s. Its cost to undos in a large cluster's overload was not measured.
 
 **The ratio did not move, because 25 hosts gained as much.** What remains is cost: a checkout takes 26% more of a machine at 100,
-two fifths of that in the node and the rest in the tunnel. In the profile, the node's part is [each parcel's rows](relaying.md#what-is-left).
+two fifths of that in the node and the rest in the tunnel. In the profile, the node's part was each parcel's rows, of which there are
+[fewer now](relaying.md#small-parcels).
 
 ## Six hundred nodes
 

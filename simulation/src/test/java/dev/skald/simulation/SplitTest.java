@@ -159,6 +159,30 @@ class SplitTest {
   }
 
   @Test
+  void aSheetOutlastsItsLeaderUntilBothHalvesOfItsReceiverHaveConfirmed() {
+    Stage.play(
+        2,
+        stage -> {
+          List<String> senders = keysIn(stage, 0, 1, "relay");
+          List<String> hearers = keysIn(stage, 4, 8, "relay");
+          Network.Trap toWhole = stage.trap(0, 1, Lane.ORDINARY);
+          emit(stage, senders, hearers);
+          split(stage, 1, 7);
+          Network.Trap toUpper = stage.trap(0, 2, Lane.ORDINARY);
+          toWhole.open();
+          stage.await(() -> !toUpper.caught().isEmpty());
+          emit(stage, senders, hearers);
+          stage.time.runFor(1000);
+          assertHeard(stage, senders, hearers.subList(0, 2), 2);
+
+          stage.blackout();
+          toUpper.open();
+          stage.finish();
+          assertHeard(stage, senders, hearers, 2);
+        });
+  }
+
+  @Test
   void aNewShardsMessagesToItselfWaitForThoseThatItsParentStillHolds() {
     int hops = 5000;
     Stage.play(

@@ -3,37 +3,22 @@ package dev.skald.core.channel;
 import dev.skald.core.context.Context;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
-import dev.skald.core.state.Key;
-import dev.skald.core.state.Row;
-import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The sending end of one channel. Its row holds the numbers; the rest starts afresh with each
- * leader.
- */
-final class Channel implements Row {
+/** The sending end of one channel. All but its {@link Backlog} starts afresh with each leader. */
+final class Channel {
   private static final int PARCEL_BYTES = 32 << 10;
   private static final int FIRST_WINDOW = 64 << 10;
   private static final long FIRST_PATIENCE_MILLIS = 400;
   private static final long LONGEST_PATIENCE_MILLIS = 1000;
   private static final long REWIND_GAP_MILLIS = 50;
 
-  /** Messages, back to back. */
-  private record Parcel(Output bytes) implements Row.Growing {
-    static Parcel read(Input in) {
-      return new Parcel(in.copyRest());
-    }
-  }
-
+  final Backlog backlog;
   private final Context context;
-  private final int destination;
-  private final Lane lane;
-  private final Key key;
 
   /**
    * Whether it leads back to its own shard. Its parcels then need not wait for a commit, since
@@ -41,22 +26,13 @@ final class Channel implements Row {
    */
   private final boolean circular;
 
-  private int end;
-  private Predecessor predecessor = Predecessor.NONE;
-  private Loans loans = Loans.NONE;
-
-  // Parcels before `confirmed` are gone, those before `committed` may be sent, and `next` is
-  // unused.
-  private long confirmed;
+  /** The parcels before this one may be sent. */
   private long committed;
-  private long next;
-  private long backlogBytes;
 
   private @Nullable Parcel filling;
-  private Key fillingKey;
   private long fillingBatch;
 
-  /** The sizes of the parcels from {@code confirmed} on that are on their way. */
+  /** The sizes of the parcels that are on their way, from the first unconfirmed on. */
   private final ArrayDeque<Integer> sent = new ArrayDeque<>();
 
   private int sentBytes;
@@ -68,50 +44,18 @@ final class Channel implements Row {
   private long rewoundAt;
   private long rewoundTo;
 
-  /** A channel with nothing on it, for the hashes from {@code destination} up to {@code end}. */
-  Channel(Context context, int destination, int end, Lane lane) {
+  /** All of {@code backlog} must be committed. */
+  Channel(Context context, Backlog backlog) {
+    this(context, backlog, backlog.next());
+  }
+
+  private Channel(Context context, Backlog backlog, long committed) {
     this.context = context;
-    this.destination = destination;
-    this.end = end;
-    this.lane = lane;
-    circular = destination == context.shard.id();
-    key = fillingKey = Key.of(Table.CHANNEL.key().i32(destination).u8(lane.ordinal()));
+    this.backlog = backlog;
+    this.committed = committed;
+    circular = backlog.destination == context.shard.id();
     heardAt = context.loop.millis();
     rewoundAt = heardAt - REWIND_GAP_MILLIS;
-  }
-
-  static Channel load(Context context, Key key) {
-    Input name = key.from(1);
-    int destination = name.i32();
-    Lane lane = Lane.read(name);
-    return context.rows.require(
-        key, in -> new Channel(context, destination, in.i32(), lane).restore(in));
-  }
-
-  private Channel restore(Input in) {
-    int source = in.i32();
-    long first = in.varlong();
-    long unused = in.varlong();
-    predecessor = first == 0 ? Predecessor.read(in) : Predecessor.NONE;
-    if (source == context.shard.id()) {
-      confirmed = first;
-      committed = next = unused;
-      backlogBytes = in.varlong();
-      loans = Loans.read(in);
-    } else if (first < unused) {
-      // This shard was split off from the one that wrote the row, which still sends those parcels.
-      predecessor = new Predecessor(source, unused);
-    }
-    return this;
-  }
-
-  @Override
-  public void writeTo(Output out) {
-    out.i32(end).i32(context.shard.id()).varint(confirmed).varint(next);
-    if (confirmed == 0) {
-      predecessor.writeTo(out);
-    }
-    loans.writeTo(out.varint(backlogBytes), confirmed);
   }
 
   /**
@@ -119,18 +63,9 @@ final class Channel implements Row {
    * inherited the mark, and so is sent the same parcels under the same numbers.
    */
   Channel divide(int middle) {
-    Channel upper = new Channel(context, middle, end, lane);
-    upper.confirmed = confirmed;
-    upper.committed = committed;
-    upper.next = next;
-    upper.backlogBytes = backlogBytes;
-    upper.predecessor = predecessor;
-    upper.loans = loans = loans.and(destination, next);
-    end = middle;
+    Channel upper = new Channel(context, backlog.divide(middle), committed);
     filling = null;
-    context.rows.put(key, this);
-    context.rows.put(upper.key, upper);
-    long shared = next;
+    long shared = backlog.next();
     context.afterCommit(
         () -> {
           upper.committed = shared;
@@ -140,20 +75,11 @@ final class Channel implements Row {
   }
 
   int destination() {
-    return destination;
+    return backlog.destination;
   }
 
   int end() {
-    return end;
-  }
-
-  /** Whether it has yet to have this shared parcel confirmed. */
-  private boolean needs(long number, int owner) {
-    return number >= confirmed && loans.shared(number) && loans.owner(number, destination) == owner;
-  }
-
-  long backlogBytes() {
-    return backlogBytes;
+    return backlog.end();
   }
 
   void post(Envelope envelope) {
@@ -161,22 +87,17 @@ final class Channel implements Row {
     if (parcel == null || fillingBatch != context.rows.batch() || parcel.weight() >= PARCEL_BYTES) {
       parcel = startParcel();
     }
-    int before = parcel.weight();
-    envelope.writeTo(parcel.bytes());
-    backlogBytes += parcel.weight() - before;
-    context.rows.insert(fillingKey, parcel);
+    backlog.append(parcel, envelope);
   }
 
   private Parcel startParcel() {
-    if (backlogBytes == 0) {
+    if (backlog.bytes() == 0) {
       heardAt = context.loop.millis();
     }
-    long number = next++;
-    Parcel parcel = new Parcel(new Output(256));
+    long number = backlog.next();
+    Parcel parcel = backlog.start();
     filling = parcel;
-    fillingKey = parcelKey(number);
     fillingBatch = context.rows.batch();
-    context.rows.put(key, this);
     if (circular) {
       context.hurry();
       return parcel;
@@ -184,63 +105,53 @@ final class Channel implements Row {
     context.afterCommit(
         () -> {
           committed = number + 1;
-          if (confirmed + sent.size() == number && canSend()) {
+          if (firstUnsent() == number && canSend()) {
             transmit(parcel);
           }
-          if (committed == next) {
+          if (committed == backlog.next()) {
             filling = null;
           }
         });
     return parcel;
   }
 
-  private Key parcelKey(long number) {
-    return Key.of(
-        Table.OUTBOX
-            .key()
-            .i32(context.shard.id())
-            .i32(loans.owner(number, destination))
-            .u8(lane.ordinal())
-            .i64(number));
-  }
-
-  private Parcel load(long number) {
-    return context.rows.require(parcelKey(number), Parcel::read);
+  private long firstUnsent() {
+    return backlog.confirmed() + sent.size();
   }
 
   private long sendable() {
-    return circular ? next : committed;
+    return circular ? backlog.next() : committed;
   }
 
   boolean canSend() {
-    return confirmed + sent.size() < sendable() && sentBytes < window;
+    return firstUnsent() < sendable() && sentBytes < window;
   }
 
   /** Gives a circular channel's next parcel to the shard's own inbox. */
   void handTo(Inbox inbox) {
-    long number = confirmed + sent.size();
-    Output bytes = load(number).bytes();
+    long number = firstUnsent();
+    Output bytes = backlog.parcel(number).bytes();
     filling = null;
     noteSent(bytes.size());
     inbox.receiveOwn(
-        lane,
+        backlog.lane,
         number,
-        number == 0 ? predecessor : Predecessor.NONE,
+        number == 0 ? backlog.predecessor() : Predecessor.NONE,
         new Input(bytes.array(), 0, bytes.size()));
   }
 
   private void transmit(Parcel parcel) {
-    Output frame = Frames.start(Frames.Kind.PARCEL, destination, parcel.weight() + 16);
-    long number = confirmed + sent.size();
-    frame.i32(context.shard.id()).u8(lane.ordinal()).varint(number);
-    parcel.writeTo(number == 0 ? predecessor.writeTo(frame) : frame);
+    Output frame = Frames.start(Frames.Kind.PARCEL, destination(), parcel.weight() + 16);
+    long number = firstUnsent();
+    frame.i32(context.shard.id()).u8(backlog.lane.ordinal()).varint(number);
+    parcel.writeTo(number == 0 ? backlog.predecessor().writeTo(frame) : frame);
     noteSent(parcel.weight());
     context.loop.send(target, frame.toBytes());
   }
 
   private void noteSent(int bytes) {
     if (sent.isEmpty()) {
-      target = context.env.leaders().of(destination);
+      target = context.env.leaders().of(destination());
       waitingSince = context.loop.millis();
     }
     sent.add(bytes);
@@ -250,16 +161,15 @@ final class Channel implements Row {
   /** {@code siblings} are all the channels of its lane. */
   void receive(Receipt receipt, List<Channel> siblings) {
     long now = context.loop.millis();
-    if (receipt.handled() > confirmed && receipt.handled() <= sendable()) {
-      for (; confirmed < receipt.handled(); confirmed++) {
+    if (receipt.handled() > backlog.confirmed() && receipt.handled() <= sendable()) {
+      while (backlog.confirmed() < receipt.handled()) {
         Integer size = sent.poll();
         sentBytes -= size == null ? 0 : size;
-        backlogBytes -= size == null ? load(confirmed).weight() : size;
-        if (!loans.shared(confirmed) || !neededElsewhere(confirmed, siblings)) {
-          context.rows.delete(parcelKey(confirmed));
-        }
+        backlog.confirm(
+            size == null ? backlog.parcel(backlog.confirmed()).weight() : size,
+            () -> siblings.stream().map(sibling -> sibling.backlog));
       }
-      context.rows.put(key, this);
+      backlog.save();
       window = Math.min(receipt.window(), 2 * window);
       patience = FIRST_PATIENCE_MILLIS;
       waitingSince = heardAt = now;
@@ -272,12 +182,6 @@ final class Channel implements Row {
     sendWhatFits();
   }
 
-  private boolean neededElsewhere(long number, List<Channel> siblings) {
-    int owner = loans.owner(number, destination);
-    return siblings.stream()
-        .anyMatch(other -> other.destination != destination && other.needs(number, owner));
-  }
-
   /** The node that it sends to says that it does not lead, so all that was sent is lost. */
   void redirected(int node) {
     if (node == target) {
@@ -287,7 +191,7 @@ final class Channel implements Row {
 
   /** How long it has been owed a receipt. */
   long silenceMillis(long now) {
-    return backlogBytes == 0 ? 0 : now - heardAt;
+    return backlog.bytes() == 0 ? 0 : now - heardAt;
   }
 
   /** Starts over, with a small window, if the receiver has moved or is silent. */
@@ -295,22 +199,22 @@ final class Channel implements Row {
     if (!sent.isEmpty()) {
       boolean silent = now - waitingSince >= patience;
       if (silent) {
-        context.env.leaders().guessPast(destination, target);
+        context.env.leaders().guessPast(destination(), target);
       }
-      if (silent || target != context.env.leaders().of(destination)) {
+      if (silent || target != context.env.leaders().of(destination())) {
         patience =
             silent
                 ? Math.clamp(2 * patience, FIRST_PATIENCE_MILLIS, LONGEST_PATIENCE_MILLIS)
                 : FIRST_PATIENCE_MILLIS;
         window = FIRST_WINDOW;
-        rewind(confirmed, now);
+        rewind(backlog.confirmed(), now);
       }
     }
     sendWhatFits();
   }
 
   private void rewind(long number, long now) {
-    while (!sent.isEmpty() && confirmed + sent.size() > number) {
+    while (!sent.isEmpty() && firstUnsent() > number) {
       sentBytes -= sent.removeLast();
     }
     rewoundAt = now;
@@ -319,7 +223,7 @@ final class Channel implements Row {
 
   private void sendWhatFits() {
     while (!circular && canSend()) {
-      transmit(load(confirmed + sent.size()));
+      transmit(backlog.parcel(firstUnsent()));
     }
   }
 }

@@ -29,6 +29,7 @@ public final class Outbox {
 
   private final Context context;
   private final BatchQuota ownParcels;
+  private final Sheets sheets;
   private final Routes[] routes = {new Routes(), new Routes()};
   private final Set<Channel> busy = new LinkedHashSet<>();
   private final Map<Address, Long> crowdedUntil = new HashMap<>();
@@ -38,13 +39,17 @@ public final class Outbox {
   public Outbox(Context context) {
     this.context = context;
     ownParcels = new BatchQuota(context, OWN_PARCELS_PER_BATCH);
+    sheets = new Sheets(context);
+    Map<Parcel.Id, Sheets.Entry> onSheets = sheets.load();
     context.rows.forEachKey(
         Table.CHANNEL,
         key -> {
-          Channel channel = Channel.load(context, key);
-          routes[Lane.read(key.from(1 + Integer.BYTES)).ordinal()].add(channel);
+          Channel channel = new Channel(context, Backlog.load(context, sheets, key, onSheets));
+          routes[channel.backlog.lane.ordinal()].add(channel);
           busy.add(channel);
         });
+    // The upper half learns from the rows alone which parcels its own must follow.
+    context.beforeSplit(() -> busy.forEach(channel -> channel.backlog.save()));
   }
 
   private Channel channel(int hash, Lane lane) {
@@ -54,7 +59,8 @@ public final class Outbox {
       // Any boundary that has ever been seen is still one, so the narrowest range is the latest.
       ShardSpec shard = context.env.topology().shardOf(hash);
       int start = Math.max(shard.id(), known.gapStart(hash));
-      channel = new Channel(context, start, Math.min(shard.end(), known.gapEnd(hash)), lane);
+      int end = Math.min(shard.end(), known.gapEnd(hash));
+      channel = new Channel(context, new Backlog(context, sheets, start, end, lane));
       known.add(channel);
     }
     return channel;
@@ -62,7 +68,7 @@ public final class Outbox {
 
   public void post(Envelope envelope) {
     Channel channel = channel(envelope.destination(), envelope.lane());
-    if (channel.backlogBytes() == 0) {
+    if (channel.backlog.bytes() == 0) {
       busy.add(channel);
     }
     channel.post(envelope);
@@ -114,7 +120,7 @@ public final class Outbox {
   public boolean crowded(Address to) {
     return (!crowdedUntil.isEmpty() && crowdedUntil.containsKey(to))
         || (backlogBytes > CROWDED_BYTES
-            && channel(to.hash(), Lane.ORDINARY).backlogBytes() > CROWDED_BYTES);
+            && channel(to.hash(), Lane.ORDINARY).backlog.bytes() > CROWDED_BYTES);
   }
 
   public boolean anyCrowded() {
@@ -141,9 +147,9 @@ public final class Outbox {
     for (Iterator<Channel> each = busy.iterator(); each.hasNext(); ) {
       Channel channel = each.next();
       channel.tick(now);
-      backlogBytes += channel.backlogBytes();
+      backlogBytes += channel.backlog.bytes();
       silenceMillis = Math.max(silenceMillis, channel.silenceMillis(now));
-      if (channel.backlogBytes() == 0) {
+      if (channel.backlog.bytes() == 0) {
         each.remove();
       }
     }

@@ -32,6 +32,7 @@ public final class Context {
 
   private final ShardClock clock;
   private List<Runnable> gated = new ArrayList<>();
+  private final List<Runnable> beforeSplit = new ArrayList<>();
   private boolean awaited;
   private final long idleMillis;
   private long now;
@@ -139,6 +140,18 @@ public final class Context {
   /** Holds an output that nobody is waiting for, and lets the commit take its time. */
   public void afterEventualCommit(Runnable output) {
     gated.add(output);
+  }
+
+  /** Has {@code task} add to the last batch before a split, after the last turn. */
+  public void beforeSplit(Runnable task) {
+    beforeSplit.add(task);
+  }
+
+  /** Makes the open batch the last before a split. No turn may run after this. */
+  public void prepareSplit() {
+    beforeSplit.forEach(Runnable::run);
+    sweep.prepare();
+    hurry();
   }
 
   /** Records a span of a traced saga, if {@code trace} is not empty. */

@@ -63,8 +63,7 @@ final class Splitter {
     } else if (!checkpointer.hurrying() || now >= closesBy) {
       closing = true;
       replica.teach(Replica.NOBODY);
-      context.sweep.prepare();
-      context.hurry();
+      context.prepareSplit();
     }
   }
 

@@ -1,0 +1,87 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.channel.Lane;
+import dev.skald.core.routing.Frames;
+import dev.skald.core.routing.Request;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import dev.skald.simulation.check.FinalState;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Relay;
+import dev.skald.testkit.cluster.Network;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Where unconfirmed parcels are kept: the small ones of a batch together, and the rest alone. */
+class SheetsTest {
+  @Test
+  void aBatchsSmallParcelsTakeOneRowAndOutlastTheirLeader() {
+    Stage.play(
+        9,
+        stage -> {
+          String sender = stage.keyOn(0, "relay");
+          List<String> hearers =
+              IntStream.range(1, 9).mapToObj(shard -> stage.keyOn(shard, "relay")).toList();
+          List<Request> emits = hearers.stream().map(to -> emit(stage, sender, to, 0)).toList();
+          Network.Trap lost = stage.network.trap(frame -> frame.kind() == Frames.Kind.PARCEL);
+          stage.leader(0).submit(emits, answers -> {});
+          stage.await(() -> lost.caught().size() >= hearers.size());
+
+          FinalState.awaitCheckpoints(stage.cluster);
+          assertThat(stage.storedRows(0, Table.OUTBOX)).isEqualTo(1);
+
+          stage.blackout();
+          lost.open();
+          stage.finish();
+          hearers.forEach(hearer -> assertHeard(stage, sender, hearer, 1));
+        });
+  }
+
+  @Test
+  void aSilentReceiverPinsFewSheetsAndGetsAllInOrderFromLaterLeaders() {
+    Stage.play(
+        3,
+        stage -> {
+          String sender = stage.keyOn(0, "relay");
+          String silent = stage.keyOn(1, "relay");
+          String prompt = stage.keyOn(2, "relay");
+          Network.Trap lost = stage.trap(0, 1, Lane.ORDINARY);
+          for (int i = 1; i <= 200; i++) {
+            int padding = i % 7 == 0 ? 2000 : 0;
+            stage.client.askOk(emit(stage, sender, silent, padding));
+            stage.client.askOk(emit(stage, sender, prompt, padding));
+            if (i % 45 == 0) {
+              stage.blackout();
+            }
+          }
+
+          FinalState.awaitCheckpoints(stage.cluster);
+          assertThat(sheets(stage)).isEqualTo(64);
+          assertThat(stage.storedRows(0, Table.OUTBOX)).isEqualTo(200);
+
+          lost.open();
+          stage.finish();
+          assertHeard(stage, sender, silent, 200);
+          assertHeard(stage, sender, prompt, 200);
+        });
+  }
+
+  private static Request emit(Stage stage, String sender, String to, int padding) {
+    return stage.client.call("relay", sender, new Relay.Emit(to, 1, Flaw.NONE, padding));
+  }
+
+  private static long sheets(Stage stage) {
+    return stage.leader(0).disk().rows(stage.id(0)).keySet().stream()
+        .filter(key -> key[0] == Table.OUTBOX.id() && Bytes.getInt(key, 5) == -1)
+        .count();
+  }
+
+  private static void assertHeard(Stage stage, String sender, String hearer, int events) {
+    assertThat(stage.client.state("relay", hearer, Relay.class))
+        .isEqualTo(new Relay(Map.of(), Map.of(sender, events), List.of()));
+  }
+}

@@ -1,0 +1,215 @@
+package dev.skald.core.channel;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What outlasts a channel's leader: its numbers, and its unconfirmed parcels. A parcel has a row of
+ * its own or is on one of the {@link Sheets}. Those on sheets may follow the last that the
+ * channel's row counts, so that making one changes no other row.
+ */
+final class Backlog implements Row {
+  // Beyond either, a parcel gets a row of its own. So a silent receiver pins only a few sheets.
+  private static final int SMALL_PARCEL_BYTES = 512;
+  private static final int MOST_ON_SHEETS = 64;
+
+  final int destination;
+  final Lane lane;
+  private final Context context;
+  private final Sheets sheets;
+  private final Key key;
+  private final ArrayDeque<Sheets.Entry> onSheets = new ArrayDeque<>(2);
+  private int end;
+  private Predecessor predecessor = Predecessor.NONE;
+  private Loans loans = Loans.NONE;
+
+  // Parcels before `confirmed` are gone, and `next` is unused.
+  private long confirmed;
+  private long next;
+  private long bytes;
+
+  /** The row of the last parcel that was started, or null while that is on a sheet. */
+  private @Nullable Key lastKey;
+
+  /** An empty one, for the hashes from {@code destination} up to {@code end}. */
+  Backlog(Context context, Sheets sheets, int destination, int end, Lane lane) {
+    this.context = context;
+    this.sheets = sheets;
+    this.destination = destination;
+    this.end = end;
+    this.lane = lane;
+    key = Key.of(Table.CHANNEL.key().i32(destination).u8(lane.ordinal()));
+  }
+
+  /** Reads a channel's row, and holds its parcels among those {@code found} on sheets. */
+  static Backlog load(Context context, Sheets sheets, Key key, Map<Parcel.Id, Sheets.Entry> found) {
+    Input name = key.from(1);
+    int destination = name.i32();
+    Lane lane = Lane.read(name);
+    Backlog backlog =
+        context.rows.require(
+            key, in -> new Backlog(context, sheets, destination, in.i32(), lane).restore(in));
+    backlog.claim(found);
+    return backlog;
+  }
+
+  private Backlog restore(Input in) {
+    int source = in.i32();
+    long first = in.varlong();
+    long unused = in.varlong();
+    predecessor = first == 0 ? Predecessor.read(in) : Predecessor.NONE;
+    if (source == context.shard.id()) {
+      confirmed = first;
+      next = unused;
+      bytes = in.varlong();
+      loans = Loans.read(in);
+    } else if (first < unused) {
+      // This shard was split off from the one that wrote the row, which still sends those parcels.
+      predecessor = new Predecessor(source, unused);
+    }
+    return this;
+  }
+
+  private void claim(Map<Parcel.Id, Sheets.Entry> found) {
+    for (Sheets.Entry later; (later = found.get(idOf(next))) != null; next++) {
+      bytes += later.parcel.weight();
+    }
+    for (long number = confirmed; number < next; number++) {
+      Sheets.Entry entry = found.get(idOf(number));
+      if (entry != null) {
+        onSheets.add(entry.hold());
+      }
+    }
+  }
+
+  /** Brings the channel's row up to date in the open batch. */
+  void save() {
+    context.rows.put(key, this);
+  }
+
+  @Override
+  public void writeTo(Output out) {
+    out.i32(end).i32(context.shard.id()).varint(confirmed).varint(next);
+    if (confirmed == 0) {
+      predecessor.writeTo(out);
+    }
+    loans.writeTo(out.varint(bytes), confirmed);
+  }
+
+  /** Keeps the hashes below {@code middle}, and gives the rest a backlog of the same parcels. */
+  Backlog divide(int middle) {
+    Backlog upper = new Backlog(context, sheets, middle, end, lane);
+    upper.confirmed = confirmed;
+    upper.next = next;
+    upper.bytes = bytes;
+    upper.predecessor = predecessor;
+    upper.loans = loans = loans.and(destination, next);
+    onSheets.forEach(entry -> upper.onSheets.add(entry.hold()));
+    end = middle;
+    save();
+    upper.save();
+    return upper;
+  }
+
+  int end() {
+    return end;
+  }
+
+  long confirmed() {
+    return confirmed;
+  }
+
+  long next() {
+    return next;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** What must reach the receiver before parcel 0. */
+  Predecessor predecessor() {
+    return predecessor;
+  }
+
+  /** Starts the next parcel. */
+  Parcel start() {
+    if (next == 0) {
+      save();
+    }
+    Parcel parcel = new Parcel(new Output(128));
+    onSheets.add(sheets.add(idOf(next++), parcel).hold());
+    lastKey = null;
+    return parcel;
+  }
+
+  /** Adds to the last parcel, which must have been started in the open batch. */
+  void append(Parcel last, Envelope envelope) {
+    int before = last.weight();
+    envelope.writeTo(last.bytes());
+    int added = last.weight() - before;
+    bytes += added;
+    if (lastKey == null
+        && (last.weight() > SMALL_PARCEL_BYTES || onSheets.size() > MOST_ON_SHEETS)) {
+      onSheets.removeLast().release();
+      lastKey = keyOf(next - 1);
+      save();
+    }
+    if (lastKey == null) {
+      sheets.grew(added);
+    } else {
+      context.rows.insert(lastKey, last);
+    }
+  }
+
+  Parcel parcel(long number) {
+    for (Sheets.Entry entry : onSheets) {
+      if (entry.id.number() == number) {
+        return entry.parcel;
+      }
+    }
+    return context.rows.require(keyOf(number), Parcel::read);
+  }
+
+  /**
+   * Lets go of the oldest parcel, of {@code size} bytes. {@link #save} must follow. {@code all} are
+   * the backlogs of its lane.
+   */
+  void confirm(int size, Supplier<Stream<Backlog>> all) {
+    long number = confirmed++;
+    bytes -= size;
+    if (!onSheets.isEmpty() && onSheets.element().id.number() == number) {
+      onSheets.remove().release();
+    } else if (!loans.shared(number) || all.get().noneMatch(other -> other.needs(idOf(number)))) {
+      context.rows.delete(keyOf(number));
+    }
+  }
+
+  /** Whether it has yet to have this shared parcel confirmed. */
+  private boolean needs(Parcel.Id id) {
+    return id.number() >= confirmed && loans.shared(id.number()) && idOf(id.number()).equals(id);
+  }
+
+  private Parcel.Id idOf(long number) {
+    return new Parcel.Id(loans.owner(number, destination), lane, number);
+  }
+
+  private Key keyOf(long number) {
+    return Key.of(
+        Table.OUTBOX
+            .key()
+            .i32(context.shard.id())
+            .i32(loans.owner(number, destination))
+            .u8(lane.ordinal())
+            .i64(number));
+  }
+}

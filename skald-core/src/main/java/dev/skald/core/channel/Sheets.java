@@ -1,0 +1,133 @@
+package dev.skald.core.channel;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A batch's small parcels, whatever their channels, share one row: a sheet. It is written once, and
+ * deleted when no channel holds any of them. Until then they also stay in memory.
+ */
+final class Sheets {
+  /** Stands in a sheet's key where a parcel's own row has its destination. */
+  private static final int ANY_DESTINATION = -1;
+
+  /** What a parcel's name and length take on a sheet, roughly. */
+  private static final int ENTRY_WEIGHT = 10;
+
+  /** A parcel on a sheet. Several channels hold it if its receiver has split. */
+  final class Entry {
+    final Parcel.Id id;
+    final Parcel parcel;
+    private final Sheet sheet;
+    private int holds;
+
+    private Entry(Parcel.Id id, Parcel parcel, Sheet sheet) {
+      this.id = id;
+      this.parcel = parcel;
+      this.sheet = sheet;
+    }
+
+    Entry hold() {
+      holds++;
+      sheet.holds++;
+      return this;
+    }
+
+    void release() {
+      holds--;
+      if (--sheet.holds == 0) {
+        context.rows.delete(sheet.key);
+      }
+    }
+  }
+
+  private static final class Sheet {
+    final Key key;
+    int holds;
+
+    Sheet(Key key) {
+      this.key = key;
+    }
+  }
+
+  /** The open batch's sheet, as a row. */
+  private final class Draft implements Row {
+    final long batch = context.rows.batch();
+    final Sheet sheet = new Sheet(Key.of(prefix().i64(batch)));
+    final List<Entry> entries = new ArrayList<>();
+    int weight;
+
+    @Override
+    public void writeTo(Output out) {
+      for (Entry entry : entries) {
+        if (entry.holds > 0) {
+          entry.parcel.writeTo(entry.id.writeTo(out).varint(entry.parcel.weight()));
+        }
+      }
+    }
+
+    @Override
+    public int weight() {
+      return weight;
+    }
+  }
+
+  private final Context context;
+  private @Nullable Draft draft;
+
+  Sheets(Context context) {
+    this.context = context;
+  }
+
+  private Output prefix() {
+    return Table.OUTBOX.key().i32(context.shard.id()).i32(ANY_DESTINATION);
+  }
+
+  /** All that earlier leaders left on sheets, confirmed or not. Nobody holds any of it yet. */
+  Map<Parcel.Id, Entry> load() {
+    Map<Parcel.Id, Entry> found = new HashMap<>();
+    for (Key key : context.rows.keys(prefix(), Integer.MAX_VALUE)) {
+      Sheet sheet = new Sheet(key);
+      Input in = new Input(context.rows.require(key, Row.Raw::read).bytes());
+      while (in.remaining() > 0) {
+        Parcel.Id id = Parcel.Id.read(in);
+        found.put(id, new Entry(id, Parcel.read(new Input(in.bytes())), sheet));
+      }
+    }
+    return found;
+  }
+
+  /** Puts an empty parcel on the open batch's sheet. */
+  Entry add(Parcel.Id id, Parcel parcel) {
+    Draft open = open();
+    Entry entry = new Entry(id, parcel, open.sheet);
+    open.entries.add(entry);
+    open.weight += ENTRY_WEIGHT;
+    return entry;
+  }
+
+  /** A parcel on the open batch's sheet has grown by this much. */
+  void grew(int bytes) {
+    Draft open = open();
+    open.weight += bytes;
+    context.rows.insert(open.sheet.key, open);
+  }
+
+  private Draft open() {
+    if (draft == null || draft.batch != context.rows.batch()) {
+      draft = new Draft();
+      context.rows.insert(draft.sheet.key, draft);
+      context.afterEventualCommit(draft.entries::clear);
+    }
+    return draft;
+  }
+}
