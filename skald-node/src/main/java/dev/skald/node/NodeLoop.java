@@ -36,6 +36,11 @@ final class NodeLoop implements Loop {
           }
 
           @Override
+          public void release() {
+            worker.release();
+          }
+
+          @Override
           public void flush() {
             port.flush();
           }

@@ -213,6 +213,13 @@ final class Shard implements Replica.Owner {
     caller.notLeader(loop, replica.referral(), trouble());
   }
 
+  void release() {
+    if (tenure != null) {
+      tenure.release();
+    }
+    replica.flush();
+  }
+
   /** Returns whether there is more to do at once. */
   boolean work() {
     boolean more = tenure != null && tenure.work(succession.ended());

@@ -75,20 +75,24 @@ final class Tenure {
     office = offices.get();
   }
 
+  /** Lets out what the last committed batch had held back. */
+  void release() {
+    if (office != null) {
+      office.leader().release();
+    }
+  }
+
   /**
    * Returns whether there is more to do at once. Once the group has {@code ended}, it only lets out
    * what the last batch held back.
    */
   boolean work(boolean ended) {
+    release();
     Office current = office;
-    if (current == null) {
+    if (current == null || ended) {
       return false;
     }
     Leader leader = current.leader();
-    leader.release();
-    if (ended) {
-      return false;
-    }
     boolean more =
         !current.closing()
             && successor == Replica.NOBODY

@@ -178,8 +178,17 @@ public final class Worker {
   }
 
   /**
+   * Lets out what commits and syncs have made ready, which {@link #work} would do among its turns.
+   * Calls to services begin here, so it runs the application's code too.
+   */
+  public void release() {
+    replicas.all().forEach(slot -> slot.with(Shard::release));
+  }
+
+  /**
    * Ends a round of the loop: runs turns, proposes batches and sends frames. The application's code
-   * runs only in here. Returns true if it should be called again without waiting for an event.
+   * runs only in here and in {@link #release}. Returns true if it should be called again without
+   * waiting for an event.
    */
   public boolean work() {
     boolean more = false;
@@ -191,8 +200,8 @@ public final class Worker {
   }
 
   /**
-   * The thread in {@link #work} was abandoned in the application's code, and this is its successor.
-   * Returns what to run on this loop if that code turns out to have been merely slow.
+   * The loop's thread was abandoned in the application's code, and this is its successor. Returns
+   * what to run on this loop if that code turns out to have been merely slow.
    */
   public Runnable abandonTurn() {
     List<Address> culprits = new ArrayList<>();

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A Netty event loop whose thread can be replaced, which Netty's own loops don't allow. Each round
  * polls the sockets, runs timers and tasks, calls {@link Job#work}, and only then writes to sockets
- * and wakes other loops.
+ * and wakes other loops. A busy loop writes once before the work as well.
  */
 public final class Reactor extends AbstractScheduledEventExecutor implements IoEventLoop {
   /** What a loop does in each round. */
@@ -38,12 +38,15 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     /** May run the application's code. Returns true to be called again without waiting. */
     boolean work();
 
+    /** The quick part of {@link #work}, whose results others wait for. */
+    default void release() {}
+
     /** Sends what the round has produced. */
     void flush();
 
     /**
-     * The first call on a thread whose predecessor was abandoned in {@link #work}. Returns what to
-     * run if the predecessor turns out to have been merely slow.
+     * The first call on a thread whose predecessor was abandoned in the application's code. Returns
+     * what to run if the predecessor turns out to have been merely slow.
      */
     Runnable abandonTurn();
   }
@@ -56,6 +59,9 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
 
   /** A longer queue of them shrinks by one part in this many each round. */
   private static final int CLOSING_ROUNDS = 8;
+
+  /** Once work takes this long, what is ready goes out ahead of it, though that costs writes. */
+  private static final long LONG_WORK_NANOS = 200_000;
 
   private final int index;
   private final Consumer<Throwable> fatal;
@@ -71,6 +77,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private final AtomicInteger abandoned = new AtomicInteger();
   private @Nullable Job job;
   private boolean moreWork = true;
+  private long usualWorkNanos;
 
   /**
    * A loop that has yet to start.
@@ -185,12 +192,24 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
       timer.run();
     }
     runTasks();
+    if (usualWorkNanos > LONG_WORK_NANOS) {
+      job.release();
+      flush(job);
+    }
+    long began = System.nanoTime();
     moreWork = job.work();
-    // What the work left as tasks, such as replicating a batch, joins this round's writes.
-    moreWork |= runTasks();
+    usualWorkNanos += (System.nanoTime() - began - usualWorkNanos) / 4;
+    moreWork |= flush(job);
+    moreWork |= runClosingTasks();
+  }
+
+  /** Returns whether any task ran. */
+  private boolean flush(Job job) {
+    // What the job left as tasks, such as replicating a batch, joins these writes.
+    boolean ran = runTasks();
     job.flush();
     wakeOthers();
-    moreWork |= runClosingTasks();
+    return ran;
   }
 
   /** Returns whether any are left. */

@@ -104,6 +104,9 @@ final class SimLoop implements Loop {
 
   private boolean work(Worker current) {
     try {
+      if (handlerMicros > 0) { // As a busy loop does.
+        current.release();
+      }
       return current.work();
     } catch (Hang e) {
       hung = true;
