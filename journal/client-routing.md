@@ -71,8 +71,8 @@ These are virtual times from the healing to the answer, for a wait of 20 s, over
 The tracing also showed that a request that was sent again began its whole wait anew, and so could end in 503 where 202 was due. It now takes only what is left.
 
 **A wrong guess.** After 3 s in which a third of all frames were lost, some checkouts took another 10 s, though each was answered within 1.3 s of its end or the healing.
-We blamed the slow start, but no shard was paced. The simulated network reorders frames that leave together, and a channel drops each parcel that comes
-early, so it gained only a parcel or two for each resend. TCP does not reorder, and this was left.
+We blamed the slow start, but no shard was paced. The simulated network reorders frames that leave together, and a channel dropped each parcel that came
+early, so it gained only a parcel or two for each resend. That has since been [mended](relaying.md).
 
 ## What remains
 

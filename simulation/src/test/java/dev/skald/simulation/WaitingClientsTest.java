@@ -105,7 +105,7 @@ class WaitingClientsTest {
           long healed = stage.time.micros();
           stage.await(() -> answeredMicros.size() == checkouts.size());
 
-          // Even a calm network reorders here, so channels take seconds to catch up.
+          // A saga may itself end only after the healing.
           answeredMicros.forEach(
               (id, answered) -> {
                 long ended = Math.max(healed, stage.provider.charges(id).getFirst().micros());
