@@ -61,7 +61,7 @@ zones. It now looks at a few specimens of each zone first.
 ## Cost against size
 
 The figures are in [the manual](../docs/cluster.md#cost-against-size). Idle cost is flat, except at the directory's leader,
-which gets one report a second from each node. Under load every node once came to dial every other. It now dials its row and
+which gets one report a second from each node, bundled by its neighbours. Under load every node once came to dial every other. It now dials its row and
 column of the [grid](relaying.md).
 
 The first figures for memory, 0.3 to 1.7 MB a node, were too low: the baseline still held the cluster measured before.

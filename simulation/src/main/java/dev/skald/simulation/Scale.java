@@ -2,7 +2,6 @@ package dev.skald.simulation;
 
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Frames;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.load.SpreadLoad;
 import dev.skald.testkit.cluster.Cluster;
@@ -34,7 +33,6 @@ final class Scale {
   static final class Traffic {
     private final List<BitSet> peers;
     private final long[] sent;
-    private long hellos;
 
     private Traffic(int nodes) {
       peers = Stream.generate(BitSet::new).limit(nodes).toList();
@@ -44,7 +42,6 @@ final class Scale {
     private void count(Network.Frame frame) {
       if (frame.from() != frame.to()) {
         sent[frame.from()]++;
-        hellos += frame.kind() == Frames.Kind.HELLO ? 1 : 0;
         peers.get(frame.from()).set(frame.to());
       }
     }
@@ -55,10 +52,6 @@ final class Scale {
 
     double meanPeers() {
       return peers.stream().mapToInt(BitSet::cardinality).average().orElseThrow();
-    }
-
-    double hellosPerSecond() {
-      return (double) hellos / MEASURED_SECONDS;
     }
 
     double mostFramesPerSecond() {

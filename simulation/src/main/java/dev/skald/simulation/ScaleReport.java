@@ -8,7 +8,7 @@ import java.util.Locale;
 final class ScaleReport {
   static final String HEADING =
       """
-      nodes | idle: frames/s  peers (most)  directory frames/s  heap MB \
+      nodes | idle: frames/s  peers (most)  busiest's frames/s  heap MB \
       | loaded: frames/s  peers (most)  heap MB | killed  added  checkouts audited""";
 
   /** Heaps are in megabytes for each node. */
@@ -29,7 +29,7 @@ final class ScaleReport {
           idle.framesPerNodeSecond(),
           idle.meanPeers(),
           idle.mostPeers(),
-          idle.hellosPerSecond(),
+          idle.mostFramesPerSecond(),
           idleHeap,
           loaded.framesPerNodeSecond(),
           loaded.meanPeers(),
