@@ -38,7 +38,7 @@ public final class Leader {
   private static final double LEAST_SHARE = 0.2;
 
   /** How long a crowded shard keeps a batch open, at most. */
-  private static final long FILLING_NANOS = 14_000_000;
+  private static final long FILLING_NANOS = 10_000_000;
 
   /** The most rows that are looked at in a tick, to remove those that a split has taken away. */
   private static final int SWEPT_PER_TICK = 512;

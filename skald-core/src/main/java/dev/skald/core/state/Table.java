@@ -32,7 +32,7 @@ public enum Table {
   SAGA_TIMER(11),
   /** An outgoing channel's numbers. */
   CHANNEL(12),
-  /** A parcel of messages that its receiver has not confirmed, by source shard first. */
+  /** A parcel that its receiver has not confirmed, or a sheet of them, by source shard first. */
   OUTBOX(13),
   /** An incoming channel's high-water mark. */
   INBOX_MARK(14),
