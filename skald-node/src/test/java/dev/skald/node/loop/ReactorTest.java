@@ -100,6 +100,43 @@ class ReactorTest {
   }
 
   @Test
+  void aBusyLoopSendsWhatIsReadyAheadOfItsWork() {
+    try (TestLoops busy = new TestLoops(1)) {
+      busy.first()
+          .start(
+              new Reactor.Job() {
+                @Override
+                public void release() {
+                  events.add("release");
+                }
+
+                @Override
+                public boolean work() {
+                  events.add("work");
+                  LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+                  return events.size() < 40;
+                }
+
+                @Override
+                public void flush() {
+                  events.add("flush");
+                }
+
+                @Override
+                public Runnable abandonTurn() {
+                  return () -> {};
+                }
+              });
+
+      eventually(
+          () ->
+              assertThat(List.copyOf(events))
+                  .startsWith("work", "flush")
+                  .containsSequence("release", "flush", "work", "flush"));
+    }
+  }
+
+  @Test
   void aSpinningHandlerLosesItsThreadAndTheLoopKeepsItsSocketsAndTimers() throws Exception {
     var listener =
         Sockets.listen(
