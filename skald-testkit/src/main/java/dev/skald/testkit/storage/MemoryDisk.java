@@ -16,7 +16,11 @@ final class MemoryDisk implements Disk {
   private static final int BLOCK = 64;
 
   /** What a write that is not yet synced replaced. */
-  private record Overwritten(int offset, byte[] before) {}
+  private record Overwritten(int offset, byte[] before) {
+    int end() {
+      return offset + before.length;
+    }
+  }
 
   private final Map<String, MemoryFile> files = new TreeMap<>();
   boolean full;
@@ -165,8 +169,17 @@ final class MemoryDisk implements Disk {
         }
         throw new IOException("No space left on device");
       }
-      unsynced.forEach(write -> onlyCached.removeIf(lost -> lost.offset() == write.offset()));
+      unsynced.forEach(write -> onlyCached.forEach(lost -> spare(write, lost)));
       unsynced.clear();
+    }
+
+    /** What has been synced over a lost write stays when the power fails. */
+    private void spare(Overwritten synced, Overwritten lost) {
+      int from = Math.max(synced.offset(), lost.offset());
+      int to = Math.min(synced.end(), lost.end());
+      if (from < to) {
+        System.arraycopy(bytes, from, lost.before(), from - lost.offset(), to - from);
+      }
     }
 
     @Override
