@@ -56,7 +56,7 @@ wait's end. Only a change of leader, or a broken connection, made it ask sooner,
 | **Ask each leader, once a second, which of the older waits it does not hold** | Chosen. It is one frame each way for a loop and a shard, with no commit. |
 
 A saga that ends within half a second costs its leader one entry in a set. A leader that ignores the question is treated like any silent one. The
-question is a request frame with no requests, so an older build ignores it.
+question is a request frame with no requests.
 
 These are virtual times from the healing to the answer, for a wait of 20 s, over five seeds of `WaitingClientsTest`:
 

@@ -17,7 +17,7 @@ them by age, which applies a late enough step afresh.
 
 ## The scheme
 
-**Parcels, not messages, are numbered.** A batch's messages for one channel are one row and one frame. A checkout sends
+**Parcels, not messages, are numbered.** A batch's messages for one channel are one frame, and one row or a part of [a sheet](relaying.md). A checkout sends
 about 11 messages; a row each would have been 22 changes, about as many as the whole checkout has otherwise. The mark is
 (parcels handled, bytes of the next), because one parcel of small events can write more state than a batch may hold.
 

@@ -72,7 +72,7 @@ From `simulation/plant-bugs`, which starts at seed 1. All 21 are caught.
 | --- | --- | --- | --- |
 | acknowledge-before-sync | A follower acknowledges entries, and casts votes, before they are synced. | 885 | `LINEARIZABLE_READS` |
 | answer-before-commit | A client is answered as soon as its turn has run. | 5 | `ACKNOWLEDGED_IS_DURABLE` |
-| busy-after-unknown | A gateway passes on a 429 or 500, though an earlier attempt may have run. | 367 | `REFUSALS_HAVE_NO_EFFECT` |
+| busy-after-unknown | A gateway passes on a 429 or 500, though an earlier attempt may have run. | 12,388 | `REFUSALS_HAVE_NO_EFFECT` |
 | call-before-commit | A provider is called before the mark that says so is committed. | 35 | `STEPS_APPLY_ONCE` |
 | client-key-forgotten | A client's idempotency key expires at once. | 1 | `REPEATS_ARE_HARMLESS` |
 | commit-without-own-sync | A leader commits what one follower has synced, whether or not it has itself. | 2391 | `ACKNOWLEDGED_IS_DURABLE` |

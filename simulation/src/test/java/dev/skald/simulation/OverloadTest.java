@@ -32,7 +32,7 @@ class OverloadTest {
   }
 
   @Test
-  void aShardWhoseLoopIsFullFinishesWhatItAcceptsAndRefusesTheRest() {
+  void aShardWhoseLoopIsFullFinishesWhatItAcceptsInFewCommits() {
     Layout slow = new Layout(3, 1, 1, Settings.DEFAULT, true);
     Market market = new Market(slow, Duration.ofSeconds(30), 0, 0);
     market.flood(0, 100, 0.001);
@@ -41,10 +41,15 @@ class OverloadTest {
         100 * 1000.0 / market.flood.stream().mapToLong(v -> v.wait).max().orElseThrow();
     market.flood.clear();
     market.flood(0, (int) (30 * capacity), 10);
+    market.run(2);
+    long before = market.cluster.leaders().get(0).applied();
+    market.run(5);
+    long commits = market.cluster.leaders().get(0).applied() - before;
     market.drain();
 
     List<Market.Visit> accepted = market.flood.stream().filter(visit -> visit.accepted).toList();
     assertThat((double) accepted.size()).isBetween(9 * capacity, 20 * capacity);
+    assertThat(commits).as("commits in 5 s, of batches held open for 10 ms").isLessThan(550);
     assertThat(accepted).allMatch(visit -> visit.wait < 2000);
   }
 }

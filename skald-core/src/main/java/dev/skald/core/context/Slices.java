@@ -48,7 +48,7 @@ public final class Slices {
   public void beginRound(boolean requestsWait) {
     crowded = requestsWait && amongFewNodes();
     long rest = loop.nanos() - roundEndedAt;
-    crowdedNanos = Math.clamp(rest / PARTS_OF_THE_REST, CROWDED_NANOS, Length.FULL.nanos);
+    crowdedNanos = Math.max(CROWDED_NANOS, rest / PARTS_OF_THE_REST);
   }
 
   public void endRound() {
@@ -69,7 +69,10 @@ public final class Slices {
     if (length == Length.BRIEF) {
       return length.nanos;
     }
-    return crowded ? crowdedNanos : amongFewNodes() ? length.nanos : Length.FULL.nanos;
+    if (crowded) {
+      return Math.min(crowdedNanos, length.nanos);
+    }
+    return amongFewNodes() ? length.nanos : Length.FULL.nanos;
   }
 
   /**
