@@ -70,6 +70,17 @@ With no kill, 160 put the p99 at 122 ms, most of it in the first two seconds. We
 4 s late. It fired no more a second, took the p99 from about 90 to 150 ms, and ended after 17.4 s with a kill, so it stays at 96. No setting met both targets on this machine. Reading ahead on another thread would relieve the three loops, but we estimate
 that the two nodes need 68 of their 80 CPU-seconds either way, so it was not built. Cheaper firings are the way forward.
 
+Spreading a round's writes, and [sending commits' frames ahead of its turns](admission.md#short-rounds-and-large-batches), helped more than any of those, since the rate is 96 for each commit.
+In three runs within eight minutes:
+
+| | last firing and checkouts' p99, calm | with a kill |
+| --- | --- | --- |
+| Writes spread | 6.7 s, 73 ms | 11.1 s, 117 ms |
+| **And frames sent ahead** | 5.8 s, 59 ms | 9.6 s, 78 ms |
+| And more firings in a batch that has been open for over 3 ms | 6.1 s, 86 ms | 8.8 s, 113 ms |
+
+The machine matters more than any of it. Fifty minutes earlier, while its host was busy enough to cut the capacity to a third, the build before these took 19 s, and 42 s with a kill.
+
 ## 09:00 with the cluster down
 
 We had blamed the checkouts' p99 on the pacing of those from the outage. That is half of it. For the first ten seconds each node also gives
@@ -84,7 +95,15 @@ Holding the reminders back bought the checkouts nothing, so they keep their shar
 a retry that never reached it from a new start, so new checkouts share the backlog until the retries are all in. Meeting 100 ms here
 needs nodes that [start with compiled code](start-up-and-memory.md).
 
+On a busy host, one node's compilers took over 20 CPU-seconds in the first 20 s of service, and its loops waited for a core for about a second in each. Touching the heap took
+2.5 s before that, nearly all in the kernel.
+
 In a later, slower run the retries took over ten seconds to get in, and the provider saw 1.72 times its normal rate. We suspect that they passed for lasting demand.
+
+## While the dead node catches up
+
+For about 15 s after a node that had missed 30 s came back, every checkout's median was 80 ms rather than 5. An unrelated process's syncs went from 0.3 to 4.4 ms for just that
+time. The three nodes shared one disk, so its catching up slowed the survivors' logs. We did not find which of its writes did that, and did not change it.
 
 ## 300,000 waiting, with no limit
 

@@ -125,7 +125,7 @@ counted by a temporary edit to `Rows.seal`. CPU is the whole simulation's, less 
 | 100 | 35.8 → 21.1 | 21.9 → 7.2 | 933 → 798 | 9.4 → 5.7 | 197, 200 → 188, 194 |
 
 From 25 nodes to 100, a checkout now gains 1.9 changes and 50 bytes, where it gained 6.7 and 92. **The CPU saved is about 4% at 100
-nodes, and within the noise below that.** Whether it lifts 79% to 80% is not known: it has not run on real hosts.
+nodes, and within the noise below that.** [The one run on 100 hosts since](separate-machines.md#a-hundred-hosts-again) could not show whether that helps.
 
 A first measurement said 10%. The simulation's log is so small that it forced a checkpoint at nearly every batch, which made each
 change far dearer than it is.

@@ -172,6 +172,23 @@ runs beyond six nodes. It cut the p99 at 100 hosts from about 2.8 s to 0.6 s. It
 two fifths of that in the node and the rest in the tunnel. In the profile, the node's part was each parcel's rows, of which there are
 [fewer now](relaying.md#small-parcels).
 
+## A hundred hosts, again
+
+At ba3017f, with small parcels sharing rows, we hoped to pass 80%. **It was 53%:** 1,047 checkouts a second for each of 100 hosts, against 1,972 (1,780 to 2,230) in four clusters
+of 25 on the same machines. All 40 clients' audits passed.
+
+One machine had 62% of its time stolen during the larger run, and was the only one with almost no idle time. The others were a quarter idle on average, and the p99 of 0.9 to 6 s
+has the shape of refused starts. The rate moved between 84,000 and 139,000 from one period to the next. In the smaller run that machine lost 38%, and its cluster was the slowest of the four.
+We did not log which shard refused, so the cause is likely and not proven. Another 25 machines then did about 2,260 each, so the code is no slower at that size.
+
+This is the second time that one slow host has set the pace of a hundred, and among so many there will usually be one. Every host gets an equal share, whatever it can do.
+
+| idea | why it was not built |
+| --- | --- |
+| A slow leader hands over to a follower | With one shard a host, that doubles the follower's work and makes it the slow one. It needs several shards a host, and the slow host still relays and follows. |
+| The directory weighs hosts by their spare time | Stolen time changes by the minute, and a move takes about as long. |
+| Draining the host | An operator can do that now, with one command. |
+
 ## Six hundred nodes
 
 Four nodes on each of 150 machines of 2 cores. Making their folders took 16 s.
