@@ -139,6 +139,17 @@ new calls in a row, which is just when tokens are short, and the reserve for new
 Calm periods of the same runs gave 16 to 29, so the last row's waits are within the noise. In a long brown-out many ordinary calls fail six
 times, and each then let another into doubt. They still stop speaking for the service at six: at nine, keys that always fail kept a shard in recovery.
 
+## The herd's first quarter of a second
+
+Ten seconds after `host-death`'s drain, the p99 was 24, 50, 60, 111 and 158 ms in five runs, against a normal of about 16. We had put that down to the machine. We then guessed at idle
+connections closing together, since that falls 30 s after the kill. A log of slow rounds and syncs showed no stall at all.
+
+A log of one shard's queue did show it. When the backlog ends, no call has waited 250 ms, so every start is let in: 1,300 refused clients in half a second. They make a second backlog, of 12 s, and
+those refused during it make a third. For the first 250 ms of each, the queue did not count as a backlog, so new calls stood in line behind the herd. Some then aged into it, and waited for seconds.
+
+While there are refusals, new calls now pass the herd from its first call. The earlier test looked at three seconds, which fell between waves. The new one looks at every saga that was never refused.
+The herd is still let in all at once. That only makes its own wait longer than the 9 s that admission aims at.
+
 ## Cluster-wide limits
 
 | option | trouble |

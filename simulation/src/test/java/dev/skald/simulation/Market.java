@@ -47,6 +47,7 @@ final class Market {
     final boolean patient;
     long wait = Long.MAX_VALUE;
     boolean accepted;
+    boolean refused;
     boolean missedDeadline;
     boolean over;
 
@@ -157,6 +158,7 @@ final class Market {
 
   private void answered(Visit visit, int failures, Response answer) {
     boolean refused = answer.status() == 429;
+    visit.refused |= refused;
     visit.accepted |= answer.status() < 300;
     if (answer.status() == 200) {
       visit.over = true;

@@ -74,6 +74,20 @@ class PacingTest {
     assertThat(market.refunds).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 12_000, 30_000})
+  void newSagasDoNotQueueBehindTheRefusedWhoComeBackAsTheBacklogEnds(int sagas) {
+    Market market = warm(1, 1, DEADLINE, 0);
+    long crash = crashWithBacklog(market, sagas);
+    market.drain();
+    market.run(30);
+
+    assertThat(market.visits)
+        .filteredOn(visit -> visit.at > crash + 5000 && visit.over && !visit.refused)
+        .hasSizeGreaterThan(25 * RATE)
+        .allSatisfy(visit -> assertThat(visit.wait).isLessThan(250));
+  }
+
   @Test
   void newSagasPassALongBacklogWhichDrainsAtTheConfiguredLimit() {
     Market market = warm(1, 1, Duration.ofDays(1), 1000);

@@ -82,7 +82,10 @@ final class ServiceQueue implements Row {
   /** This shard's part of that, if all shards were busy. */
   private final int fairInFlight;
 
-  /** The fresh calls that have only just joined a backlog, and were not refused before. */
+  /**
+   * The fresh calls that have only just come, among a backlog or refusals, and were not refused
+   * before.
+   */
   private final SequencedSet<Key> newcomers = new LinkedHashSet<>();
 
   private int savedNormal;
@@ -191,7 +194,7 @@ final class ServiceQueue implements Row {
     Key row = keyOf(queue, context.passed(), call.key());
     if (queue == fresh) {
       waiting = fresh.firstDue(Long.MAX_VALUE) == null ? passedOver + 1 : waiting + 1;
-      if (backlog() > 0
+      if ((backlog() > 0 || pacer.traffic.refusedAny())
           && !pacer.traffic.wasRefused(call.owner().hash())
           && newcomers.size() < context.env.settings().queueWindow()) {
         newcomers.add(row);
@@ -297,7 +300,7 @@ final class ServiceQueue implements Row {
       return null;
     }
     Key first = mayMark() ? fresh.firstDue(context.passed()) : null;
-    boolean firstIsLate = shouldBePassed(waitedMillis(first));
+    boolean firstIsLate = first != null && shouldBePassed(first);
     Key newCall = !firstIsLate ? first : newcomers.isEmpty() ? null : newcomers.getFirst();
     if (newCall == null || unpaid >= NEW_FOR_A_TURN) {
       Choice older = nextOlder(firstIsLate ? first : null, newCall != null);
@@ -312,11 +315,14 @@ final class ServiceQueue implements Row {
 
   /**
    * A backlog of under a second's work goes in order, since being passed would nearly triple its
-   * wait. But refused clients come back in waves, and must not hold up the others.
+   * wait. But refused clients come back in waves, and must not hold up the others even at first.
    */
-  private boolean shouldBePassed(long waited) {
-    return waited > NEW_MILLIS
-        && (waited > OLD_MILLIS || ready() > pacer.capacity() || pacer.traffic.refusedAny());
+  private boolean shouldBePassed(Key first) {
+    if (pacer.traffic.refusedAny()) {
+      return !newcomers.contains(first);
+    }
+    long waited = waitedMillis(first);
+    return waited > NEW_MILLIS && (waited > OLD_MILLIS || ready() > pacer.capacity());
   }
 
   /** The backlog, undos and retries take turns, so that none starves. */
