@@ -83,7 +83,7 @@ JNA now loads at start-up, memory is looked at every 10 ms, and the error comes 
 in one check from outside, one fill in eight halted a node of 1 GiB, on a machine with cores to spare. In [the next](final-check.md), none of eight did.
 
 Then `PoisonTest`, with its heap of 256 MiB, found its shard without a leader for a minute, probably because two nodes had lost the race in turn. Repeated side by side, a node halted in 5 runs of 66
-with a look every 10 ms, and in none of 49 with one every 2 ms. Small heaps are now looked at that often. This came after the final check.
+with a look every 10 ms, and in none of 49 with one every 2 ms. Small heaps are now looked at that often.
 
 **Can it be made certain?** Either the culprit must be stopped without a race, or the next leader must learn its name from a node that dies without a word.
 These options were only reasoned about, and none was built.

@@ -132,5 +132,8 @@ change far dearer than it is.
 
 ## What is left
 
+Detours use only the grid's links, while replication is direct. [The final check](final-check.md) cut one of 14 nodes from all but a peer outside its row and column. It kept its
+shards for the 40 s, and nobody could reach them. A leader that hears none of its neighbours should probably hand over. That is not built, and the manual states the limit.
+
 Each busy channel is still visited at every tick, for 2.3% of the simulation's CPU at 100 nodes. Visiting a fifth of them each time
 would save most of that, but a sender would follow a new leader up to 80 ms later. Finding a parcel's mark took 4%.
