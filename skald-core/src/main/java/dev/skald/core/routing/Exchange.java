@@ -65,7 +65,7 @@ public final class Exchange {
     return writeRequests(shard.id(), shard.end(), loop, id, requests, bytes).toBytes();
   }
 
-  /** It begins as a group of no requests, which a build without inquiries ignores. */
+  /** It begins as a group of no requests, and so is routed as any other. */
   static byte[] inquiryFrame(int shard, int loop, long id, List<Long> groups) {
     return writeIds(writeRequests(shard, INQUIRY, loop, id, List.of(), 32), groups);
   }
