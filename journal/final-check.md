@@ -1,10 +1,12 @@
 # The final check
 
-The promises of 0.1.0 were listed, and checked from outside on **8d7e826**. Later changes, beginning with 4cd01dd to the order of calls, were not checked in this way.
-Results are of 8d7e826, unless they name another commit or are under [the earlier checks](#the-earlier-checks).
+The promises of 0.1.0 were listed, and checked from outside on **8d7e826**. The next change to the runtime, **4cd01dd**, to the order of calls, had
+[a shorter check](#the-shorter-check-of-4cd01dd) on one machine: a reading, 100,000 fresh seeds, `skald verify` and two runs of `host-death`. Nothing later was checked.
+Results are of 8d7e826, unless they name another commit, or are under that heading or [the earlier checks](#the-earlier-checks).
 
-**No promise about safety was broken, none of 120,000 fresh seeds failed, and all 33 planted bugs were caught. But in a grid, a node that was left with one link
+**On 8d7e826, no promise about safety was broken, none of 120,000 fresh seeds failed, and all 33 planted bugs were caught. But in a grid, a node that was left with one link
 kept shards that no other node could reach. Service took up to 31 s to return after power loss on all nodes, and three benchmarks missed targets.**
+On 4cd01dd, no such promise was broken and no seed failed, but two of the three runs missed targets.
 
 Everything ran on AMD EPYC virtual machines, whose speeds can differ by a factor of two. Each figure is one run. A gap in service includes refusals and any wait in the driver.
 
@@ -195,6 +197,29 @@ This was traced on d469391 alone, where the gap was 24 and 28 s. **Writes succee
 work, swamps nodes that are still compiling.** Each node's queue of connections to accept was full, at 4,096, within 2 s of listening, and stayed nearly so for 9 to 20 s.
 The compilers took 1.0 to 1.5 of a node's 4 cores, and TLS handshakes were in 14 of 156 samples of the loops. The driver drops a probe's attempt after 1 s, and with it the
 connection, which then joins the queue again. How much of the gap is that, and how much is 429s, was not measured.
+
+## The shorter check of 4cd01dd
+
+**Every audit passed, and none of 100,000 fresh seeds failed. Two of the three runs missed targets for time.**
+
+The runs' nodes and drivers shared 10 cores with the seeds, and the first two runs also with each other. The seeds had a lower priority, except for the first 43 s of those two.
+Steal time was 4.2 to 4.7%. Each run was made once, and none was repeated on 8d7e826, so **the misses can't be put down to either the change or the crowding.**
+
+| run | held | missed |
+| --- | --- | --- |
+| `skald verify` with all 11 faults, seed 230604059: 87,542 checkouts, of which 20,404 were refused | The audit. Six of the nine gaps that have a target were within 2 s. | The gap was 10.3 s at a restart, 8 s into the load; 2.9 s with a deaf node; and 2.03 s with a mute one. |
+| `bench host-death --scale 0.1 --backlog charges --patient --provider-limit 900`, seed 660563829 | The audit, and every target. The provider counted at most 866 calls in a second. A backlog of 31,661 drained in 85 s. | None, though the gap was 1,996 ms. |
+| `bench host-death --scale 0.3 --backlog charges`, seed 640772721 | The audit. The provider saw at most 1.40 times its normal rate. Refunds were 0.88%. | A gap of 2.7 s. Deadlines: 110 of the backlog's 6,283 sagas, against 62, and 2,134 others, against 511. The fourfold bursts' p99 was 516 ms before the fault and 11.0 s after, against 100 ms. |
+| Seeds: the first 20,000 to finish from 1468551619, and 80,000 from 1468572619 | None failed. | |
+
+Gaps with no target were 14.9 s after `kill-all`, and 25.8 s after `short-history`. During the two drains, new checkouts' p99 was 82 s and 48 s, which has no target either. The first was 72 s on 8d7e826.
+
+Only the run at 0.3 is known to have refused starts behind a backlog, which is when the change applies. Its p99 10 s after the drain was 285 ms, against a normal of 243. That is too noisy to show the gain that the change was made for.
+
+A reading of the change found no way for a call to starve, be made twice or pass a limit. It only alters which unmarked call is chosen. That call still leaves its queue in the batch that marks it, and passes the same
+checks of permits, calls in flight and pace. Older work keeps its one turn in eight.
+
+Separate machines, power loss, the grid, growth, `brown-out`, the probe and the planted bugs were not run again.
 
 ## The earlier checks
 
