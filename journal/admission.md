@@ -91,7 +91,7 @@ Rates this short are noisy: in the next run, two rows that had been close gave 2
 | also tried | result |
 | --- | --- |
 | Short slices at any load | At 24,000 a second the median rose from 21 ms to between 24 and 34. They are for a crowd only. |
-| A slice of at least a quarter of the rest of the round, so that a cold node still runs turns | It fed on itself, and undos' median was 28 ms against 17. A tenth does not. |
+| A slice of at least a quarter of the rest of the round, so that a cold node still runs turns | It fed on itself, and undos' median was 28 ms against 17. A tenth does not with one leader on a loop. By the code it could with four, so no slice now exceeds its usual length. |
 | Shorter kernel slices for the loops and the log's writer, and nice compilers and checkpoints | Undos' p99 was 43 to 55 ms, against 49 without. We had expected much of this. |
 | **Sending what is ready before a busy round's turns, as well as after** | Undos' median fell from 17 to 14 ms. At 26,000 a second, a second's p99 averaged 88 against 121 ms, and then 68 against 74. Among 25 hosts, the rate and the packets did not change. Kept. |
 | Handing frames to other loops early, and nothing else | 109 against 121 ms. Not kept apart from the last. |

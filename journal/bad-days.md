@@ -79,7 +79,7 @@ In three runs within eight minutes:
 | **And frames sent ahead** | 5.8 s, 59 ms | 9.6 s, 78 ms |
 | And more firings in a batch that has been open for over 3 ms | 6.1 s, 86 ms | 8.8 s, 113 ms |
 
-The machine matters more than any of it. Fifty minutes earlier, while its host was busy enough to cut the capacity to a third, the build before these took 19 s, and 42 s with a kill.
+The machine matters more than any of it. Fifty minutes earlier, the build before these took 19 s, and 42 s with a kill. Its host was busy: ten minutes later the capacity was 16,000, a third of the usual.
 
 ## 09:00 with the cluster down
 
