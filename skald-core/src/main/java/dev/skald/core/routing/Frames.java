@@ -1,5 +1,6 @@
 package dev.skald.core.routing;
 
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 
@@ -9,7 +10,7 @@ import dev.skald.core.wire.Output;
  */
 public final class Frames {
   /** The version of all frames, which nodes compare when they connect. */
-  public static final int VERSION = 1;
+  public static final int VERSION = Format.NEWEST;
 
   /** The most bytes in a frame. */
   public static final int MAX_BYTES = 32 << 20;

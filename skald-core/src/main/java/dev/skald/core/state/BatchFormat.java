@@ -1,6 +1,7 @@
 package dev.skald.core.state;
 
 import dev.skald.core.port.Log;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
@@ -16,8 +17,6 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
  * a key and, unless it deletes, a value. The version covers the encoding of every row too.
  */
 final class BatchFormat {
-  static final int VERSION = 1;
-
   static final int PUT = 0;
 
   /** A put of a key that did not exist, so that deleting it before a checkpoint leaves no trace. */
@@ -40,7 +39,7 @@ final class BatchFormat {
   record Header(long number, long time) {
     static Header read(Input in) {
       int version = in.u8();
-      if (version != VERSION) {
+      if (!Format.isReadable(version)) {
         throw new MalformedException(
             "data of format " + version + " needs a newer release of Skald");
       }
@@ -48,7 +47,7 @@ final class BatchFormat {
     }
 
     Output writeTo(Output out) {
-      return out.u8(VERSION).varint(number).varint(time);
+      return out.u8(Format.NEWEST).varint(number).varint(time);
     }
   }
 

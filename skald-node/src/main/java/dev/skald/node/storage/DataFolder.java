@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.skald.core.wire.Format;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -17,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The layout of a data folder, whose it is, and the lock that keeps a second process out. */
 final class DataFolder implements AutoCloseable {
-  private static final int FORMAT = 1;
   private static final String IDENTITY = "identity.properties";
 
   /** Closing any channel on a file frees the process's lock on it, so never open one twice. */
@@ -81,8 +81,8 @@ final class DataFolder implements AutoCloseable {
       if (Files.isReadable(parent)) {
         Folders.sync(parent); // Whoever made the folder may not have.
       }
-    } else {
-      checkIdentity(clusterId, node);
+    } else if (checkIdentity(clusterId, node) < Format.NEWEST) {
+      writeIdentity(clusterId, node); // Keeps older releases out, before anything new is written.
     }
     for (Path folder : List.of(log(), stores(), scratch())) {
       Folders.createPrivate(folder);
@@ -105,7 +105,7 @@ final class DataFolder implements AutoCloseable {
 
   private void writeIdentity(String clusterId, int node) throws IOException {
     Properties identity = new Properties();
-    identity.setProperty("format", Integer.toString(FORMAT));
+    identity.setProperty("format", Integer.toString(Format.NEWEST));
     identity.setProperty("cluster", clusterId);
     identity.setProperty("node", Integer.toString(node));
     StringWriter text = new StringWriter();
@@ -116,7 +116,8 @@ final class DataFolder implements AutoCloseable {
     Folders.move(draft, root.resolve(IDENTITY));
   }
 
-  private void checkIdentity(String clusterId, int node) throws IOException {
+  /** Returns the version of the folder's format. */
+  private int checkIdentity(String clusterId, int node) throws IOException {
     Path file = root.resolve(IDENTITY);
     if (!Files.exists(file)) {
       throw refusal("has data but no " + IDENTITY + ". Restore the whole folder, or empty it");
@@ -130,10 +131,10 @@ final class DataFolder implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       throw refusal("has a damaged " + IDENTITY + ". Restore the whole folder, or empty it");
     }
-    if (format != FORMAT) {
+    if (!Format.isReadable(format)) {
       throw refusal(
-          "has format %d, and this release reads format %d. Run the release that wrote it"
-              .formatted(format, FORMAT));
+          "has format %d, and this release reads formats %d to %d. Run the release that wrote it"
+              .formatted(format, Format.OLDEST_STORED, Format.NEWEST));
     }
     String owner = identity.getProperty("cluster", "").strip();
     if (!owner.equals(clusterId)) {
@@ -147,6 +148,7 @@ final class DataFolder implements AutoCloseable {
           "belongs to another node (number %s, not %d). Check the key \"data\""
               .formatted(ownerNode, node));
     }
+    return format;
   }
 
   private StorageException refusal(String reason) {

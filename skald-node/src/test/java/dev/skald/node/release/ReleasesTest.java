@@ -2,6 +2,7 @@ package dev.skald.node.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.wire.Format;
 import dev.skald.node.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -36,6 +37,10 @@ class ReleasesTest {
     Museum.open = false;
     try (Visitor visitor = new Visitor(config)) {
       visitor.awaitHealth();
+      assertThat(config.data().resolve("identity.properties"))
+          .as("the mark that keeps older releases out")
+          .content()
+          .contains("format=" + Format.NEWEST);
       JsonNode stalled = visitor.stalled();
       assertThat(stalled).hasSize(6);
       assertThat(visitor.get("admin/running").path("sagas")).hasSize(6);

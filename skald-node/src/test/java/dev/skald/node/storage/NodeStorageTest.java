@@ -120,8 +120,8 @@ class NodeStorageTest {
     assertThatThrownBy(() -> open(false)).hasMessageContaining("in use");
     first.close();
     Path identity = data.resolve("identity.properties");
-    Files.writeString(identity, Files.readString(identity).replace("format=1", "format=2"));
-    assertThatThrownBy(() -> open(false)).hasMessageContaining("has format 2");
+    Files.writeString(identity, Files.readString(identity).replace("format=2", "format=99"));
+    assertThatThrownBy(() -> open(false)).hasMessageContaining("has format 99");
     Files.delete(identity);
     assertThatThrownBy(() -> open(false)).hasMessageContaining("has data but no");
   }
