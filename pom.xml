@@ -30,6 +30,9 @@
   <properties>
     <maven.compiler.release>21</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- How many JVMs run a module's test classes, and their options. bin/test sets both. -->
+    <test.forks>1</test.forks>
+    <test.jvm>-XX:MaxRAMPercentage=25</test.jvm>
     <!-- Records of bytes and stored ordinals are deliberate; futures here complete callbacks. -->
     <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone>
   </properties>
@@ -119,7 +122,11 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED ${test.jvm}</argLine>
+            <forkCount>${test.forks}</forkCount>
+            <systemPropertyVariables>
+              <jqwik.database>${project.build.directory}/jqwik-${surefire.forkNumber}</jqwik.database>
+            </systemPropertyVariables>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>

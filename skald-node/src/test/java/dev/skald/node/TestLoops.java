@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,6 +19,8 @@ import org.awaitility.core.ThrowingRunnable;
 
 /** Loops without a core. Closing them fails the test if anything was thrown on one. */
 public final class TestLoops implements AutoCloseable {
+  private static final int PORTS_IN_ROW = 64;
+  private static final List<ServerSocket> CLAIMS = new ArrayList<>();
   public static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   public final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -72,11 +75,20 @@ public final class TestLoops implements AutoCloseable {
         .untilAsserted(assertion);
   }
 
-  /** The first of forty ports that are free just now. */
-  public static int freePorts() {
+  /**
+   * The first of 63 free ports, below those that the kernel hands out. Tests run side by side in
+   * several JVMs, so this one claims the row by listening on the port after it until it exits.
+   */
+  public static synchronized int freePorts() {
     while (true) {
-      int base = ThreadLocalRandom.current().nextInt(15_000, 29_000);
-      if (IntStream.range(base, base + 40).allMatch(TestLoops::isFree)) {
+      int base = PORTS_IN_ROW * ThreadLocalRandom.current().nextInt(235, 500);
+      int last = base + PORTS_IN_ROW - 1;
+      try {
+        CLAIMS.add(new ServerSocket(last, 1, LOOPBACK));
+      } catch (IOException claimed) {
+        continue;
+      }
+      if (IntStream.range(base, last).allMatch(TestLoops::isFree)) {
         return base;
       }
     }

@@ -34,7 +34,17 @@ class FaultsTest {
             Launcher.class.getName());
 
     ClusterSpec spec =
-        new ClusterSpec(skald, folder, 3, 0, List.of(), true, false, List.of(), List.of()).light();
+        new ClusterSpec(
+                skald,
+                folder,
+                3,
+                RealCluster.freePorts(),
+                List.of(),
+                true,
+                false,
+                List.of(),
+                List.of())
+            .light();
     List<Fault> faults = List.of(Fault.PAUSE, Fault.CUT, Fault.OLD_DISK, Fault.KILL_ALL);
     FaultRun run = new FaultRun(faults, 50, 2.5, NO_GAP_TARGET, SEED);
     ByteArrayOutputStream report = new ByteArrayOutputStream();

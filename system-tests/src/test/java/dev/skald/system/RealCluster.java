@@ -22,7 +22,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Node processes that {@code skald up} started, and plain HTTP to them. */
 final class RealCluster implements AutoCloseable {
-  private static final int PORTS = 50;
+  private static final int PORTS_IN_ROW = 64;
+  private static final List<ServerSocket> CLAIMS = new ArrayList<>();
 
   /** A status, its media type and its JSON. */
   record Answer(int status, String contentType, JsonNode body) {
@@ -56,11 +57,20 @@ final class RealCluster implements AutoCloseable {
     return new RealCluster(dir);
   }
 
-  /** The first of a row of free ports, below those that the kernel hands out. */
-  static int freePorts() {
+  /**
+   * The first of 63 free ports, below those that the kernel hands out. Tests run side by side in
+   * several JVMs, so this one claims the row by listening on the port after it until it exits.
+   */
+  static synchronized int freePorts() {
     while (true) {
-      int base = ThreadLocalRandom.current().nextInt(15_000, 29_000);
-      if (IntStream.range(base, base + PORTS).allMatch(RealCluster::isFree)) {
+      int base = PORTS_IN_ROW * ThreadLocalRandom.current().nextInt(235, 500);
+      int last = base + PORTS_IN_ROW - 1;
+      try {
+        CLAIMS.add(new ServerSocket(last, 1, InetAddress.getLoopbackAddress()));
+      } catch (IOException claimed) {
+        continue;
+      }
+      if (IntStream.range(base, last).allMatch(RealCluster::isFree)) {
         return base;
       }
     }
