@@ -104,7 +104,7 @@ class FailingHandlersTest {
           assertThat(stage.marks("t")).isEqualTo(Stage.upTo(3));
 
           Lab.mend("loop");
-          stage.client.askOk(Request.of(Request.Op.RETRY, "relay", "hub"));
+          stage.client.askOk(Request.retry("relay", "hub"));
           stage.finish();
           assertThat(stage.client.state("relay", "hub", Relay.class))
               .isEqualTo(new Relay(Map.of(), Map.of("ann", 3), List.of()));
@@ -119,7 +119,7 @@ class FailingHandlersTest {
           stage.call("relay", "ann", new Relay.Emit("hub", 1, Flaw.hanging("loop", ALWAYS), 0));
           stage.await(() -> stage.stalled().contains("did not return"));
 
-          Request retry = Request.of(Request.Op.RETRY, "relay", "hub");
+          Request retry = Request.retry("relay", "hub");
           assertThat(stage.cluster.ask(stage.leader(0), retry).status()).isEqualTo(200);
           stage.time.runFor(5000);
 
@@ -138,7 +138,7 @@ class FailingHandlersTest {
           stage.await(() -> stage.stalled().contains("did not return"));
           stage.time.runFor(5000);
           Lab.mend("loop");
-          stage.client.askOk(Request.of(Request.Op.RETRY, "relay", "hub"));
+          stage.client.askOk(Request.retry("relay", "hub"));
           stage.finish();
 
           stage.leader(0).crash();

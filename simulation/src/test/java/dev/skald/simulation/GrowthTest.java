@@ -83,7 +83,7 @@ class GrowthTest {
           founders.forEach(Node::start);
           stage.time.runFor(3000);
 
-          Request read = Request.of(Request.Op.READ, "tape", "t");
+          Request read = Request.read("tape", "t");
           assertThat(stage.cluster.ask(founders.getFirst(), read).status()).isEqualTo(503);
           mend.run();
           stage.blackout();

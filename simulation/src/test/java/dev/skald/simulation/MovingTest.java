@@ -309,7 +309,7 @@ class MovingTest {
 
           // The old group has made the same move again, but only node 3 has the later marks.
           assertThat(founder.host().atlas().topology().shardOf(0).generation()).isOne();
-          Request read = Request.of(Request.Op.READ, "tape", "t");
+          Request read = Request.read("tape", "t");
           assertThat(stage.cluster.ask(founder, read).status()).isEqualTo(503);
 
           mendNewcomer.run();

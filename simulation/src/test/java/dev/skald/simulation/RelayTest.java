@@ -72,7 +72,7 @@ class RelayTest {
         stage -> {
           stage.cluster.node(2).losePower();
           long began = stage.time.micros();
-          Request read = Request.of(Request.Op.READ, "tape", stage.keyOn(10, "tape"));
+          Request read = Request.read("tape", stage.keyOn(10, "tape"));
           assertThat(stage.cluster.ask(stage.cluster.node(0), read).status()).isEqualTo(200);
           // Each end has to find out, and that still beats the 1.2 s that a gateway would wait.
           assertThat(stage.time.micros() - began).isBetween(300_000L, 1_000_000L);
@@ -102,7 +102,7 @@ class RelayTest {
         stage -> {
           List<Request> reads = new ArrayList<>();
           for (int shard = 0; shard < 16; shard++) {
-            reads.add(Request.of(Request.Op.READ, "tape", stage.keyOn(shard, "tape")));
+            reads.add(Request.read("tape", stage.keyOn(shard, "tape")));
           }
           List<Integer> written = new ArrayList<>();
           Set<Integer> direct = new HashSet<>();

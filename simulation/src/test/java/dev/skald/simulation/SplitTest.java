@@ -312,8 +312,7 @@ class SplitTest {
           split(stage, 2, 7);
           stage.append(tape, 4, 6);
           stage.finish();
-          assertThat(
-                  stage.client.askOk(Request.of(Request.Op.JOURNAL, "tape", tape)).path("entries"))
+          assertThat(stage.client.askOk(Request.journal("tape", tape, "", 0)).path("entries"))
               .extracting(entry -> entry.path("body").path("mark").asInt())
               .containsExactlyElementsOf(Stage.upTo(6).reversed());
         });

@@ -162,7 +162,7 @@ final class Stage {
   }
 
   JsonNode report(Saga<?, ?> saga, String id) {
-    return client.askOk(Request.of(Request.Op.SAGA, saga.name(), id));
+    return client.askOk(Request.inspect(saga.name(), id));
   }
 
   String status(Saga<?, ?> saga, String id) {

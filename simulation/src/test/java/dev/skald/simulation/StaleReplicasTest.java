@@ -62,8 +62,7 @@ class StaleReplicasTest {
     reconnect.run();
     for (int round = 0; round < 4; round++) {
       for (Node node : List.of(b, c)) {
-        assertThat(stage.cluster.ask(node, Request.of(Request.Op.READ, "tape", "t")).status())
-            .isIn(429, 503);
+        assertThat(stage.cluster.ask(node, Request.read("tape", "t")).status()).isIn(429, 503);
         assertThat(node.saysHealthy()).isFalse();
         stage.time.runFor(2000);
       }
@@ -93,7 +92,7 @@ class StaleReplicasTest {
           stage.await(stage.client::idle);
 
           List<Response> answers = new ArrayList<>();
-          old.submit(List.of(Request.of(Request.Op.READ, "wallet", "ada")), answers::addAll);
+          old.submit(List.of(Request.read("wallet", "ada")), answers::addAll);
           old.submit(
               List.of(Request.start("checkout", "second", Json.write(cart), 0)), answers::addAll);
           stage.time.runFor(1);

@@ -249,7 +249,7 @@ class UnknownChargeTest {
         Json.write(Map.of("applied", true, "result", stage.provider.charges(ID).getFirst().id()));
     String key = stage.provider.keys(ID).iterator().next();
     assertThat(stage.stalled()).contains(key);
-    stage.client.askOk(Request.of(Request.Op.RESOLVE, "checkout", ID).with(key, truth, 0));
+    stage.client.askOk(Request.resolve("checkout", ID, key, truth));
   }
 
   private static void assertStalledWithStockReturned(Stage stage, String reason) {

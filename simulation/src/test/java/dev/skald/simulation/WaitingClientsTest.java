@@ -93,7 +93,7 @@ class WaitingClientsTest {
           Map<String, Long> answeredMicros = new HashMap<>();
           stage.network.setWeather(new Network.Weather(0.33, 0, 0, 0));
           for (int i = 0; i < checkouts.size(); i++) {
-            String id = checkouts.get(i).key();
+            String id = ((Request.Start) checkouts.get(i)).address().key();
             stage
                 .cluster
                 .node(i % nodes)
@@ -140,10 +140,10 @@ class WaitingClientsTest {
           stage.provider.setMoods(() -> Mood.FAIL_BEFORE);
           Request start = checkout(stage, 0);
           stage.client.askOk(start);
-          Request wait = Request.of(Request.Op.SAGA, start.type(), start.key());
+          Request wait = new Request.Inspect(((Request.Start) start).address(), WAIT_MILLIS);
           Node gateway = stage.others(stage.leader(0)).getFirst();
           for (int i = 0; i < 100; i++) {
-            submit(gateway, wait.with("", wait.body(), WAIT_MILLIS));
+            submit(gateway, wait);
           }
           stage.time.runFor(100);
           List<Frames.Kind> sent = new ArrayList<>();

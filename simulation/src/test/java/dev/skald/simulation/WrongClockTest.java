@@ -90,7 +90,7 @@ class WrongClockTest {
     runUntil(stage, start + Trip.SIGNAL_TIMEOUT.toMillis() - 100);
     Response report =
         stage.cluster.ask(
-            stage.others(leader).getFirst(), Request.of(Request.Op.SAGA, "approvedTrip", "waits"));
+            stage.others(leader).getFirst(), Request.inspect("approvedTrip", "waits"));
     assertThat(Json.tree(report.body()).path("status").asString()).isEqualTo("running");
 
     runUntil(stage, start + 4000 + PUNCTUAL_MILLIS);

@@ -67,7 +67,13 @@ final class Batcher {
     if (!settled.isEmpty()) {
       int bytes = settled.stream().mapToInt(Call::size).sum();
       budget.finish(settled.size(), bytes, () -> settled.forEach(Call::complete));
+      settled.stream().filter(Call::inDoubt).forEach(call -> forgetIfEmpty(call.address));
     }
+  }
+
+  /** A line outlives a call in doubt until its future has failed, to stop later calls till then. */
+  private synchronized void forgetIfEmpty(Address address) {
+    lines.computeIfPresent(address, (unused, line) -> line.isEmpty() ? null : line);
   }
 
   private void gather(int node, List<Batch> batches, List<Call> settled) {

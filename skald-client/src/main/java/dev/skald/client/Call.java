@@ -87,6 +87,11 @@ final class Call {
     settled = true;
   }
 
+  /** Whether the caller can see its outcome. */
+  boolean reported() {
+    return result.isDone();
+  }
+
   boolean settled() {
     return settled;
   }

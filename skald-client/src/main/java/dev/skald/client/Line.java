@@ -3,6 +3,7 @@ package dev.skald.client;
 import dev.skald.core.routing.Address;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
@@ -21,12 +22,16 @@ final class Line {
 
   private final Deque<Call> sent = new ArrayDeque<>();
   private final Deque<Call> waiting = new ArrayDeque<>();
+
+  /** Calls that were given up although they may still take effect. None may be overtaken. */
+  private final List<Call> inDoubt = new ArrayList<>();
+
   private int inFlight;
   private int failures;
   private boolean resting;
   private boolean mustRewind;
   private boolean mustRest;
-  private boolean inDoubt;
+
   private Duration retryAfter = Duration.ZERO;
 
   private String lastKey = "";
@@ -39,11 +44,17 @@ final class Line {
   }
 
   void add(Call call) {
+    if (isEmpty()) {
+      inDoubt.clear();
+    }
     waiting.add(call);
   }
 
+  /** Whether nothing is left to order: each call is over, and the caller knows of each doubt. */
   boolean isEmpty() {
-    return waiting.isEmpty() && inFlight == 0;
+    return waiting.isEmpty()
+        && inFlight == 0
+        && (inDoubt.isEmpty() || inDoubt.stream().allMatch(Call::reported));
   }
 
   int failures() {
@@ -79,7 +90,7 @@ final class Line {
     inFlight--;
     call.heard(answer);
     if (call.settled()) {
-      inDoubt |= call.inDoubt();
+      noteDoubt(call);
       // A call that failed leaves no key for the next to name.
       mustRewind |= !answer.succeeded() && answer.status() != 422;
       failures = mustRest ? failures : 0;
@@ -127,13 +138,19 @@ final class Line {
       Call call = waiting.getFirst();
       if (now - call.deadline >= 0) {
         call.giveUp();
-        inDoubt |= call.inDoubt();
-      } else if (inDoubt) {
+      } else if (!inDoubt.isEmpty()) {
         call.abandon();
       } else {
         return;
       }
+      noteDoubt(call);
       settled.add(waiting.removeFirst());
+    }
+  }
+
+  private void noteDoubt(Call call) {
+    if (call.inDoubt()) {
+      inDoubt.add(call);
     }
   }
 }

@@ -318,6 +318,29 @@ class CallsTest {
   }
 
   @Test
+  void aNewCallDoesNotOvertakeOneWhoseDoubtIsNotYetReported() {
+    CountDownLatch queued = new CountDownLatch(1);
+    cluster.handler =
+        request -> {
+          queued.await();
+          return request.body().size() == 2 ? Reply.problem(503) : cluster.batch(request);
+        };
+    options = options.withTimeout(Duration.ofSeconds(2));
+    try (SkaldClient client = connect()) {
+      client.async().call(new Append(1), "a");
+      var first = client.async().call(new Append(2), "a", "first");
+      var second = client.async().call(new Append(3), "a", "second");
+      // This runs after the first has failed, and before the second has.
+      var third = first.exceptionallyCompose(doubt -> client.async().call(new Append(4), "a"));
+      queued.countDown();
+      assertThatThrownBy(third::join).hasMessageContaining("An earlier call to notebook/a");
+      assertThatThrownBy(second::join).hasMessageContaining("the outcome is unknown");
+      assertThat(client.async().call(new Append(2), "a", "first").join()).isEqualTo(2);
+    }
+    assertThat(cluster.numbers("a")).containsExactly(1, 2);
+  }
+
+  @Test
   void aHandlerThatThrowsAfterALostAttemptLeavesTheCallInDoubt() {
     CountDownLatch queued = new CountDownLatch(1);
     cluster.handler =

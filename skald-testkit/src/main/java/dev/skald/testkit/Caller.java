@@ -5,6 +5,7 @@ import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Nemesis;
+import dev.skald.testkit.cluster.Trace;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
@@ -26,7 +27,7 @@ final class Caller {
   /** The first answer other than 429 or 503. */
   Response ask(Request request) {
     // A scenario may be over in milliseconds, so faults must follow its calls, not the clock.
-    if (request.op() != Request.Op.SAGA && random.nextInt(3) == 0) {
+    if (!(request instanceof Request.Inspect) && random.nextInt(3) == 0) {
       nemesis.strikeSoon();
     }
     long start = cluster.time().micros();
@@ -58,11 +59,7 @@ final class Caller {
 
   static AssertionError failure(Request request, Response response) {
     return new AssertionError(
-        "%s %s was answered %d: %s"
-            .formatted(
-                request.address(),
-                request.name().isEmpty() ? request.op() : request.name(),
-                response.status(),
-                detail(response)));
+        "%s was answered %d: %s"
+            .formatted(Trace.describe(request), response.status(), detail(response)));
   }
 }

@@ -63,12 +63,12 @@ public final class SagaRun<O> {
    * the saga is being undone or has had another value.
    */
   public boolean signal(String name, Object value) {
-    return wasInTime(Request.of(Request.Op.SIGNAL, type, id).with(name, Json.write(value), 0));
+    return wasInTime(Request.signal(type, id, name, Json.write(value)));
   }
 
   /** Undoes the saga. Returns false if it is too late, because it will complete. */
   public boolean cancel() {
-    return wasInTime(Request.of(Request.Op.CANCEL, type, id));
+    return wasInTime(Request.cancel(type, id));
   }
 
   private boolean wasInTime(Request request) {
@@ -80,6 +80,6 @@ public final class SagaRun<O> {
   }
 
   private JsonNode report() {
-    return caller.expectSuccess(Request.of(Request.Op.SAGA, type, id));
+    return caller.expectSuccess(Request.inspect(type, id));
   }
 }

@@ -173,8 +173,7 @@ public final class Sim {
 
   /** The state of the object with that key. */
   public <S> S state(Class<S> stateType, String key) {
-    JsonNode answer =
-        caller.expectSuccess(Request.of(Request.Op.READ, catalog.objectOf(stateType).name(), key));
+    JsonNode answer = caller.expectSuccess(Request.read(catalog.objectOf(stateType).name(), key));
     return Json.read(Json.write(answer.path("state")), stateType);
   }
 
@@ -244,8 +243,8 @@ public final class Sim {
   private AssertionError stuck(String what) {
     List<JsonNode> stalled = new ArrayList<>();
     for (ShardSpec shard : cluster.topology().shards()) {
-      Request list = Request.of(Request.Op.STALLED, "", Integer.toString(shard.id()));
-      caller.expectSuccess(list.with("", new byte[0], 10)).path("stalled").forEach(stalled::add);
+      Request list = new Request.ListStalled(shard.id(), "", 10);
+      caller.expectSuccess(list).path("stalled").forEach(stalled::add);
     }
     return new AssertionError("Gave up waiting for " + what + ". Stalled: " + stalled);
   }

@@ -85,7 +85,7 @@ class JournalTest {
   }
 
   private JsonNode page(String cursor, int limit) {
-    return ask(Request.of(Request.Op.JOURNAL, "diary", "d").with(cursor, Bytes.EMPTY, limit));
+    return ask(Request.journal("diary", "d", cursor, limit));
   }
 
   private JsonNode ask(Request request) {

@@ -77,7 +77,7 @@ class MistakesTest {
       assertThat(make(Mistake.LARGE_FAILING_SCHEDULE, i).status()).isEqualTo(200);
     }
     cluster.time().runUntil(() -> stalled().size() == 18, 10_000);
-    Response answer = ask(Request.of(Request.Op.RETRY, "clumsy", "c"));
+    Response answer = ask(Request.retry("clumsy", "c"));
     assertThat(Json.tree(answer.body()).path("retried").asInt()).isBetween(1, 17);
   }
 
@@ -107,7 +107,7 @@ class MistakesTest {
     Network.Trap answers = cluster.network().trap(frame -> frame.kind() == Frames.Kind.RESPONSE);
     cluster.time().afterMillis(500, answers::open);
     byte[] word = "{\"applied\": false}".getBytes(UTF_8);
-    Response answer = ask(Request.of(Request.Op.RESOLVE, "clumsy", "c").with(call, word, 0));
+    Response answer = ask(Request.resolve("clumsy", "c", call, word));
 
     assertThat(stalled()).isEmpty();
     assertThat(answer.status()).isEqualTo(503);
@@ -134,7 +134,7 @@ class MistakesTest {
       cluster
           .node(0)
           .submit(
-              List.of(Request.of(Request.Op.READ, "clumsy", "c")),
+              List.of(Request.read("clumsy", "c")),
               answers -> statuses.add(answers.getFirst().status()));
     }
     cluster.time().runFor(1000);
@@ -159,7 +159,7 @@ class MistakesTest {
     cluster.time().runFor(1000);
     long before = commits();
 
-    ask(Request.of(Request.Op.SIGNAL, "echo", "e").with("say", Json.write("x".repeat(900_000)), 0));
+    ask(Request.signal("echo", "e", "say", Json.write("x".repeat(900_000))));
     cluster.time().runFor(1000);
 
     assertThat(sizes).hasSize(100).allMatch(size -> size > 900_000);
@@ -178,7 +178,7 @@ class MistakesTest {
   }
 
   private JsonNode stalled() {
-    return Json.tree(ask(Request.of(Request.Op.STALLED, "", "0")).body()).path("stalled");
+    return Json.tree(ask(new Request.ListStalled(0, "", 0)).body()).path("stalled");
   }
 
   private Response ask(Request request) {

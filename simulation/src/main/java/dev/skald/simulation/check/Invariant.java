@@ -18,7 +18,7 @@ public enum Invariant {
   SCHEDULES_ONCE_NEVER_EARLY,
   /** A read shows all that was answered before it began, and nothing that is later lost. */
   LINEARIZABLE_READS,
-  /** A request that was only ever answered 429, 422 or 500 did nothing. */
+  /** A request that was only ever answered 4xx or 500 did nothing. */
   REFUSALS_HAVE_NO_EFFECT,
   /** A repeat under one key has no effect, and gets the first answer. */
   REPEATS_ARE_HARMLESS,

@@ -9,6 +9,7 @@ import dev.skald.core.routing.Response;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.check.Violation;
 import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Trace;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,11 +42,12 @@ public final class Client {
   }
 
   /** A call with an idempotency key of its own. */
-  public Request call(String type, String key, Message<?> message) {
+  public Request.Call call(String type, String key, Message<?> message) {
     return call(type, key, message, newName("k"));
   }
 
-  public static Request call(String type, String key, Message<?> message, String idempotencyKey) {
+  public static Request.Call call(
+      String type, String key, Message<?> message, String idempotencyKey) {
     String name = message.getClass().getSimpleName();
     String handler = Character.toLowerCase(name.charAt(0)) + name.substring(1);
     return Request.call(type, key, handler, Json.write(message), idempotencyKey);
@@ -107,7 +109,9 @@ public final class Client {
     }
     Invariant.EVERYTHING_ENDS.require(
         cluster.time().runUntil(() -> missing[0] == 0, PATIENCE_MILLIS),
-        () -> "No outcome for " + requests.get(Arrays.asList(responses).indexOf(null)).address());
+        () ->
+            "No outcome for "
+                + Trace.describe(requests.get(Arrays.asList(responses).indexOf(null))));
     return List.of(responses);
   }
 
@@ -121,7 +125,7 @@ public final class Client {
   }
 
   public <S> List<S> states(String type, List<String> keys, Class<S> stateType) {
-    List<Request> reads = keys.stream().map(key -> Request.of(Request.Op.READ, type, key)).toList();
+    List<Request> reads = keys.stream().<Request>map(key -> Request.read(type, key)).toList();
     List<Response> answers = ask(reads);
     return IntStream.range(0, keys.size())
         .mapToObj(i -> stateOf(requireSuccess(reads.get(i), answers.get(i)), stateType))
@@ -153,6 +157,11 @@ public final class Client {
     return response.status() == 429 || response.status() == 503 || response.status() == 500;
   }
 
+  /** Whether the answer promises that this attempt had no effect, and never will. */
+  static boolean refused(Response response) {
+    return response.status() >= 400 && response.status() <= 500;
+  }
+
   static Response requireSuccess(Request request, Response response) {
     if (response.status() >= 300) {
       throw unexpected(request, response);
@@ -162,12 +171,8 @@ public final class Client {
 
   static Violation unexpected(Request request, Response response) {
     return Invariant.NO_INTERNAL_ERROR.broken(
-        "%s %s %s was answered %d %s"
+        "%s was answered %d %s"
             .formatted(
-                request.op(),
-                request.address(),
-                request.name(),
-                response.status(),
-                new String(response.body(), UTF_8)));
+                Trace.describe(request), response.status(), new String(response.body(), UTF_8)));
   }
 }

@@ -19,7 +19,7 @@ public final class CustomerLoad implements Load {
     final boolean pipelined;
     final List<Request> waiting = new ArrayList<>();
     final Set<String> handled = new HashSet<>(List.of(""));
-    final Map<String, Request> tooEarly = new HashMap<>();
+    final Map<String, Request.Call> tooEarly = new HashMap<>();
     boolean sending;
     String lastKey = "";
     long events;
@@ -63,7 +63,7 @@ public final class CustomerLoad implements Load {
           client.call("customer", sender.customer, new Customer.Remind(client.newName("m"), at)));
     } else {
       client.once(
-          Request.of(Request.Op.READ, "customer", sender.customer),
+          Request.read("customer", sender.customer),
           response -> {
             if (response.status() == 200) {
               requireNoneEarly(Client.stateOf(response, Customer.class));
@@ -73,22 +73,11 @@ public final class CustomerLoad implements Load {
   }
 
   private void track(Sender sender) {
-    Request call =
+    Request.Call call =
         client.call(
             "customer", sender.customer, new Customer.Track(++sender.events, sender.friend()));
     if (sender.pipelined) {
-      pipeline(
-          sender,
-          new Request(
-              call.op(),
-              call.type(),
-              call.key(),
-              call.name(),
-              call.body(),
-              call.idempotencyKey(),
-              sender.lastKey,
-              0,
-              ""));
+      pipeline(sender, call.following(sender.lastKey));
       sender.lastKey = call.idempotencyKey();
     } else {
       sender.waiting.add(call);
@@ -96,7 +85,7 @@ public final class CustomerLoad implements Load {
   }
 
   /** A call that comes too early is sent again once the one before it is acknowledged. */
-  private void pipeline(Sender sender, Request call) {
+  private void pipeline(Sender sender, Request.Call call) {
     boolean mustBeInTurn = sender.handled.contains(call.after());
     client.persist(
         call,
@@ -104,7 +93,7 @@ public final class CustomerLoad implements Load {
           if (response.status() != 412) {
             Client.requireSuccess(call, response);
             sender.handled.add(call.idempotencyKey());
-            Request next = sender.tooEarly.remove(call.idempotencyKey());
+            Request.Call next = sender.tooEarly.remove(call.idempotencyKey());
             if (next != null) {
               pipeline(sender, next);
             }

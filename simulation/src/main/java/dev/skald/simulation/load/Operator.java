@@ -19,8 +19,7 @@ public final class Operator {
 
   /** The request that lists a shard's stalled work. */
   public static Request listStalled(ShardSpec shard) {
-    return Request.of(Request.Op.STALLED, "", Integer.toString(shard.id()))
-        .with("", new byte[0], 100);
+    return new Request.ListStalled(shard.id(), "", 100);
   }
 
   /** Makes a round every second, until {@link #leave}. */
@@ -64,7 +63,6 @@ public final class Operator {
   }
 
   private static Request retry(JsonNode stalled) {
-    return Request.of(
-        Request.Op.RETRY, stalled.path("type").asString(), stalled.path("key").asString());
+    return Request.retry(stalled.path("type").asString(), stalled.path("key").asString());
   }
 }

@@ -43,6 +43,9 @@ final class SagaWatch {
   private boolean mayExist;
   private boolean mustComplete;
   private boolean signalled;
+  private boolean maySignalled;
+  private boolean mayBeCancelled;
+  private boolean cancelled;
   private long endSeenMicros = Long.MAX_VALUE;
   private @Nullable JsonNode result;
 
@@ -90,7 +93,15 @@ final class SagaWatch {
   /** Starts it as clients do: with repeats, duplicates, looks and sometimes a cancel. */
   void start(Object input) {
     byte[] body = Json.write(input);
-    attemptStart(body);
+    if (dice.chance(0.1)) {
+      // A cancel or a signal that is held up may be refused before the start, and arrive after it.
+      if (dice.chance(0.5)) {
+        cancelAfter(0);
+      }
+      client.later(dice.between(1, 3000), () -> attemptStart(body));
+    } else {
+      attemptStart(body);
+    }
     if (dice.chance(0.15)) {
       client.later(dice.chance(0.5) ? 0 : dice.between(1, 2000), () -> attemptStart(body));
     }
@@ -105,16 +116,20 @@ final class SagaWatch {
 
   private void meddle() {
     for (int looks = dice.between(0, 2); looks > 0; looks--) {
-      client.later(moment(), () -> send(Request.of(Request.Op.SAGA, type, id)));
+      client.later(moment(), () -> send(Request.inspect(type, id)));
     }
     if (dice.chance(0.1)) {
-      client.later(
-          moment(),
-          () -> {
-            noUndoBefore = 0;
-            send(Request.of(Request.Op.CANCEL, type, id));
-          });
+      cancelAfter(moment());
     }
+  }
+
+  private void cancelAfter(int millis) {
+    client.later(
+        millis,
+        () -> {
+          noUndoBefore = 0;
+          send(Request.cancel(type, id));
+        });
   }
 
   /** Either while a healthy cluster would be running it, or at any time. */
@@ -128,7 +143,7 @@ final class SagaWatch {
     client.once(
         request,
         response -> {
-          mayExist |= response.status() != 429;
+          mayExist |= !Client.refused(response);
           if (!Client.worthRepeating(response)) {
             observe(request, before, Client.requireSuccess(request, response));
           } else if (dice.chance(0.8)) {
@@ -140,14 +155,16 @@ final class SagaWatch {
   /** Sends a request whose answer reports on the saga. */
   void send(Request request) {
     Status before = status;
-    boolean repeat = request.op() == Request.Op.SIGNAL && signalled;
+    boolean repeat = request instanceof Request.Signal && signalled;
     client.once(
         request,
         response -> {
           Invariant.REPEATS_ARE_HARMLESS.require(
               !repeat || response.status() != 409,
               () -> this + " refused a signal that it had taken");
-          signalled |= request.op() == Request.Op.SIGNAL && response.status() == 200;
+          signalled |= request instanceof Request.Signal && response.status() == 200;
+          maySignalled |= request instanceof Request.Signal && !Client.refused(response);
+          mayBeCancelled |= request instanceof Request.Cancel && !Client.refused(response);
           observe(request, before, response);
         });
   }
@@ -155,8 +172,7 @@ final class SagaWatch {
   /** Asks after each saga that has not been seen to end. */
   static void catchUp(Client client, List<SagaWatch> sagas) {
     List<SagaWatch> open = sagas.stream().filter(saga -> !saga.status.ended()).toList();
-    List<Request> looks =
-        open.stream().map(s -> Request.of(Request.Op.SAGA, s.type, s.id)).toList();
+    List<Request> looks = open.stream().<Request>map(s -> Request.inspect(s.type, s.id)).toList();
     List<Response> answers = client.ask(looks);
     for (int i = 0; i < open.size(); i++) {
       open.get(i).observe(looks.get(i), open.get(i).status, answers.get(i));
@@ -169,14 +185,14 @@ final class SagaWatch {
         JsonNode report = Json.tree(response.body());
         Status seen = Status.valueOf(report.path("status").asString().toUpperCase(Locale.ROOT));
         Invariant.SAGAS_ARE_ATOMIC.require(
-            request.op() != Request.Op.CANCEL || seen.undoing(),
+            !(request instanceof Request.Cancel) || seen.undoing(),
             () -> this + " is " + seen + " after a cancel");
         advance(before, seen, report);
       }
       case 404 ->
           Invariant.ACKNOWLEDGED_IS_DURABLE.require(
               before == Status.ABSENT, () -> this + " is gone, but was " + before);
-      case 409 -> mustComplete |= request.op() == Request.Op.CANCEL;
+      case 409 -> mustComplete |= request instanceof Request.Cancel;
       case 429, 503 -> {}
       default -> throw Client.unexpected(request, response);
     }
@@ -191,6 +207,7 @@ final class SagaWatch {
     Invariant.SCHEDULES_ONCE_NEVER_EARLY.require(
         !seen.undoing() || time.trueMillis() >= noUndoBefore,
         () -> this + " is undone before its deadline, for no cause: " + report);
+    cancelled |= report.path("reason").asString("").equals("it was cancelled");
     if (seen.compareTo(status) > 0) {
       status = seen;
       result = report.path("result");
@@ -198,10 +215,18 @@ final class SagaWatch {
     }
   }
 
+  /** For a saga that can't complete without a signal. */
+  void auditSignal() {
+    Invariant.REFUSALS_HAVE_NO_EFFECT.require(
+        maySignalled || !completed(), () -> this + " refused every signal, yet completed");
+  }
+
   void audit() {
     Invariant.EVERYTHING_ENDS.require(!exists() || status.ended(), () -> this + " is " + status);
     Invariant.REFUSALS_HAVE_NO_EFFECT.require(
         mayExist || !exists(), () -> this + " was refused, yet ran");
+    Invariant.REFUSALS_HAVE_NO_EFFECT.require(
+        mayBeCancelled || !cancelled, () -> this + " refused every cancel, yet was cancelled");
     Invariant.SAGAS_ARE_ATOMIC.require(
         !mustComplete || completed(), () -> this + " was too late to cancel, yet is " + status);
   }

@@ -1,6 +1,7 @@
 package dev.skald.simulation.load;
 
 import dev.skald.core.json.Json;
+import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.simulation.check.Invariant;
@@ -61,10 +62,7 @@ public final class SpreadLoad {
         time.runUntil(client::idle, PATIENCE_MILLIS), () -> "A start gets no answer");
     List<Request> waits =
         orders.stream()
-            .map(
-                id ->
-                    Request.of(Request.Op.SAGA, "checkout", id)
-                        .with("", new byte[0], PATIENCE_MILLIS))
+            .<Request>map(id -> new Request.Inspect(new Address("checkout", id), PATIENCE_MILLIS))
             .toList();
     List<Response> answers = client.ask(waits);
     List<String> ends = answers.stream().map(SpreadLoad::status).toList();

@@ -3,6 +3,7 @@ package dev.skald.simulation.load;
 import dev.skald.core.json.Json;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Lab;
@@ -35,7 +36,7 @@ public final class TapeLoad implements Load {
   private static final class Write {
     final History tape;
     final Tape.Append append;
-    final Request request;
+    Request.Call request;
     final int lengthBefore;
     @Nullable Write previousInBatch;
     boolean mayHaveApplied;
@@ -76,10 +77,14 @@ public final class TapeLoad implements Load {
       read(dice.pick(tapes));
       return;
     }
+    if (dice.chance(0.1)) {
+      sendOutOfOrder();
+      return;
+    }
     boolean keyed = dice.chance(0.75);
     List<Write> batch = new ArrayList<>();
     for (int size = dice.chance(0.7) ? 1 : dice.between(2, 6); size > 0; size--) {
-      Write write = newWrite(keyed);
+      Write write = newWrite(dice.pick(tapes), keyed);
       for (Write earlier : batch) {
         if (earlier.tape == write.tape && !earlier.append.refuse()) {
           write.previousInBatch = earlier;
@@ -93,17 +98,33 @@ public final class TapeLoad implements Load {
     }
   }
 
-  private Write newWrite(boolean keyed) {
+  /** Sends a call before the one that it must follow, and gives it up if it is turned away. */
+  private void sendOutOfOrder() {
+    History tape = dice.pick(tapes);
+    Write first = newWrite(tape, true);
+    Write second = newWrite(tape, true);
+    second.request = second.request.following(first.request.idempotencyKey());
+    client.once(
+        second.request,
+        response -> {
+          if (response.code() != ResultCode.OUT_OF_ORDER) {
+            record(second, response);
+          }
+        });
+    client.later(dice.between(0, 3000), () -> send(List.of(first), true));
+  }
+
+  private Write newWrite(History tape, boolean keyed) {
     String padding = Lab.padding(dice.padding());
     Tape.Append append = new Tape.Append(++marks, dice.chance(0.05), dice.flaw(), padding);
-    Write write = new Write(dice.pick(tapes), append, keyed ? client.newName("k") : "");
+    Write write = new Write(tape, append, keyed ? client.newName("k") : "");
     write.tape.writes.add(write);
     return write;
   }
 
   private void send(List<Write> batch, boolean keyed) {
     client.once(
-        batch.stream().map(write -> write.request).toList(),
+        batch.stream().<Request>map(write -> write.request).toList(),
         responses -> {
           for (int i = 0; i < batch.size(); i++) {
             record(batch.get(i), responses.get(i));
@@ -151,9 +172,7 @@ public final class TapeLoad implements Load {
     int known = tape.knownLength;
     boolean query = dice.chance(0.3);
     Request request =
-        query
-            ? Client.call("tape", tape.key, new Tape.Peek(), "")
-            : Request.of(Request.Op.READ, "tape", tape.key);
+        query ? Client.call("tape", tape.key, new Tape.Peek(), "") : Request.read("tape", tape.key);
     client.once(
         request,
         response -> {
@@ -193,8 +212,7 @@ public final class TapeLoad implements Load {
     List<Integer> told = new ArrayList<>();
     String cursor = "";
     do {
-      JsonNode page =
-          client.askOk(Request.of(Request.Op.JOURNAL, "tape", key).with(cursor, new byte[0], 20));
+      JsonNode page = client.askOk(Request.journal("tape", key, cursor, 20));
       for (JsonNode entry : page.path("entries")) {
         if (entry.path("outcome").asString().equals("applied")) {
           told.add(entry.path("body").path("mark").asInt());

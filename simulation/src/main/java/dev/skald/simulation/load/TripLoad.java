@@ -91,8 +91,7 @@ public final class TripLoad implements Load {
       saga.start(trip);
     }
     for (int signals = approved ? dice.between(0, 3) : 0; signals > 0; signals--) {
-      Request signal =
-          Request.of(Request.Op.SIGNAL, type, saga.id()).with(Trip.SIGNAL, Json.write(APPROVAL), 0);
+      Request signal = Request.signal(type, saga.id(), Trip.SIGNAL, Json.write(APPROVAL));
       client.later(dice.between(0, dice.chance(0.5) ? 30 : 2500), () -> saga.send(signal));
     }
   }
@@ -126,6 +125,9 @@ public final class TripLoad implements Load {
     for (Booking booking : bookings) {
       SagaWatch saga = booking.saga;
       saga.audit();
+      if (booking.approved) {
+        saga.auditSignal();
+      }
       saga.auditCharges(provider, booking.trip.card().isEmpty() ? 0 : 1);
       Invariant.SAGAS_ARE_ATOMIC.require(
           !(saga.completed() && doomed(booking.trip)), () -> saga + " completed");

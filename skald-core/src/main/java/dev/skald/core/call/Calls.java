@@ -10,6 +10,7 @@ import dev.skald.core.json.Json;
 import dev.skald.core.model.ServiceModel;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
@@ -304,13 +305,14 @@ public final class Calls {
       throws Failure {
     Troubles.Trouble trouble = context.troubles.find(owner, Troubles.Kind.CALL, idempotencyKey);
     if (trouble == null) {
-      throw new Failure(404, owner + " has no stalled call with that key");
+      throw new Failure(ResultCode.NOT_FOUND, owner + " has no stalled call with that key");
     }
     Key row = new Key(trouble.work());
     ServiceQueue queue = queue(row.from(1).string());
     Call call = context.rows.require(row, Call::read);
     if (queue.marked.isTaken(row)) {
-      throw new Failure(409, "an attempt at that call is under way; try again when it has ended");
+      throw new Failure(
+          ResultCode.CONFLICT, "an attempt at that call is under way; try again when it has ended");
     }
     Resolution word = context.user.parse(owner, RESOLUTION, body, Request.MAX_BODY).value();
     byte[] result = null;
@@ -321,7 +323,7 @@ public final class Calls {
       result = context.user.parse(owner, codec, Json.write(word.result()), Call.MAX_RESULT).json();
     } else if (!call.mayBeRefused()) {
       throw new Failure(
-          409,
+          ResultCode.CONFLICT,
           "that call must be applied: retry it, or apply it at the service and resolve it as applied");
     }
     queue.marked.remove(row);

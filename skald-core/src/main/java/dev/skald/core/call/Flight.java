@@ -14,6 +14,7 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.ServiceModel;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
 import java.util.concurrent.Callable;
@@ -93,7 +94,7 @@ final class Flight implements Attempt {
     deadline = context.loop.millis() + timeout();
     // After a long pause another leader may have settled this call, and the service forgotten it.
     if (context.loop.millis() - markedAt > Retry.DEFAULT.timeout().toMillis()) {
-      throw new Failure(503, "the node was held up before it could make the call");
+      throw new Failure(ResultCode.UNKNOWN, "the node was held up before it could make the call");
     }
     try {
       return requireNonNull(
@@ -111,14 +112,15 @@ final class Flight implements Attempt {
     ActionModel action = model == null ? null : model.action(call.action());
     if (action == null) {
       throw new Failure(
-          500, "this build has no action " + call.action() + " of service " + service);
+          ResultCode.FAILED,
+          "this build has no action " + call.action() + " of service " + service);
     }
     return action;
   }
 
   void checkDeadline(long now) {
     if (now > deadline) {
-      end(null, new Failure(503, "no answer within " + timeout() + " ms"));
+      end(null, new Failure(ResultCode.UNKNOWN, "no answer within " + timeout() + " ms"));
     }
   }
 

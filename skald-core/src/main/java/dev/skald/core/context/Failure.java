@@ -5,18 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
 import org.jspecify.annotations.Nullable;
 
 /** The application's code threw or could not be run. Nothing that it asked for took effect. */
 public final class Failure extends Exception {
   private static final long serialVersionUID = 1;
   private static final int MAX_REASON = 500;
-  private final int status;
+  private final ResultCode code;
 
-  /** {@code status} is the answer for a client that caused it. */
-  public Failure(int status, String reason) {
+  /** {@code code} is the answer for a client that caused it. */
+  public Failure(ResultCode code, String reason) {
     super(shorten(reason), null, false, false);
-    this.status = status;
+    this.code = code;
   }
 
   /** A reason of a size that can be stored. */
@@ -42,7 +43,8 @@ public final class Failure extends Exception {
 
   public static byte[] checkSize(String what, byte[] json, int limit) throws Failure {
     if (json.length > limit) {
-      throw new Failure(500, what + " has " + json.length + " bytes, and the limit is " + limit);
+      throw new Failure(
+          ResultCode.FAILED, what + " has " + json.length + " bytes, and the limit is " + limit);
     }
     return json;
   }
@@ -52,7 +54,7 @@ public final class Failure extends Exception {
     try {
       return Json.fingerprint(body);
     } catch (BadJsonException bad) {
-      throw new Failure(400, String.valueOf(bad.getMessage()));
+      throw new Failure(ResultCode.INVALID, String.valueOf(bad.getMessage()));
     }
   }
 
@@ -60,11 +62,11 @@ public final class Failure extends Exception {
     return String.valueOf(getMessage());
   }
 
-  public int status() {
-    return status;
+  public ResultCode code() {
+    return code;
   }
 
   public Response toResponse() {
-    return Response.problem(status, reason());
+    return Response.problem(code, reason());
   }
 }

@@ -6,6 +6,7 @@ import dev.skald.core.json.Codec;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Address;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
@@ -68,7 +69,7 @@ public final class UserCode {
   /** Runs code on behalf of an object or a saga. */
   public <T extends @Nullable Object> T run(Address owner, Code<T> code) throws Refusal, Failure {
     if (!quarantined.isEmpty() && quarantined.contains(owner)) {
-      throw new Failure(500, HUNG);
+      throw new Failure(ResultCode.FAILED, HUNG);
     }
     long began = loop.nanos();
     running = owner;
@@ -85,7 +86,7 @@ public final class UserCode {
         quietUntil = began + SECOND_NANOS;
         warn(owner, thrown);
       }
-      throw new Failure(500, Failure.describe(thrown));
+      throw new Failure(ResultCode.FAILED, Failure.describe(thrown));
     } finally {
       loop.exitUserCode();
       requireSoundShard();
@@ -98,7 +99,7 @@ public final class UserCode {
     // Only now is it certain that this thread still has the loop.
     LOG.error("The application's code ran out of memory for an instance of {}.", owner.type());
     quarantine(owner);
-    throw new Failure(500, HUNG);
+    throw new Failure(ResultCode.FAILED, HUNG);
   }
 
   /**
@@ -139,7 +140,7 @@ public final class UserCode {
     try {
       return run(owner, code);
     } catch (Refusal refusal) {
-      throw new Failure(500, "it refused, which it may not: " + refusal.getMessage());
+      throw new Failure(ResultCode.FAILED, "it refused, which it may not: " + refusal.getMessage());
     }
   }
 
@@ -155,11 +156,12 @@ public final class UserCode {
             T value = codec.fromClient(body);
             byte[] json = codec.toStore(value);
             if (json.length > limit) {
-              throw new Failure(413, "the body may have up to " + limit + " bytes");
+              throw new Failure(
+                  ResultCode.TOO_LARGE, "the body may have up to " + limit + " bytes");
             }
             return new Parsed<>(value, json);
           } catch (BadJsonException bad) {
-            throw new Failure(400, String.valueOf(bad.getMessage()));
+            throw new Failure(ResultCode.INVALID, String.valueOf(bad.getMessage()));
           }
         });
   }

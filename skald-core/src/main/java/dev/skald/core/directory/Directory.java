@@ -8,6 +8,7 @@ import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.NodeSpec.State;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.routing.Topology;
 import dev.skald.core.wire.Input;
@@ -124,12 +125,12 @@ public final class Directory {
     context.loop.send(node, bulletin.toFrame());
   }
 
-  /** Answers {@link Request.Op#CLUSTER}. */
-  public Response run(Request request) throws Failure {
-    if (request.name().equals("split") && !register.nodes().isEmpty()) {
-      split(request.type());
+  /** Answers {@link Request.Cluster}. */
+  public Response run(Request.Cluster request) throws Failure {
+    if (request.verb().equals("split") && !register.nodes().isEmpty()) {
+      split(request.subject());
     } else {
-      new Roster(register).change(request.name(), request.type(), request.body());
+      new Roster(register).change(request.verb(), request.subject(), request.body());
     }
     Survey survey = survey(context.loop.millis());
     plan(survey);
@@ -140,7 +141,7 @@ public final class Directory {
   private void split(String range) throws Failure {
     Matcher bounds = RANGE.matcher(range);
     if (!bounds.matches()) {
-      throw new Failure(400, "name the shard by its range, as START-END");
+      throw new Failure(ResultCode.INVALID, "name the shard by its range, as START-END");
     }
     long start = Long.parseLong(bounds.group(1));
     long end = Long.parseLong(bounds.group(2));
@@ -149,17 +150,19 @@ public final class Directory {
     if (shard.id() != start
         || end <= start
         || survey.topology().shardOf((int) (end - 1)).end() != end) {
-      throw new Failure(404, "no shard has or had that range");
+      throw new Failure(ResultCode.NOT_FOUND, "no shard has or had that range");
     }
     Order order = new Order(shard.id(), shard.epoch(), List.of());
     if (shard.end() < end || order.equals(orders.get(shard.id()))) {
       return;
     }
     if (end - start < NARROWEST_TO_SPLIT) {
-      throw new Failure(409, "that shard is too narrow to be halved");
+      throw new Failure(ResultCode.CONFLICT, "that shard is too narrow to be halved");
     }
     if (!survey.allows(order)) {
-      throw new Failure(409, "that shard's leader or one of its nodes has not reported; try again");
+      throw new Failure(
+          ResultCode.CONFLICT,
+          "that shard's leader or one of its nodes has not reported; try again");
     }
     // Any other order for the shard is planned afresh for the halves.
     orders.put(shard.id(), order);

@@ -5,6 +5,7 @@ import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
 import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.NodeSpec.State;
+import dev.skald.core.routing.ResultCode;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
@@ -31,7 +32,8 @@ final class Roster {
 
   void change(String verb, String name, byte[] body) throws Failure {
     if (register.nodes().isEmpty()) {
-      throw new Failure(409, "a cluster of one node can't grow; found one with three or more");
+      throw new Failure(
+          ResultCode.CONFLICT, "a cluster of one node can't grow; found one with three or more");
     }
     switch (verb) {
       case "list" -> {}
@@ -39,19 +41,22 @@ final class Roster {
       case "drain" -> set(name, State.DRAINING);
       case "remove" -> set(name, State.LEAVING);
       case "activate" -> set(name, State.ACTIVE);
-      default -> throw new Failure(404, "a node can be told to drain, remove or activate");
+      default ->
+          throw new Failure(
+              ResultCode.NOT_FOUND, "a node can be told to drain, remove or activate");
     }
   }
 
   private void add(String name, byte[] body) throws Failure {
     if (!NAME.matcher(name).matches()) {
-      throw new Failure(400, "a node's name has up to 40 letters, digits, dots, _ and -");
+      throw new Failure(
+          ResultCode.INVALID, "a node's name has up to 40 letters, digits, dots, _ and -");
     }
     JsonNode json;
     try {
       json = Json.tree(body);
     } catch (BadJsonException e) {
-      throw new Failure(400, "the body is not JSON");
+      throw new Failure(ResultCode.INVALID, "the body is not JSON");
     }
     String peer = field(json, "peer", PEER, "HOST:PORT");
     String http = field(json, "http", HTTP, "http://HOST:PORT or https://HOST:PORT");
@@ -68,15 +73,17 @@ final class Roster {
       return;
     }
     if (same != null) {
-      throw new Failure(409, "the name " + name + " is taken, and names are never used again");
+      throw new Failure(
+          ResultCode.CONFLICT, "the name " + name + " is taken, and names are never used again");
     }
     for (NodeSpec other : register.nodes()) {
       if (other.peer().equals(peer)) {
-        throw new Failure(409, other.name() + " has or had the address " + peer);
+        throw new Failure(ResultCode.CONFLICT, other.name() + " has or had the address " + peer);
       }
     }
     if (id >= MAX_NODES) {
-      throw new Failure(409, "a cluster can have " + MAX_NODES + " nodes in its life");
+      throw new Failure(
+          ResultCode.CONFLICT, "a cluster can have " + MAX_NODES + " nodes in its life");
     }
     register.put(added);
   }
@@ -85,22 +92,25 @@ final class Roster {
       throws Failure {
     JsonNode value = json.path(name);
     if (!value.isString() || !form.matcher(value.asString()).matches()) {
-      throw new Failure(400, "\"" + name + "\" must be " + description);
+      throw new Failure(ResultCode.INVALID, "\"" + name + "\" must be " + description);
     }
     return value.asString();
   }
 
   private void set(String name, State state) throws Failure {
-    NodeSpec node = named(name).orElseThrow(() -> new Failure(404, "no node has that name"));
+    NodeSpec node =
+        named(name).orElseThrow(() -> new Failure(ResultCode.NOT_FOUND, "no node has that name"));
     if (node.state() == state || (node.state() == State.REMOVED && state == State.LEAVING)) {
       return;
     }
     if (node.state() == State.REMOVED) {
-      throw new Failure(409, name + " has been removed for good; add a new node instead");
+      throw new Failure(
+          ResultCode.CONFLICT, name + " has been removed for good; add a new node instead");
     }
     long active = register.nodes().stream().filter(each -> each.state() == State.ACTIVE).count();
     if (node.state() == State.ACTIVE && active <= COPIES) {
-      throw new Failure(409, "three copies need three active nodes; add and start another first");
+      throw new Failure(
+          ResultCode.CONFLICT, "three copies need three active nodes; add and start another first");
     }
     register.put(node.in(state));
   }

@@ -3,7 +3,6 @@ package dev.skald.core.host;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.Request;
-import dev.skald.core.wire.Bytes;
 import java.util.List;
 
 /**
@@ -36,11 +35,11 @@ final class Contact {
       nextTry = now + TRY_MILLIS;
     } else if (now >= nextTry) {
       nextTry = now + TRY_MILLIS;
-      Request listing = Request.of(Request.Op.STALLED, "", Integer.toString(shard));
+
       gateway.submit(
-          List.of(listing.with("", Bytes.EMPTY, 1)),
+          List.of(new Request.ListStalled(shard, "", 1)),
           answers -> {
-            if (answers.getFirst().status() == 200) {
+            if (answers.getFirst().code().succeeded()) {
               lastsUntil = loop.millis() + LASTS_MILLIS;
             }
           });

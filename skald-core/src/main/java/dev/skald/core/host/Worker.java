@@ -218,7 +218,7 @@ public final class Worker {
     if (pardonedAt.putIfAbsent(owner, now) == null) {
       LOG.warn("The code for an instance of {} returned late, and is tried again.", owner.type());
       replicas.all().forEach(slot -> slot.with(shard -> shard.forgetHang(owner)));
-      submit(List.of(Request.of(Request.Op.RETRY, owner.type(), owner.key())), answers -> {});
+      submit(List.of(Request.retry(owner.type(), owner.key())), answers -> {});
     }
   }
 

@@ -7,6 +7,7 @@ import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Cursors;
 import dev.skald.core.routing.JsonObject;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
@@ -76,7 +77,7 @@ public final class Journal {
       // A cursor beyond the head is from before its owner was deleted.
       return page(owner, from.number() > head.number() ? Head.NONE : from, limit);
     } catch (MalformedException notOurs) {
-      return Response.problem(400, "the cursor is not one of this journal's");
+      return Response.problem(ResultCode.INVALID, "the cursor is not one of this journal's");
     }
   }
 

@@ -14,6 +14,7 @@ import dev.skald.core.routing.Cursors;
 import dev.skald.core.routing.JsonObject;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
@@ -69,47 +70,48 @@ final class Dispatcher implements Calls.Listener {
   void prepare(List<Request> requests) {
     objects.readAhead(
         requests.stream()
-            .filter(request -> request.op() == Request.Op.CALL)
-            .map(Request::address)
+            .filter(Request.Call.class::isInstance)
+            .map(request -> ((Request.Call) request).address())
             .toList());
   }
 
   /** Runs one request, and answers it now or later. */
-  void run(Request request, Address address, Consumer<Response> answer) throws Failure {
-    switch (request.op()) {
-      case CALL -> answer.accept(objects.call(address, request));
-      case READ -> answer.accept(objects.read(address));
-      case JOURNAL ->
+  void run(Request request, Consumer<Response> answer) throws Failure {
+    switch (request) {
+      case Request.Start start -> sagas.start(start.address(), start, answer);
+      case Request.Call call -> answer.accept(objects.call(call.address(), call));
+      case Request.Read read -> answer.accept(objects.read(read.address()));
+      case Request.Journal page ->
           answer.accept(
-              context.env.catalog().saga(address.type()) != null
-                  ? sagas.journal(address, request.name(), pageSize(request))
-                  : objects.journal(address, request.name(), pageSize(request)));
-      case START -> sagas.start(address, request, answer);
-      case SAGA -> sagas.status(address, request.waitMillis(), answer);
-      case SIGNAL -> answer.accept(sagas.signal(address, request.name(), request.body()));
-      case CANCEL -> answer.accept(sagas.cancel(address));
-      case CLUSTER -> {
+              context.env.catalog().saga(page.address().type()) != null
+                  ? sagas.journal(page.address(), page.cursor(), pageSize(page))
+                  : objects.journal(page.address(), page.cursor(), pageSize(page)));
+      case Request.Inspect inspect -> sagas.status(inspect.address(), inspect.waitMillis(), answer);
+      case Request.Signal signal ->
+          answer.accept(sagas.signal(signal.address(), signal.name(), signal.body()));
+      case Request.Cancel cancel -> answer.accept(sagas.cancel(cancel.address()));
+      case Request.Cluster command -> {
         if (directory == null) {
-          throw new Failure(400, "the directory is not in this shard");
+          throw new Failure(ResultCode.INVALID, "the directory is not in this shard");
         }
-        answer.accept(directory.run(request));
+        answer.accept(directory.run(command));
       }
-      case RETRY -> answer.accept(retry(address));
-      case RESOLVE -> {
-        calls.resolve(address, request.name(), request.body(), this);
+      case Request.Retry retry -> answer.accept(retry(retry.address()));
+      case Request.Resolve resolve -> {
+        calls.resolve(resolve.address(), resolve.callKey(), resolve.body(), this);
         answer.accept(DONE);
       }
-      case RUNNING ->
+      case Request.ListRunning page ->
           answer.accept(
               list(
-                  request,
+                  page,
                   Table.SAGA_INPUT,
                   "sagas",
                   key -> sagas.summary(Address.read(key.from(Table.OWNER_AT)))));
-      case STALLED ->
+      case Request.ListStalled page ->
           answer.accept(
               list(
-                  request,
+                  page,
                   Table.TROUBLE,
                   "stalled",
                   key -> context.rows.require(key, Troubles.Trouble::read).describe()));
@@ -149,13 +151,13 @@ final class Dispatcher implements Calls.Listener {
   }
 
   private Response list(
-      Request request, Table table, String name, Function<Key, JsonObject> describe)
+      Request.Paged request, Table table, String name, Function<Key, JsonObject> describe)
       throws Failure {
     Output from = table.key();
     try {
-      from.raw(Cursors.decode(request.name()));
+      from.raw(Cursors.decode(request.cursor()));
     } catch (MalformedException notOurs) {
-      throw new Failure(400, "the cursor is not one of this list's");
+      throw new Failure(ResultCode.INVALID, "the cursor is not one of this list's");
     }
     int limit = pageSize(request);
     List<Key> keys = context.rows.keys(Key.of(from), Key.of(table.key()).endOfPrefix(), limit + 1);
@@ -166,8 +168,8 @@ final class Dispatcher implements Calls.Listener {
     return Response.ok(Cursors.page(name, keys.stream().limit(limit).map(describe).toList(), next));
   }
 
-  private static int pageSize(Request request) {
-    return request.number() == 0 ? DEFAULT_PAGE : Math.min(request.number(), MAX_PAGE);
+  private static int pageSize(Request.Paged request) {
+    return request.limit() == 0 ? DEFAULT_PAGE : Math.min(request.limit(), MAX_PAGE);
   }
 
   @Override

@@ -80,7 +80,7 @@ public final class Leader {
     int bytes = frame.remaining();
     List<Request> requests = Exchange.readRequests(frame);
     if (!requests.isEmpty()) {
-      (requests.getFirst().op() == Request.Op.START ? starts : others).add(caller, requests, bytes);
+      (requests.getFirst() instanceof Request.Start ? starts : others).add(caller, requests, bytes);
     }
   }
 

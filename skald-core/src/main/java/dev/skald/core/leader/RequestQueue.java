@@ -8,6 +8,7 @@ import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.state.Rows;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -43,9 +44,10 @@ final class RequestQueue {
   private static final long MAX_BYTES = 32 << 20;
   private static final int MAX_ANSWER_BYTES = 16 << 20;
   private static final Response BUSY =
-      Response.problem(429, "the shard has more work than it can take");
+      Response.problem(ResultCode.BUSY, "the shard has more work than it can take");
   private static final Response BEHIND =
-      Response.problem(429, "an earlier call of the batch to this object was not handled");
+      Response.problem(
+          ResultCode.BUSY, "an earlier call of the batch to this object was not handled");
 
   /** One gateway's requests, handled in order and answered together. */
   private final class Group {
@@ -165,26 +167,28 @@ final class RequestQueue {
   }
 
   private static int cost(Request request) {
-    return request.op() == Request.Op.JOURNAL || request.forWholeShard()
-        ? 1 + Math.min(request.number(), 1000)
-        : 1;
+    return request instanceof Request.Paged page ? 1 + Math.min(page.limit(), 1000) : 1;
   }
 
   private void run(Group group, int position) {
     Request request = group.requests.get(position);
-    Address address = request.address();
+    Address address = request instanceof Request.Addressed to ? to.address() : null;
     if (group.answerBytes > MAX_ANSWER_BYTES
         || (group.blocked != null && group.blocked.contains(address))) {
       group.answer(position, group.answerBytes > MAX_ANSWER_BYTES ? BUSY : BEHIND);
       return;
     }
     try {
-      dispatcher.run(request, address, response -> group.answer(position, response));
+      dispatcher.run(request, response -> group.answer(position, response));
     } catch (Failure failure) {
-      if (failure.status() == 429 || failure.status() >= 500) {
+      ResultCode code = failure.code();
+      // An error that another copy of the request may belie reaches the client as unknown.
+      boolean mustBeRepeated =
+          code.isTransient() || (group.caller.repeat() && !request.isSettledBy(code));
+      if (address != null && mustBeRepeated) {
         group.blocked = group.blocked == null ? new HashSet<>() : group.blocked;
         group.blocked.add(address);
-        context.counters.add(Counters.Count.REFUSED_AS_BUSY, failure.status() == 429 ? 1 : 0);
+        context.counters.add(Counters.Count.REFUSED_AS_BUSY, code == ResultCode.BUSY ? 1 : 0);
       }
       group.answer(position, failure.toResponse());
     }

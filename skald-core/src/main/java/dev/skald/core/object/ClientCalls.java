@@ -17,6 +17,7 @@ import dev.skald.core.routing.Address;
 import dev.skald.core.routing.JsonObject;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
@@ -69,25 +70,22 @@ final class ClientCalls {
     return Response.ok(new JsonObject().json("state", state).toBytes());
   }
 
-  Response call(ObjectModel model, Address address, Request request) throws Failure {
-    Handler handler = model.handler(request.name());
-    if (handler == null || !handler.exposed()) {
-      throw new Failure(
-          404, model.name() + " has no handler \"" + request.name() + "\" that is open to clients");
-    }
+  /** The key is checked first, since a build that lacks the handler must still answer a repeat. */
+  Response call(Address address, Request.Call request) throws Failure {
     if (request.idempotencyKey().isEmpty()) {
-      return run(handler, address, request);
+      return run(address, request);
     }
     Key key = keyOf(address, request.idempotencyKey());
-    long fingerprint = Failure.fingerprint(request.body()) + request.name().hashCode();
+    long fingerprint = Failure.fingerprint(request.body()) + request.handler().hashCode();
     Remembered earlier = recall(key);
     if (earlier != null) {
       if (earlier.fingerprint() != fingerprint) {
-        throw new Failure(409, "that idempotency key was used for another call to this object");
+        throw new Failure(
+            ResultCode.CONFLICT, "that idempotency key was used for another call to this object");
       }
       return earlier.response();
     }
-    Response response = run(handler, address, request);
+    Response response = run(address, request);
     context.rows.put(key, new Remembered(context.expiry(), fingerprint, response));
     return response;
   }
@@ -97,10 +95,18 @@ final class ClientCalls {
     return remembered == null || remembered.expiresAt() <= context.passed() ? null : remembered;
   }
 
-  private Response run(Handler handler, Address address, Request request) throws Failure {
+  private Response run(Address address, Request.Call request) throws Failure {
+    ObjectModel model = ObjectEngine.model(context, address);
+    Handler handler = model.handler(request.handler());
+    if (handler == null || !handler.exposed()) {
+      throw new Failure(
+          ResultCode.NOT_FOUND,
+          model.name() + " has no handler \"" + request.handler() + "\" that is open to clients");
+    }
     if (!request.after().isEmpty() && recall(keyOf(address, request.after())) == null) {
       throw new Failure(
-          412, "the call that this one follows has not been handled; send that first");
+          ResultCode.OUT_OF_ORDER,
+          "the call that this one follows has not been handled; send that first");
     }
     ObjectRow object = ObjectRow.load(context.rows, address);
     boolean query = handler.kind() == Handler.Kind.QUERY;
@@ -112,7 +118,7 @@ final class ClientCalls {
           turns.run(
               object, handler, (state, turn) -> invoke(handler, message.value(), state, turn));
       if (turns.sendsToCrowd(done)) {
-        throw new Failure(429, "it sends to an object that is too far behind");
+        throw new Failure(ResultCode.BUSY, "it sends to an object that is too far behind");
       }
       if (!query) {
         turns.apply(
@@ -139,7 +145,7 @@ final class ClientCalls {
                 Entry.Verdict.REFUSED,
                 Failure.reasonOf(refusal)));
       }
-      return Response.problem(422, Failure.shorten(refusal.getMessage()));
+      return Response.problem(ResultCode.REFUSED, Failure.shorten(refusal.getMessage()));
     }
   }
 

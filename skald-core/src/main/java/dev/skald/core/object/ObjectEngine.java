@@ -12,6 +12,7 @@ import dev.skald.core.model.ObjectModel;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.wire.Input;
 import java.util.List;
 
@@ -39,8 +40,8 @@ public final class ObjectEngine {
     alarms = new Alarms(context, turns, schedules);
   }
 
-  public Response call(Address address, Request request) throws Failure {
-    return clients.call(model(address), address, request);
+  public Response call(Address address, Request.Call request) throws Failure {
+    return clients.call(address, request);
   }
 
   public Response read(Address address) throws Failure {
@@ -103,9 +104,13 @@ public final class ObjectEngine {
   }
 
   private ObjectModel model(Address address) throws Failure {
+    return model(context, address);
+  }
+
+  static ObjectModel model(Context context, Address address) throws Failure {
     ObjectModel model = context.env.catalog().object(address.type());
     if (model == null) {
-      throw new Failure(404, "there is no object type \"" + address.type() + "\"");
+      throw new Failure(ResultCode.NOT_FOUND, "there is no object type \"" + address.type() + "\"");
     }
     return model;
   }

@@ -2,6 +2,7 @@ package dev.skald.core.object;
 
 import dev.skald.api.Recurrence;
 import dev.skald.core.context.Failure;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.state.Row;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
@@ -64,7 +65,8 @@ record Schedule(String handler, byte[] body, byte[] rule, long occurrence, long 
         default -> null;
       };
     } catch (DateTimeException unknownZone) {
-      throw new Failure(500, "this node's JDK lacks its time zone: " + unknownZone.getMessage());
+      throw new Failure(
+          ResultCode.FAILED, "this node's JDK lacks its time zone: " + unknownZone.getMessage());
     }
   }
 

@@ -12,6 +12,7 @@ import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Handler;
 import dev.skald.core.object.StepKeys.Taken;
 import dev.skald.core.routing.Address;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
 
@@ -49,7 +50,8 @@ final class Steps {
       byte[] result = Failure.checkSize("a step's result", done.result(), MAX_RESULT);
       if (step.undoable() && done.turn().deletes()) {
         throw new Failure(
-            500, "no undo could bring back what it deletes; put it after pointOfNoReturn()");
+            ResultCode.FAILED,
+            "no undo could bring back what it deletes; put it after pointOfNoReturn()");
       }
       keys.add(
           key,

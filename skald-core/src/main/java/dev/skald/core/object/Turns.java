@@ -16,6 +16,7 @@ import dev.skald.core.model.Handler;
 import dev.skald.core.model.ObjectModel;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.wire.Bytes;
@@ -64,7 +65,8 @@ final class Turns {
     ObjectModel model = context.env.catalog().object(object.type());
     Handler handler = model == null ? null : model.handler(name);
     if (handler == null) {
-      throw new Failure(500, "this build has no handler " + name + " of " + object.type());
+      throw new Failure(
+          ResultCode.FAILED, "this build has no handler " + name + " of " + object.type());
     }
     return handler;
   }
@@ -88,7 +90,8 @@ final class Turns {
   }
 
   static Failure deletionMustWait() {
-    return new Failure(429, "the object can't be deleted while a saga may undo a step on it");
+    return new Failure(
+        ResultCode.BUSY, "the object can't be deleted while a saga may undo a step on it");
   }
 
   /** As {@link #run}, but it is for the caller to say whether the turn may delete. */

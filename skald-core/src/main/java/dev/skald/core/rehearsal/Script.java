@@ -73,6 +73,6 @@ final class Script {
   }
 
   static Request read(int number) {
-    return Request.of(Request.Op.READ, "tally", "a" + number % 97);
+    return Request.read("tally", "a" + number % 97);
   }
 }

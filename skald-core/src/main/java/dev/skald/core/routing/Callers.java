@@ -16,7 +16,7 @@ public final class Callers {
   /** Gives the same caller, who is remembered here until it is answered. */
   public Exchange.Caller hold(Exchange.Caller caller) {
     unanswered.add(caller.id());
-    return new Exchange.Caller(caller.node(), caller.loop(), caller.id(), forget);
+    return new Exchange.Caller(caller.node(), caller.loop(), caller.id(), caller.repeat(), forget);
   }
 
   /** Takes the rest of an inquiry. The answer depends on no state, so it needs no commit. */

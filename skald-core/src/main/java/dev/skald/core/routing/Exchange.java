@@ -25,13 +25,18 @@ public final class Exchange {
 
   private static final Fate[] FATES = Fate.values();
 
-  /** Where a group's answer goes. {@code onAnswer} is given the id when it is sent. */
-  public record Caller(int node, int loop, long id, LongConsumer onAnswer) {
+  /**
+   * Where a group's answer goes.
+   *
+   * @param repeat whether an earlier copy of the group may have run, or may yet
+   * @param onAnswer is given the id when the answer is sent
+   */
+  public record Caller(int node, int loop, long id, boolean repeat, LongConsumer onAnswer) {
     /**
      * Reads the start of a request frame, up to the end of the range that the gateway had in mind.
      */
     public static Caller read(int node, Input frame) {
-      return new Caller(node, frame.varint(), frame.varlong(), id -> {});
+      return new Caller(node, frame.varint(), frame.varlong(), frame.u8() != 0, id -> {});
     }
 
     public void answer(Loop from, List<Response> responses) {
@@ -61,20 +66,20 @@ public final class Exchange {
   private Exchange() {}
 
   static byte[] requestFrame(
-      ShardSpec shard, int loop, long id, List<Request> requests, int bytes) {
-    return writeRequests(shard.id(), shard.end(), loop, id, requests, bytes).toBytes();
+      ShardSpec shard, int loop, long id, boolean repeat, List<Request> requests, int bytes) {
+    return writeRequests(shard.id(), shard.end(), loop, id, repeat, requests, bytes).toBytes();
   }
 
   /** It begins as a group of no requests, and so is routed as any other. */
   static byte[] inquiryFrame(int shard, int loop, long id, List<Long> groups) {
-    return writeIds(writeRequests(shard, INQUIRY, loop, id, List.of(), 32), groups);
+    return writeIds(writeRequests(shard, INQUIRY, loop, id, false, List.of(), 32), groups);
   }
 
   private static Output writeRequests(
-      int shard, int end, int loop, long id, List<Request> requests, int bytes) {
+      int shard, int end, int loop, long id, boolean repeat, List<Request> requests, int bytes) {
     Output frame = Frames.start(Frames.Kind.REQUEST, shard, bytes);
-    frame.varint(loop).varint(id).i32(end).varint(requests.size());
-    requests.forEach(request -> request.writeTo(frame));
+    frame.varint(loop).varint(id).u8(repeat ? 1 : 0).i32(end).varint(requests.size());
+    requests.forEach(request -> RequestCodec.write(request, frame));
     return frame;
   }
 
@@ -94,7 +99,7 @@ public final class Exchange {
   }
 
   public static List<Request> readRequests(Input frame) {
-    return frame.list(Request::read);
+    return frame.list(RequestCodec::read);
   }
 
   static Fate readFate(Input frame) {

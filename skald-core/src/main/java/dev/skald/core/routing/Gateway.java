@@ -1,5 +1,6 @@
 package dev.skald.core.routing;
 
+import dev.skald.core.json.Json;
 import dev.skald.core.port.Loop;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
@@ -130,9 +131,14 @@ public final class Gateway {
       Request request = requests.get(i);
       try {
         request.check();
+        if (request.body().length > Request.MAX_BODY) {
+          throw new IllegalArgumentException(
+              "The body may have up to " + Request.MAX_BODY + " bytes");
+        }
         groupFor(request, submission, groups).add(i, request);
       } catch (IllegalArgumentException invalid) {
-        submission.answer(i, Response.problem(400, String.valueOf(invalid.getMessage())));
+        submission.answer(
+            i, Response.problem(ResultCode.INVALID, String.valueOf(invalid.getMessage())));
       }
     }
     for (Group group : groups.values()) {
@@ -140,7 +146,8 @@ public final class Gateway {
       pendingBytes += group.bytes;
       group.deadline = submission.at + group.waitMillis + PATIENCE_MILLIS;
       if (full) {
-        finish(group, Response.problem(429, "this node has too many requests under way"));
+        finish(
+            group, Response.problem(ResultCode.BUSY, "this node has too many requests under way"));
       } else {
         send(group);
       }
@@ -148,13 +155,7 @@ public final class Gateway {
   }
 
   private Group groupFor(Request request, Submission submission, Map<Integer, Group> groups) {
-    ShardSpec shard =
-        atlas
-            .topology()
-            .shardOf(
-                request.forWholeShard()
-                    ? Integer.parseInt(request.key())
-                    : request.address().hash());
+    ShardSpec shard = atlas.topology().shardOf(request.hash());
     return groups.computeIfAbsent(shard.id(), id -> new Group(submission, shard));
   }
 
@@ -183,7 +184,9 @@ public final class Gateway {
     group.sentAt = loop.millis();
     sent.put(id, group);
     List<Request> requests = group.requestsAt(group.sentAt);
-    loop.send(group.target, Exchange.requestFrame(group.range, index, id, requests, group.bytes));
+    loop.send(
+        group.target,
+        Exchange.requestFrame(group.range, index, id, group.mayHaveRun, requests, group.bytes));
   }
 
   public void receive(Input frame) {
@@ -234,7 +237,7 @@ public final class Gateway {
       finish(
           group,
           Response.problem(
-              503,
+              ResultCode.UNKNOWN,
               "the shard's leader changed or is silent; a call is safe to repeat only with an Idempotency-Key"));
     }
   }
@@ -253,7 +256,9 @@ public final class Gateway {
   public void stranded() {
     long now = loop.millis();
     takeSent(group -> group.waitMillis > 0 && now >= group.deadline - group.waitMillis)
-        .forEach(group -> finish(group, Response.problem(503, "this node reaches no leader")));
+        .forEach(
+            group ->
+                finish(group, Response.problem(ResultCode.UNKNOWN, "this node reaches no leader")));
   }
 
   public void tick() {
@@ -268,7 +273,9 @@ public final class Gateway {
       boolean unheard = group.redirects++ * (long) Leaders.TICK_MILLIS > PATIENCE_MILLIS;
       if (now >= group.deadline || unheard) {
         finish(
-            group, Response.problem(503, "the shard has no leader that answers" + group.trouble));
+            group,
+            Response.problem(
+                ResultCode.UNKNOWN, "the shard has no leader that answers" + group.trouble));
       } else {
         resend(group);
       }
@@ -305,6 +312,15 @@ public final class Gateway {
     return taken;
   }
 
+  private static Response inDoubt(Response error) {
+    return error.code() == ResultCode.UNKNOWN
+        ? error
+        : Response.problem(
+            ResultCode.UNKNOWN,
+            "an earlier attempt got no answer, and the next was not taken: "
+                + Json.tree(error.body()).path("detail").asString(""));
+  }
+
   private void finish(Group group, Response forAll) {
     finish(group, Collections.nCopies(group.requests.size(), forAll));
   }
@@ -313,10 +329,9 @@ public final class Gateway {
     pendingBytes -= group.bytes;
     for (int i = 0; i < responses.size(); i++) {
       Response response = responses.get(i);
-      // These promise that nothing was done, which an earlier attempt may yet make untrue.
-      if (group.mayHaveRun && (response.status() == 429 || response.status() == 500)) {
-        response =
-            Response.problem(503, "an earlier attempt got no answer, and the next was not taken");
+      // An error promises that nothing was done, which an earlier attempt may yet make untrue.
+      if (group.mayHaveRun && !group.requests.get(i).isSettledBy(response.code())) {
+        response = inDoubt(response);
       }
       group.submission.answer(group.positions.get(i), response);
     }

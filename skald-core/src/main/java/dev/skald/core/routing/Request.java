@@ -1,162 +1,329 @@
 package dev.skald.core.routing;
 
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
 
 /**
- * What a client asks of one object, saga or shard. Unused strings and bodies are empty.
- *
- * @param name the handler, signal or cursor, as {@link Op} says
- * @param after the idempotency key of a call to the same object that must have been handled first
- * @param number a wait or a page size, as {@link Op} says
- * @param trace a W3C traceparent, if the request is being traced
+ * What a client asks of one object, saga or shard. To add an operation, add a record here: the
+ * compiler then points to {@link RequestCodec} and to the leader's dispatcher.
  */
-public record Request(
-    Op op,
-    String type,
-    String key,
-    String name,
-    byte[] body,
-    String idempotencyKey,
-    String after,
-    int number,
-    String trace) {
+public sealed interface Request {
   /** The most bytes in a body, a message, a result or an object's state. */
-  public static final int MAX_BODY = 1 << 20;
+  int MAX_BODY = 1 << 20;
 
-  private static final int MAX_NAMES = 4096;
+  /** The most characters in a type's, handler's or signal's name, a cursor or a trace context. */
+  int MAX_NAME = 4096;
 
-  /** Sent by position: add only at the end. */
-  public enum Op {
-    /** Runs the handler {@code name}. Answers 412 if {@code after} has not been handled. */
-    CALL,
-    /** Gives {@code {"state"}}. */
-    READ,
-    /**
-     * Gives {@code {"entries": [{"number", "time", "sender", "message", "key", "body", "outcome",
-     * "result"}], "next"}} for an object or a saga, newest first: {@code number} of them from the
-     * cursor {@code name}.
-     */
-    JOURNAL,
-    /** Starts a saga, and waits {@code number} milliseconds for its end. Answers as SAGA does. */
-    START,
-    /**
-     * Gives {@code {"status", "result"?, "step"?, "reason"?, "stalled"?}}, after waiting as START
-     * does.
-     */
-    SAGA,
-    /** Gives a saga the signal {@code name}. Answers as SAGA does. */
-    SIGNAL,
-    /** Undoes a saga, unless it is decided. Answers as SAGA does, or 409 if it will complete. */
-    CANCEL,
-    /** Tries an object's or a saga's stalled work again now, even a handler that never returned. */
-    RETRY,
-    /**
-     * Settles the unknown call whose idempotency key is {@code name}, for its object or saga. The
-     * body is {@code {"applied": true, "result"?}} or {@code {"applied": false}}.
-     */
-    RESOLVE,
-    /**
-     * Gives {@code {"sagas": [{"type", "id", "version", "status", "startedAt", "step"?,
-     * "stalled"?}], "next"}}: {@code number} running sagas of the shard that holds the hash {@code
-     * key}, from the cursor {@code name}. After a shard's last row, {@code next} leads into the
-     * shard above.
-     */
-    RUNNING,
-    /**
-     * Gives {@code {"stalled": [{"type", "key", "what", "call"?, "reason", "since", "failures"}],
-     * "next"}} for the shard {@code key}, paged as RUNNING is.
-     */
-    STALLED,
-    /**
-     * Asks the directory, in the shard {@code key}, to do {@code name} (list, add, drain, remove or
-     * activate) to the node called {@code type}. Gives the cluster's overview.
-     */
-    CLUSTER
+  /** It goes to the shard that holds this hash. */
+  int hash();
+
+  /** JSON, or empty. */
+  default byte[] body() {
+    return Bytes.EMPTY;
   }
 
-  private static final Op[] OPS = Op.values();
-
-  public static Request of(Op op, String type, String key) {
-    return new Request(op, type, key, "", Bytes.EMPTY, "", "", 0, "");
-  }
-
-  public static Request call(
-      String type, String key, String handler, byte[] body, String idempotencyKey) {
-    return new Request(Op.CALL, type, key, handler, body, idempotencyKey, "", 0, "");
-  }
-
-  public static Request start(String type, String id, byte[] body, int waitMillis) {
-    return new Request(Op.START, type, id, "", body, "", "", waitMillis, "");
-  }
-
-  /** Asks the directory, which is in the first shard. */
-  public static Request cluster(String verb, String node, byte[] body) {
-    return new Request(Op.CLUSTER, node, "0", verb, body, "", "", 0, "");
-  }
-
-  public Request with(String name, byte[] body, int number) {
-    return new Request(op, type, key, name, body, idempotencyKey, after, number, trace);
-  }
-
-  public static Request read(Input in) {
-    return new Request(
-        in.oneOf(OPS),
-        in.string(),
-        in.string(),
-        in.string(),
-        in.bytes(),
-        in.string(),
-        in.string(),
-        in.varint(),
-        in.string());
-  }
-
-  public void writeTo(Output out) {
-    out.u8(op.ordinal()).string(type).string(key).string(name).bytes(body);
-    out.string(idempotencyKey).string(after).varint(number).string(trace);
-  }
-
-  public Address address() {
-    return new Address(type, key);
-  }
-
-  /** Whether {@code key} is a hash, which stands for its shard. */
-  public boolean forWholeShard() {
-    return op == Op.RUNNING || op == Op.STALLED || op == Op.CLUSTER;
+  /** Whether it can change anything. */
+  default boolean writes() {
+    return true;
   }
 
   /** Whether sending it twice does no more than sending it once, and gets as good an answer. */
-  public boolean repeatable() {
-    // A second RESOLVE gets 404, which would deny what the first one did.
-    return op == Op.CALL ? !idempotencyKey.isEmpty() : op != Op.RESOLVE;
+  default boolean repeatable() {
+    return true;
+  }
+
+  /**
+   * Whether {@code code}, as the answer to one copy of this request, is also true of any other
+   * copy: one that was handled earlier, or one that is still on its way. An error is so only if it
+   * rests on something stored that never changes. A saga that is missing may yet start, and another
+   * build may know a handler or accept a body that this one does not.
+   */
+  default boolean isSettledBy(ResultCode code) {
+    return !writes() || code.succeeded();
   }
 
   /** How long it may wait for a saga to end. */
-  public int waitMillis() {
-    return op == Op.START || op == Op.SAGA ? number : 0;
+  default int waitMillis() {
+    return 0;
   }
 
   /** The same request, with what is left of its wait after {@code millis}. */
-  Request afterWaiting(long millis) {
-    return waitMillis() == 0 ? this : with(name, body, (int) Math.max(0, number - millis));
+  default Request afterWaiting(long millis) {
+    return this;
   }
 
-  /** Throws IllegalArgumentException if a part of it is beyond the limits. */
-  void check() {
-    Address.checkKey("The key", key);
-    if (!idempotencyKey.isEmpty()) {
-      Address.checkKey("The idempotency key", idempotencyKey);
+  /** Throws IllegalArgumentException if a part of it other than the body is beyond the limits. */
+  void check();
+
+  /** A request to one object or saga. */
+  sealed interface Addressed extends Request {
+    Address address();
+
+    @Override
+    default int hash() {
+      return address().hash();
     }
-    if (type.length() + name.length() + after.length() + trace.length() > MAX_NAMES) {
+
+    @Override
+    default void check() {
+      Address.checkKey("The key", address().key());
+      checkName(address().type());
+    }
+  }
+
+  /** A request for up to {@code limit} rows from {@code cursor}, which is empty at first. */
+  sealed interface Paged extends Request {
+    String cursor();
+
+    /** 0 stands for the default. */
+    int limit();
+
+    @Override
+    default boolean writes() {
+      return false;
+    }
+  }
+
+  /** A page of one shard's rows. After its last row, {@code next} leads into the shard above. */
+  sealed interface ShardListing extends Paged {
+    @Override
+    default void check() {
+      checkName(cursor());
+      checkCount(limit());
+    }
+  }
+
+  /**
+   * Runs a handler.
+   *
+   * @param idempotencyKey or empty
+   * @param after empty, or the idempotency key of a call that the object must have handled first
+   * @param trace a W3C traceparent, or empty
+   */
+  record Call(
+      Address address,
+      String handler,
+      byte[] body,
+      String idempotencyKey,
+      String after,
+      String trace)
+      implements Addressed {
+    /** The same call, to be handled only after the one with that key. */
+    public Call following(String earlierKey) {
+      return new Call(address, handler, body, idempotencyKey, earlierKey, trace);
+    }
+
+    @Override
+    public boolean repeatable() {
+      return !idempotencyKey.isEmpty();
+    }
+
+    /** A refusal and the first body are stored under the key. */
+    @Override
+    public boolean isSettledBy(ResultCode code) {
+      return code.succeeded() || code == ResultCode.REFUSED || code == ResultCode.CONFLICT;
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      if (!idempotencyKey.isEmpty()) {
+        Address.checkKey("The idempotency key", idempotencyKey);
+      }
+      checkName(handler);
+      checkName(after);
+      checkName(trace);
+    }
+  }
+
+  /** Gives an object's {@code {"state"}}. */
+  record Read(Address address) implements Addressed {
+    @Override
+    public boolean writes() {
+      return false;
+    }
+  }
+
+  /**
+   * Gives {@code {"entries": [{"number", "time", "sender", "message", "key", "body", "outcome",
+   * "result"}], "next"}} for an object or a saga, newest first.
+   */
+  record Journal(Address address, String cursor, int limit) implements Addressed, Paged {
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(cursor);
+      checkCount(limit);
+    }
+  }
+
+  /** Starts a saga, once for each id, and then answers as {@link Inspect} does. */
+  record Start(Address address, byte[] body, int waitMillis, String trace) implements Addressed {
+    @Override
+    public boolean isSettledBy(ResultCode code) {
+      return code.succeeded() || code == ResultCode.CONFLICT;
+    }
+
+    @Override
+    public Start afterWaiting(long millis) {
+      return new Start(address, body, (int) Math.max(0, waitMillis - millis), trace);
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(trace);
+      checkCount(waitMillis);
+    }
+  }
+
+  /**
+   * Gives a saga's {@code {"status", "result"?, "step"?, "reason"?, "stalled"?}}, once it has ended
+   * or the wait is over.
+   */
+  record Inspect(Address address, int waitMillis) implements Addressed {
+    @Override
+    public boolean writes() {
+      return false;
+    }
+
+    @Override
+    public Inspect afterWaiting(long millis) {
+      return new Inspect(address, (int) Math.max(0, waitMillis - millis));
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkCount(waitMillis);
+    }
+  }
+
+  /** Gives a saga a signal, and answers as {@link Inspect} does. */
+  record Signal(Address address, String name, byte[] body) implements Addressed {
+    /** The saga has that signal with another body, or is being undone. */
+    @Override
+    public boolean isSettledBy(ResultCode code) {
+      return code.succeeded() || code == ResultCode.CONFLICT;
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(name);
+    }
+  }
+
+  /** Undoes a saga and answers as {@link Inspect} does, or with a conflict if it will complete. */
+  record Cancel(Address address) implements Addressed {
+    @Override
+    public boolean isSettledBy(ResultCode code) {
+      return code.succeeded() || code == ResultCode.CONFLICT;
+    }
+  }
+
+  /** Tries an object's or a saga's stalled work again now, even a handler that never returned. */
+  record Retry(Address address) implements Addressed {}
+
+  /**
+   * Settles an object's or a saga's outside call whose outcome is unknown.
+   *
+   * @param callKey the call's idempotency key
+   * @param body {@code {"applied": true, "result"?}} or {@code {"applied": false}}
+   */
+  record Resolve(Address address, String callKey, byte[] body) implements Addressed {
+    /** A second copy finds no such call, which would deny what the first one did. */
+    @Override
+    public boolean repeatable() {
+      return false;
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(callKey);
+    }
+  }
+
+  /**
+   * Gives {@code {"sagas": [{"type", "id", "version", "status", "startedAt", "step"?, "stalled"?}],
+   * "next"}}.
+   */
+  record ListRunning(int hash, String cursor, int limit) implements ShardListing {}
+
+  /**
+   * Gives {@code {"stalled": [{"type", "key", "what", "call"?, "reason", "since", "failures"}],
+   * "next"}}.
+   */
+  record ListStalled(int hash, String cursor, int limit) implements ShardListing {}
+
+  /**
+   * Asks the directory, which is in the first shard, and gives the cluster's overview.
+   *
+   * @param verb list, add, drain, remove, activate or split
+   * @param subject a node's name, or for a split the shard's range as START-END
+   */
+  record Cluster(String verb, String subject, byte[] body) implements Request {
+    @Override
+    public int hash() {
+      return 0;
+    }
+
+    @Override
+    public void check() {
+      checkName(verb);
+      checkName(subject);
+    }
+  }
+
+  static Call call(String type, String key, String handler, byte[] body, String idempotencyKey) {
+    return new Call(new Address(type, key), handler, body, idempotencyKey, "", "");
+  }
+
+  static Read read(String type, String key) {
+    return new Read(new Address(type, key));
+  }
+
+  static Journal journal(String type, String key, String cursor, int limit) {
+    return new Journal(new Address(type, key), cursor, limit);
+  }
+
+  static Start start(String type, String id, byte[] body, int waitMillis) {
+    return new Start(new Address(type, id), body, waitMillis, "");
+  }
+
+  static Inspect inspect(String type, String id) {
+    return new Inspect(new Address(type, id), 0);
+  }
+
+  static Signal signal(String type, String id, String name, byte[] body) {
+    return new Signal(new Address(type, id), name, body);
+  }
+
+  static Cancel cancel(String type, String id) {
+    return new Cancel(new Address(type, id));
+  }
+
+  static Retry retry(String type, String key) {
+    return new Retry(new Address(type, key));
+  }
+
+  static Resolve resolve(String type, String key, String callKey, byte[] body) {
+    return new Resolve(new Address(type, key), callKey, body);
+  }
+
+  static Cluster cluster(String verb, String subject, byte[] body) {
+    return new Cluster(verb, subject, body);
+  }
+
+  private static void checkName(String name) {
+    if (name.length() > MAX_NAME) {
       throw new IllegalArgumentException("The type, the handler or the cursor is too long");
     }
-    if (body.length > MAX_BODY || number < 0) {
-      throw new IllegalArgumentException(
-          "The body may have up to "
-              + MAX_BODY
-              + " bytes, and a wait or a limit can't be negative");
+  }
+
+  private static void checkCount(int count) {
+    if (count < 0) {
+      throw new IllegalArgumentException("A wait or a limit can't be negative");
     }
   }
 }

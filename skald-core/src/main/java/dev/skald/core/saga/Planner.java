@@ -18,6 +18,7 @@ import dev.skald.core.model.Handler;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a plan's functions to learn a saga's next work, or its result. It changes nothing. */
 final class Planner {
-  /** The status of the failure when a plan's requirement is not met. */
-  static final int REFUSED = 422;
 
   private static final int MAX_BRANCHES = 5000;
   private static final int MAX_CALLS = 100;
@@ -133,7 +132,7 @@ final class Planner {
     try {
       return step.work().apply(input, done);
     } catch (Refusal refusal) {
-      throw new Failure(REFUSED, String.valueOf(refusal.getMessage()));
+      throw new Failure(ResultCode.REFUSED, String.valueOf(refusal.getMessage()));
     }
   }
 
@@ -141,7 +140,7 @@ final class Planner {
     if (work instanceof Work.OnObject<?> addressed) {
       Handler handler = catalog.handlerOf(addressed.step());
       if (handler.kind() != Handler.Kind.STEP && handler.kind() != Handler.Kind.STEP_WITH_RESULT) {
-        throw new Failure(500, handler.name() + " is not a step");
+        throw new Failure(ResultCode.FAILED, handler.name() + " is not a step");
       }
       Address.checkKey("An object's key", addressed.key());
       Branch branch =
@@ -175,7 +174,7 @@ final class Planner {
         || calls > MAX_CALLS
         || bytes > MAX_MESSAGE_BYTES) {
       throw new Failure(
-          500,
+          ResultCode.FAILED,
           "a saga may have up to %d pieces of work, %d of them calls, and %d bytes of messages"
               .formatted(MAX_BRANCHES, MAX_CALLS, MAX_MESSAGE_BYTES));
     }

@@ -19,6 +19,7 @@ import dev.skald.core.routing.Address;
 import dev.skald.core.routing.JsonObject;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.wire.Bytes;
 import java.util.function.Consumer;
 
@@ -52,14 +53,19 @@ public final class SagaEngine {
   }
 
   /** Starts a saga for a client, once for each id, and answers now or after the request's wait. */
-  public void start(Address address, Request request, Consumer<Response> answer) throws Failure {
+  public void start(Address address, Request.Start request, Consumer<Response> answer)
+      throws Failure {
     SagaModel model = context.env.catalog().saga(address.type());
-    if (model == null || !model.saga().exposed()) {
-      throw new Failure(404, "there is no saga \"" + address.type() + "\" that is open to clients");
+    if (model != null && !model.saga().exposed()) {
+      throw notOpen(address);
     }
     long fingerprint = Failure.fingerprint(request.body());
     SagaRow saga = store.load(address);
     if (saga == null) {
+      // Only now, since a build that lacks the type must still answer a repeat truly.
+      if (model == null) {
+        throw notOpen(address);
+      }
       UserCode.Parsed<Object> input =
           context.user.parse(address, model.input(), request.body(), Request.MAX_BODY);
       saga = store.draft(address, model.terms(), fingerprint);
@@ -67,9 +73,14 @@ public final class SagaEngine {
       admit(saga, model, input.value());
       machine.start(saga, "", new SagaStore.Origin(input.json(), null), input.value());
     } else if (saga.fingerprint != fingerprint) {
-      throw new Failure(409, "a saga with that id was started with another body");
+      throw new Failure(ResultCode.CONFLICT, "a saga with that id was started with another body");
     }
-    report(saga, request.number(), 202, answer);
+    report(saga, request.waitMillis(), ResultCode.ACCEPTED, answer);
+  }
+
+  private static Failure notOpen(Address saga) {
+    return new Failure(
+        ResultCode.NOT_FOUND, "there is no saga \"" + saga.type() + "\" that is open to clients");
   }
 
   /** Refuses a start that would only add to a backlog. */
@@ -77,14 +88,15 @@ public final class SagaEngine {
     for (String service : machine.servicesUsedBy(saga.address.type())) {
       if (!calls.admits(service, saga.address, model.saga().deadline().toMillis())) {
         throw new Failure(
-            429, "calls to " + service + " are too far behind for it to meet its deadline");
+            ResultCode.BUSY,
+            "calls to " + service + " are too far behind for it to meet its deadline");
       }
     }
     if (outbox.anyCrowded()
         && (outbox.full()
             || planner.nextStage(saga, model, input).stream()
                 .anyMatch(piece -> outbox.crowded(piece.branch().target)))) {
-      throw new Failure(429, "an object that it needs is too far behind");
+      throw new Failure(ResultCode.BUSY, "an object that it needs is too far behind");
     }
   }
 
@@ -103,24 +115,24 @@ public final class SagaEngine {
   }
 
   public void status(Address address, int waitMillis, Consumer<Response> answer) throws Failure {
-    report(existing(address), waitMillis, 200, answer);
+    report(existing(address), waitMillis, ResultCode.OK, answer);
   }
 
   private void report(
-      SagaRow saga, int waitMillis, int statusIfRunning, Consumer<Response> answer) {
+      SagaRow saga, int waitMillis, ResultCode ifRunning, Consumer<Response> answer) {
     if (saga.ended() || waitMillis == 0) {
-      answer.accept(describe(saga, statusIfRunning));
+      answer.accept(describe(saga, ifRunning));
     } else {
-      waiters.add(saga.address, waitMillis, statusIfRunning, answer);
+      waiters.add(saga.address, waitMillis, ifRunning, answer);
     }
   }
 
-  private Response describe(SagaRow saga, int statusIfRunning) {
+  private Response describe(SagaRow saga, ResultCode ifRunning) {
     if (saga.status == SagaRow.Status.COMPLETED && saga.result.length == 0) {
       return COMPLETED;
     }
     return new Response(
-        saga.ended() ? 200 : statusIfRunning, describe(saga, new JsonObject()).toBytes());
+        saga.ended() ? ResultCode.OK : ifRunning, describe(saga, new JsonObject()).toBytes());
   }
 
   private JsonObject describe(SagaRow saga, JsonObject json) {
@@ -164,23 +176,25 @@ public final class SagaEngine {
     if (earlier == null) {
       takeSignal(saga, name, body, fingerprint);
     } else if (earlier.fingerprint() != fingerprint) {
-      throw new Failure(409, "that signal has come already, with another body");
+      throw new Failure(ResultCode.CONFLICT, "that signal has come already, with another body");
     }
-    return describe(saga, 200);
+    return describe(saga, ResultCode.OK);
   }
 
   private void takeSignal(SagaRow saga, String name, byte[] body, long fingerprint) throws Failure {
     if (saga.status == SagaRow.Status.COMPENSATING || saga.status == SagaRow.Status.COMPENSATED) {
-      throw new Failure(409, "the saga is " + saga.status.label + ": " + saga.reason);
+      throw new Failure(
+          ResultCode.CONFLICT, "the saga is " + saga.status.label + ": " + saga.reason);
     }
     SagaModel model = planner.planOf(saga);
     if (model == null && !saga.ended()) {
-      throw new Failure(503, Planner.lacking(saga));
+      throw new Failure(ResultCode.UNKNOWN, Planner.lacking(saga));
     }
     // A completed saga has had all its signals.
     int step = model == null || saga.ended() ? -1 : model.signalStep(name);
     if (model == null || step < 0) {
-      throw new Failure(404, saga.address.type() + " waits for no signal \"" + name + "\"");
+      throw new Failure(
+          ResultCode.NOT_FOUND, saga.address.type() + " waits for no signal \"" + name + "\"");
     }
     byte[] value =
         context.user.parse(saga.address, model.signalCodec(step), body, Request.MAX_BODY).json();
@@ -190,12 +204,12 @@ public final class SagaEngine {
   public Response cancel(Address address) throws Failure {
     SagaRow saga = existing(address);
     if (saga.status == SagaRow.Status.FINISHING || saga.status == SagaRow.Status.COMPLETED) {
-      throw new Failure(409, "the saga has been decided, and will not be undone");
+      throw new Failure(ResultCode.CONFLICT, "the saga has been decided, and will not be undone");
     }
     if (saga.status == SagaRow.Status.RUNNING) {
       machine.cancel(saga);
     }
-    return describe(saga, 200);
+    return describe(saga, ResultCode.OK);
   }
 
   public void receive(Envelope.StepReply reply) {
@@ -276,7 +290,7 @@ public final class SagaEngine {
   private SagaRow existing(Address address) throws Failure {
     SagaRow saga = store.load(address);
     if (saga == null) {
-      throw new Failure(404, "there is no saga " + address);
+      throw new Failure(ResultCode.NOT_FOUND, "there is no saga " + address);
     }
     return saga;
   }

@@ -13,6 +13,7 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.wire.Bytes;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -256,7 +257,7 @@ final class SagaMachine {
         saga.stall = "";
         saga.failures = 0;
       } catch (Failure failure) {
-        if (failure.status() == Planner.REFUSED) {
+        if (failure.code() == ResultCode.REFUSED) {
           decideToUndo(saga, Planner.nextStep(saga, model), failure.reason());
         } else {
           stall(saga, "its plan failed: " + failure.reason());

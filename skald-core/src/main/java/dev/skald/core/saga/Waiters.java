@@ -3,6 +3,7 @@ package dev.skald.core.saga;
 import dev.skald.core.context.Context;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,13 +22,13 @@ final class Waiters {
   /** Each answer is copied into a frame at its commit, so one batch takes only so much. */
   private static final int ANSWER_BYTES_PER_BATCH = 16 << 20;
 
-  private record Waiter(long until, int statusIfRunning, Consumer<Response> answer) {}
+  private record Waiter(long until, ResultCode ifRunning, Consumer<Response> answer) {}
 
   private record Owed(Waiter waiter, Response response) {}
 
   /** Says how a saga stands. */
   interface Reporter {
-    Response describe(SagaRow saga, int statusIfRunning);
+    Response describe(SagaRow saga, ResultCode ifRunning);
   }
 
   private final Context context;
@@ -44,16 +45,16 @@ final class Waiters {
     nextSweep = context.loop.millis();
   }
 
-  void add(Address saga, int waitMillis, int statusIfRunning, Consumer<Response> answer) {
+  void add(Address saga, int waitMillis, ResultCode ifRunning, Consumer<Response> answer) {
     waiting
         .computeIfAbsent(saga, any -> new ArrayList<>(1))
-        .add(new Waiter(context.loop.millis() + waitMillis, statusIfRunning, answer));
+        .add(new Waiter(context.loop.millis() + waitMillis, ifRunning, answer));
   }
 
   void ended(SagaRow saga) {
     List<Waiter> waiters = waiting.remove(saga.address);
     if (waiters != null) {
-      Response outcome = reporter.describe(saga, 200);
+      Response outcome = reporter.describe(saga, ResultCode.OK);
       for (Waiter waiter : waiters) {
         if (hasRoom()) {
           answer(waiter, outcome);
@@ -95,7 +96,7 @@ final class Waiters {
             Waiter waiter = each.next();
             if (waiter.until() <= now) {
               each.remove();
-              answer(waiter, reporter.describe(running.apply(saga), waiter.statusIfRunning()));
+              answer(waiter, reporter.describe(running.apply(saga), waiter.ifRunning()));
             }
           }
         });

@@ -2,7 +2,7 @@ package dev.skald.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.routing.Request;
+import dev.skald.core.routing.RequestCodec;
 import dev.skald.core.routing.Response;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
@@ -16,7 +16,7 @@ public final class MessageFuzz {
 
   public static void fuzzerTestOneInput(byte[] bytes) {
     check(bytes, Envelope::read, Envelope::writeTo);
-    check(bytes, Request::read, Request::writeTo);
+    check(bytes, RequestCodec::read, RequestCodec::write);
     check(bytes, Response::read, Response::writeTo);
   }
 

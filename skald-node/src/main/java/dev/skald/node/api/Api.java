@@ -10,7 +10,6 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Request.Op;
 import dev.skald.core.routing.Topology;
 import dev.skald.node.api.Guard.Access;
 import dev.skald.node.console.Console;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -73,15 +73,15 @@ public final class Api implements Router {
     this.guard = guard;
     this.meters = meters;
 
-    add(PUT, "v1/sagas/*/*", CLIENT, Kind.START, in -> ask(in, Op.START, 2, "", in.waitMillis()));
-    add(POST, "v1/objects/*/*/*", CLIENT, Kind.CALL, in -> ask(in, Op.CALL, 2, in.segment(4), 0));
+    add(PUT, "v1/sagas/*/*", CLIENT, Kind.START, this::start);
+    add(POST, "v1/objects/*/*/*", CLIENT, Kind.CALL, this::call);
     add(POST, "v1/batch", CLIENT, Kind.BATCH, this::batch);
-    add(GET, "v1/objects/*/*", CLIENT, Kind.READ, in -> ask(in, Op.READ, 2, "", 0));
-    add(GET, "v1/sagas/*/*", CLIENT, Kind.READ, in -> ask(in, Op.SAGA, 2, "", in.waitMillis()));
+    add(GET, "v1/objects/*/*", CLIENT, Kind.READ, in -> ask(new Request.Read(in.address(2))));
+    add(GET, "v1/sagas/*/*", CLIENT, Kind.READ, this::inspect);
     add(GET, "v1/objects/*/*/journal", CLIENT, this::journal);
     add(GET, "v1/sagas/*/*/journal", CLIENT, this::journal);
-    add(POST, "v1/sagas/*/*/signals/*", CLIENT, in -> ask(in, Op.SIGNAL, 2, in.segment(5), 0));
-    add(POST, "v1/sagas/*/*/cancel", CLIENT, in -> ask(in, Op.CANCEL, 2, "", 0));
+    add(POST, "v1/sagas/*/*/signals/*", CLIENT, this::signal);
+    add(POST, "v1/sagas/*/*/cancel", CLIENT, in -> ask(new Request.Cancel(in.address(2))));
     add(GET, "v1/openapi.json", CLIENT, in -> later(views::openApi));
     add(GET, "v1/routes", CLIENT, in -> now(views.routes()));
 
@@ -100,11 +100,11 @@ public final class Api implements Router {
       add(POST, "v1/admin/nodes/*/" + verb, ADMIN, in -> directory(verb, in.segment(3)));
     }
     add(POST, "v1/admin/shards/*/split", ADMIN, in -> directory("split", in.segment(3)));
-    add(GET, "v1/admin/running", ADMIN, in -> list(in, Op.RUNNING, "sagas"));
-    add(GET, "v1/admin/stalled", ADMIN, in -> list(in, Op.STALLED, "stalled"));
+    add(GET, "v1/admin/running", ADMIN, in -> list(in, Request.ListRunning::new, "sagas"));
+    add(GET, "v1/admin/stalled", ADMIN, in -> list(in, Request.ListStalled::new, "stalled"));
     add(GET, "v1/admin/locate/*/*", ADMIN, this::locate);
-    add(POST, "v1/admin/retry/*/*", ADMIN, in -> ask(in, Op.RETRY, 3, "", 0));
-    add(POST, "v1/admin/resolve/*/*/*", ADMIN, in -> ask(in, Op.RESOLVE, 3, in.segment(5), 0));
+    add(POST, "v1/admin/retry/*/*", ADMIN, in -> ask(new Request.Retry(in.address(3))));
+    add(POST, "v1/admin/resolve/*/*/*", ADMIN, this::resolve);
     add(POST, "v1/admin/assume-lost/*", ADMIN, in -> later(() -> views.assumeLost(in.segment(3))));
   }
 
@@ -157,28 +157,53 @@ public final class Api implements Router {
     };
   }
 
-  /** Passes one request to the core. The segment {@code typeAt} is a type, and the next its key. */
-  private Action ask(Incoming in, Op op, int typeAt, String name, int number) throws Rejection {
-    String type = in.segment(typeAt);
-    String key = in.segment(typeAt + 1);
-    String idempotencyKey = op == Op.CALL ? in.key(IDEMPOTENCY_KEY) : "";
-    String after = op == Op.CALL ? in.key(AFTER) : "";
-    String trace = in.trace();
+  private Action ask(Request request) {
+    return askWithBody(body -> request);
+  }
+
+  /** Passes one request to the core, once its body has come. */
+  private Action askWithBody(Function<byte[], Request> request) {
     return (body, done) ->
         core.submit(
-            List.of(new Request(op, type, key, name, body, idempotencyKey, after, number, trace)),
+            List.of(request.apply(body)),
             responses -> done.accept(Answer.of(responses.getFirst())));
   }
 
-  private Action directory(String verb, String node) {
-    return (body, done) ->
-        core.submit(
-            List.of(Request.cluster(verb, node, body)),
-            responses -> done.accept(Answer.of(responses.getFirst())));
+  private Action start(Incoming in) throws Rejection {
+    Address saga = in.address(2);
+    int waitMillis = in.waitMillis();
+    String trace = in.trace();
+    return askWithBody(body -> new Request.Start(saga, body, waitMillis, trace));
+  }
+
+  private Action call(Incoming in) throws Rejection {
+    Address object = in.address(2);
+    String handler = in.segment(4);
+    String idempotencyKey = in.key(IDEMPOTENCY_KEY);
+    String after = in.key(AFTER);
+    String trace = in.trace();
+    return askWithBody(
+        body -> new Request.Call(object, handler, body, idempotencyKey, after, trace));
+  }
+
+  private Action inspect(Incoming in) throws Rejection {
+    return ask(new Request.Inspect(in.address(2), in.waitMillis()));
+  }
+
+  private Action signal(Incoming in) {
+    return askWithBody(body -> new Request.Signal(in.address(2), in.segment(5), body));
+  }
+
+  private Action resolve(Incoming in) {
+    return askWithBody(body -> new Request.Resolve(in.address(3), in.segment(5), body));
+  }
+
+  private Action directory(String verb, String subject) {
+    return askWithBody(body -> new Request.Cluster(verb, subject, body));
   }
 
   private Action journal(Incoming in) throws Rejection {
-    return ask(in, Op.JOURNAL, 2, in.parameter("cursor"), in.pageSize());
+    return ask(new Request.Journal(in.address(2), in.parameter("cursor"), in.pageSize()));
   }
 
   private Action batch(Incoming in) throws Rejection {
@@ -197,13 +222,14 @@ public final class Api implements Router {
     };
   }
 
-  private Action list(Incoming in, Op op, String field) throws Rejection {
-    Listing page = new Listing(topology.get(), op, field, in.parameter("cursor"), in.pageSize());
-    return (body, done) -> core.submit(page.requests, parts -> done.accept(page.answer(parts)));
+  private Action list(Incoming in, Listing.Part part, String field) throws Rejection {
+    Listing page = new Listing(topology.get(), part, field, in.parameter("cursor"), in.pageSize());
+    return (body, done) ->
+        core.submit(List.copyOf(page.requests), parts -> done.accept(page.answer(parts)));
   }
 
   private Action locate(Incoming in) {
-    return now(views.locate(new Address(in.segment(3), in.segment(4))));
+    return now(views.locate(in.address(3)));
   }
 
   private Answer health() {

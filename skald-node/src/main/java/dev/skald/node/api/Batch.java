@@ -3,6 +3,7 @@ package dev.skald.node.api;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.skald.core.json.Json;
+import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.wire.Bytes;
@@ -136,8 +137,7 @@ final class Batch {
         throw wrong(400, "lacks \"" + FIELDS.get(field) + '"');
       }
     }
-    return new Request(
-        Request.Op.CALL, text[0], text[1], text[2], body, text[3], text[4], 0, trace);
+    return new Request.Call(new Address(text[0], text[1]), text[2], body, text[3], text[4], trace);
   }
 
   private byte[] slice() throws Rejection {

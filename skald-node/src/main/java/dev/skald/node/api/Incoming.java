@@ -3,6 +3,7 @@ package dev.skald.node.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.core.routing.Address;
 import dev.skald.node.http.Rejection;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -52,6 +53,11 @@ final class Incoming {
 
   String segment(int index) {
     return segments.get(index);
+  }
+
+  /** The object or saga whose type is the segment {@code typeAt}, and whose key is the next. */
+  Address address(int typeAt) {
+    return new Address(segment(typeAt), segment(typeAt + 1));
   }
 
   String parameter(String name) throws Rejection {

@@ -6,7 +6,6 @@ import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.routing.Topology;
-import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.node.http.Answer;
@@ -25,14 +24,18 @@ import tools.jackson.databind.node.ObjectNode;
 final class Listing {
   private static final int SHARDS_A_PAGE = 32;
 
-  final List<Request> requests = new ArrayList<>();
+  /** Makes the request for one shard's part of a page. */
+  interface Part {
+    Request.ShardListing of(int hash, String cursor, int limit);
+  }
+
+  final List<Request.ShardListing> requests = new ArrayList<>();
 
   private final List<ShardSpec> shards;
   private final String field;
   private final int limit;
 
-  Listing(Topology topology, Request.Op op, String field, String cursor, int limit)
-      throws Rejection {
+  Listing(Topology topology, Part part, String field, String cursor, int limit) throws Rejection {
     this.field = field;
     this.limit = limit;
     int from = hashOf(cursor);
@@ -40,8 +43,10 @@ final class Listing {
         topology.shards().stream().skip(topology.ordinalOf(from)).limit(SHARDS_A_PAGE).toList();
     for (ShardSpec shard : shards) {
       requests.add(
-          Request.of(op, "", Integer.toString(Math.max(from, shard.id())))
-              .with(requests.isEmpty() ? cursor : cursorBefore(shard.id()), Bytes.EMPTY, limit));
+          part.of(
+              Math.max(from, shard.id()),
+              requests.isEmpty() ? cursor : cursorBefore(shard.id()),
+              limit));
     }
   }
 
@@ -49,8 +54,8 @@ final class Listing {
     ObjectNode page = Json.mapper().createObjectNode();
     ArrayNode rows = page.putArray(field);
     ArrayNode unavailable = page.putArray("unavailable");
-    String next = requests.getFirst().name();
-    for (int i = 0; i < responses.size() && requests.get(i).name().equals(next); i++) {
+    String next = requests.getFirst().cursor();
+    for (int i = 0; i < responses.size() && requests.get(i).cursor().equals(next); i++) {
       Response response = responses.get(i);
       if (response.status() == 200) {
         JsonNode part = Json.tree(response.body());

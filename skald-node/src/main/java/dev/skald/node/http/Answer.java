@@ -1,6 +1,7 @@
 package dev.skald.node.http;
 
 import dev.skald.core.json.Json;
+import dev.skald.core.routing.ProblemDocument;
 import dev.skald.core.routing.Response;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,7 +18,8 @@ public record Answer(int status, byte[] body, Map<String, String> headers) {
   }
 
   public static Answer problem(int status, String detail) {
-    return of(Response.problem(status, detail));
+    Answer answer = new Answer(status, ProblemDocument.toJson(status, detail), Map.of());
+    return status == 429 ? answer.retryAfterASecond() : answer;
   }
 
   public Answer retryAfterASecond() {

@@ -60,7 +60,7 @@ class ListingTest {
     List<String> ids = new ArrayList<>();
     for (String cursor = ""; cursor != null; ) {
       Listing listing =
-          new Listing(beforeEachPage.get(), Request.Op.RUNNING, "sagas", cursor, limit);
+          new Listing(beforeEachPage.get(), Request.ListRunning::new, "sagas", cursor, limit);
       JsonNode page =
           Json.tree(listing.answer(listing.requests.stream().map(this::ask).toList()).body());
       assertThat(page.get("unavailable")).isEmpty();

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.json.Json;
+import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Cursors;
 import dev.skald.core.routing.JsonObject;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.routing.Topology;
 import dev.skald.node.http.HttpServer;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +29,20 @@ import tools.jackson.databind.JsonNode;
 class RoutesTest extends ApiFixture {
   private static final String CALL = "POST /v1/objects/t/k/h";
   private static final String ENTRY = "{\"type\":\"t\",\"key\":\"k\",\"handler\":\"h\"";
+
+  private static String describe(Request request) {
+    Address to = ((Request.Addressed) request).address();
+    String detail =
+        switch (request) {
+          case Request.Call call -> call.handler() + " 0";
+          case Request.Journal page -> page.cursor() + " " + page.limit();
+          case Request.Signal signal -> signal.name() + " 0";
+          case Request.Resolve resolve -> resolve.callKey() + " 0";
+          default -> " " + request.waitMillis();
+        };
+    String operation = request.getClass().getSimpleName().toUpperCase(Locale.ROOT);
+    return operation + " " + to.type() + " " + to.key() + " " + detail;
+  }
 
   @BeforeEach
   void start() throws IOException {
@@ -40,7 +57,7 @@ class RoutesTest extends ApiFixture {
     "GET /v1/objects/t/k/journal?limit=7&cursor=a%26b, JOURNAL t k a&b 7",
     "GET /v1/sagas/t/k/journal, JOURNAL t k  100",
     "PUT /v1/sagas/t/k, START t k  0",
-    "GET /v1/sagas/t/k, SAGA t k  0",
+    "GET /v1/sagas/t/k, INSPECT t k  0",
     "POST /v1/sagas/t/k/signals/paid, SIGNAL t k paid 0",
     "POST /v1/sagas/t/k/cancel, CANCEL t k  0",
     "POST /v1/admin/retry/t/k, RETRY t k  0",
@@ -49,8 +66,7 @@ class RoutesTest extends ApiFixture {
   void routesBecomeRequests(String line, String expected) throws IOException {
     assertThat(ask(line, ADMIN, "").status()).isEqualTo(200);
     Request r = seen.getFirst();
-    assertThat(r.op() + " " + r.type() + " " + r.key() + " " + r.name() + " " + r.number())
-        .isEqualTo(expected);
+    assertThat(describe(r)).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -104,17 +120,21 @@ class RoutesTest extends ApiFixture {
     ask("PUT /v1/sagas/t/k", CLIENT, "{}", "Prefer: x, Wait=\"9\"", "traceparent: " + trace + 0);
     ask("PUT /v1/sagas/t/k", CLIENT, "{}", "Prefer: wait=99999999999", "traceparent: junk");
 
-    assertThat(seen.getFirst().idempotencyKey()).isEqualTo("é%1");
-    assertThat(seen.getFirst().after()).isEqualTo("a");
-    assertThat(seen).extracting(Request::trace).containsExactly(trace + 1, "", "");
-    assertThat(seen).extracting(Request::number).containsExactly(0, 9000, 60_000);
+    Request.Call call = (Request.Call) seen.getFirst();
+    assertThat(call.idempotencyKey()).isEqualTo("é%1");
+    assertThat(call.after()).isEqualTo("a");
+    assertThat(call.trace()).isEqualTo(trace + 1);
+    assertThat(seen.subList(1, 3))
+        .extracting(r -> ((Request.Start) r).trace())
+        .containsExactly("", "");
+    assertThat(seen).extracting(Request::waitMillis).containsExactly(0, 9000, 60_000);
     assertThat(ask(CALL, CLIENT, "", "Idempotency-Key: a", "Idempotency-Key: b").status())
         .isEqualTo(400);
   }
 
   @Test
   void busyAnswersSayWhenToRetry() throws IOException {
-    core = request -> Response.problem(429, "busy");
+    core = request -> Response.problem(ResultCode.BUSY, "busy");
     assertThat(ask(CALL, CLIENT, "").headers()).containsEntry("retry-after", "1");
     Wire.Reply batch = ask("POST /v1/batch", CLIENT, "[" + ENTRY + "}]");
     assertThat(batch.headers()).containsEntry("retry-after", "1");
@@ -132,7 +152,10 @@ class RoutesTest extends ApiFixture {
     String answer = "{\"status\":200,\"body\":%s}";
     assertThat(reply.body())
         .isEqualTo("[%s,%s,%1$s]", answer.formatted(body), answer.formatted("null"));
-    assertThat(seen).extracting(r -> r.after() + r.idempotencyKey()).containsExactly("a", "", "i");
+    assertThat(seen)
+        .map(Request.Call.class::cast)
+        .extracting(r -> r.after() + r.idempotencyKey())
+        .containsExactly("a", "", "i");
   }
 
   @ParameterizedTest
@@ -177,7 +200,7 @@ class RoutesTest extends ApiFixture {
     core =
         r -> {
           // Shards whose id ends in 2 have a second page, from the next hash on.
-          int from = Integer.parseInt(r.key());
+          int from = r.hash();
           ShardSpec shard = topology.shardOf(from);
           boolean more = from == shard.id() && from % 10 == 2;
           List<JsonObject> rows =
@@ -188,7 +211,7 @@ class RoutesTest extends ApiFixture {
                   .map(row -> new JsonObject().text("id", shard.id() + row))
                   .toList();
           return from == 0
-              ? Response.problem(503, "no leader")
+              ? Response.problem(ResultCode.UNKNOWN, "no leader")
               : Response.ok(
                   Cursors.page("sagas", rows, Cursors.before(more ? from + 1 : shard.end())));
         };

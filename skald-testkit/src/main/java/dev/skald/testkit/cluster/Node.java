@@ -9,6 +9,7 @@ import dev.skald.core.port.Storage;
 import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.testkit.storage.SimStorage;
 import java.util.ArrayList;
@@ -195,7 +196,7 @@ public final class Node {
             () -> chosen.take(() -> current.worker(loop).submit(requests, exchange::answer)));
     long wait = 0;
     for (Request request : requests) {
-      wait = Math.max(wait, request.op() == Request.Op.JOURNAL ? 0 : request.number());
+      wait = Math.max(wait, request.waitMillis());
     }
     cluster.time().afterMillis(wait + ANSWER_MILLIS, exchange::timeOut);
   }
@@ -254,7 +255,9 @@ public final class Node {
 
     void breakOff() {
       if (!over) {
-        finish(Collections.nCopies(requests.size(), Response.problem(503, "connection broken")));
+        finish(
+            Collections.nCopies(
+                requests.size(), Response.problem(ResultCode.UNKNOWN, "connection broken")));
       }
     }
 
@@ -285,14 +288,7 @@ public final class Node {
   }
 
   private static String describe(Request request) {
-    return String.join(
-            " ",
-            request.op().name(),
-            request.address().toString(),
-            request.name(),
-            request.idempotencyKey(),
-            shorten(request.body()))
-        .strip();
+    return (Trace.describe(request) + " " + shorten(request.body())).strip();
   }
 
   private static String shorten(byte[] json) {

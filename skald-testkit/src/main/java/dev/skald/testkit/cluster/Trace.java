@@ -1,5 +1,6 @@
 package dev.skald.testkit.cluster;
 
+import dev.skald.core.routing.Request;
 import dev.skald.core.wire.Bytes;
 import java.util.Arrays;
 import java.util.Locale;
@@ -32,5 +33,18 @@ public final class Trace {
 
   void mix(long tag, byte[] bytes) {
     hash = Bytes.mix(hash ^ time.micros()) + 31 * tag + Arrays.hashCode(bytes);
+  }
+
+  /** Names a request for a person, without its body. */
+  public static String describe(Request request) {
+    String detail =
+        switch (request) {
+          case Request.Call call -> call.handler() + " " + call.idempotencyKey();
+          case Request.Signal signal -> signal.name();
+          case Request.Cluster command -> command.verb() + " " + command.subject();
+          default -> "";
+        };
+    Object subject = request instanceof Request.Addressed to ? to.address() : request.hash();
+    return (request.getClass().getSimpleName() + " " + subject + " " + detail).strip();
   }
 }
