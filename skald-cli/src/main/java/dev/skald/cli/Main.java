@@ -9,6 +9,7 @@ import dev.skald.cli.local.Release;
 import dev.skald.cli.local.RemoveNodeCommand;
 import dev.skald.cli.local.RenewCommand;
 import dev.skald.cli.local.RestartCommand;
+import dev.skald.cli.local.TokenCommand;
 import dev.skald.cli.local.UpCommand;
 import dev.skald.cli.local.UpgradeCommand;
 import dev.skald.cli.ops.Ops;
@@ -45,7 +46,8 @@ public final class Main {
             .addSubcommand(new RemoveNodeCommand())
             .addSubcommand(new RestartCommand())
             .addSubcommand(new UpgradeCommand())
-            .addSubcommand(new RenewCommand());
+            .addSubcommand(new RenewCommand())
+            .addSubcommand(new TokenCommand());
     Ops.COMMANDS.forEach(root::addSubcommand);
     more.forEach(root::addSubcommand);
     return root.setExpandAtFiles(false)

@@ -74,7 +74,8 @@ final class Node {
     this.config = config;
     this.app = app;
     NodeConfig.Http http = config.http();
-    guard = new Guard(new TokenFile(http.clientTokens()), new TokenFile(http.adminTokens()));
+    guard =
+        new Guard(TokenFile.ofClients(http.clientTokens()), TokenFile.ofAdmins(http.adminTokens()));
     // These three mostly load classes and native code, so they go side by side.
     CompletableFuture<Metrics> meters = meanwhile(Metrics::new);
     cleanUp.push(() -> meters.join().close());

@@ -8,6 +8,7 @@ import dev.skald.client.SagaStatus.Phase;
 import dev.skald.core.json.Json;
 import dev.skald.tidewell.Order;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Stream;
@@ -75,6 +76,27 @@ class OperatorCommandsTest {
         .contains("{\"amount\":5}")
         .doesNotContain("\"amount\":7");
     assertThat(run("call", "wallet/bob", "deposit", "{\"amout\": 1}").err()).contains("amout");
+  }
+
+  @Test
+  void aNamedTokenDoesOnlyWhatItsScopesAllowAndIsJournaled(@TempDir Path other) throws Exception {
+    Path file = other.resolve("token");
+    Files.writeString(file, succeed("token", "add", "till", "call:wallet/deposit"));
+    assertThat(succeed("token", "list")).isEqualTo("[till] call:wallet/deposit\n");
+    assertThat(run("token", "add", "till", "call:wallet").err()).contains("call:TYPE/HANDLER");
+    String url = shop.cluster().description().at("/nodes/1/http").asString();
+    Object[] read = {"get", "wallet/ann", "--token-file", file, "--url", url};
+    while (!run(read).err().contains("The token till lacks the scope read:wallet")) {
+      Thread.sleep(100);
+    }
+
+    succeed("call", "wallet/ann", "deposit", "{\"amount\": 5}", "--token-file", file, "--url", url);
+    assertThat(succeed("journal", "wallet/ann")).containsPattern("client:till +deposit");
+
+    succeed("token", "revoke", "till");
+    while (!run(read).err().contains("not one of the cluster's tokens")) {
+      Thread.sleep(100);
+    }
   }
 
   @Test

@@ -102,6 +102,7 @@ final class Connection {
         .lines()
         .filter(line -> !line.isBlank() && !line.strip().startsWith("#"))
         .findFirst()
+        .map(line -> line.strip().replaceFirst("^\\[.*\\s", "")) // A name and scopes come first.
         .orElseThrow(() -> new IllegalArgumentException(file + " holds no token"));
   }
 }

@@ -7,7 +7,7 @@ import java.util.Locale;
 /**
  * One thing that happened to an object or a saga. Parts that don't apply are empty.
  *
- * @param sender a client (empty), an object, a saga or a service; for a saga's step, who ran it
+ * @param sender a {@link #client}, an object, a saga or a service; for a saga's step, who ran it
  * @param key the idempotency key, the schedule's name or the step's key
  * @param detail a result as JSON, or a reason as text, as the outcome says
  */
@@ -38,6 +38,11 @@ public record Entry(
   }
 
   private static final Verdict[] VERDICTS = Verdict.values();
+
+  /** The sender that stands for a client, given its token's name. Empty is shown as "client". */
+  public static String client(String caller) {
+    return caller.isEmpty() ? "" : "client:" + caller;
+  }
 
   static Entry read(Input in) {
     return new Entry(

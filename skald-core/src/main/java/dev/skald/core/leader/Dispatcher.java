@@ -8,6 +8,7 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.directory.Directory;
+import dev.skald.core.journal.Entry;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Cursors;
@@ -88,8 +89,11 @@ final class Dispatcher implements Calls.Listener {
                   : objects.journal(page.address(), page.cursor(), pageSize(page)));
       case Request.Inspect inspect -> sagas.status(inspect.address(), inspect.waitMillis(), answer);
       case Request.Signal signal ->
-          answer.accept(sagas.signal(signal.address(), signal.name(), signal.body()));
-      case Request.Cancel cancel -> answer.accept(sagas.cancel(cancel.address()));
+          answer.accept(
+              sagas.signal(
+                  signal.address(), signal.name(), signal.body(), Entry.client(signal.caller())));
+      case Request.Cancel cancel ->
+          answer.accept(sagas.cancel(cancel.address(), Entry.client(cancel.caller())));
       case Request.Cluster command -> {
         if (directory == null) {
           throw new Failure(ResultCode.INVALID, "the directory is not in this shard");

@@ -125,7 +125,7 @@ final class ClientCalls {
             object,
             done,
             new Entry(
-                "",
+                Entry.client(request.caller()),
                 handler.name(),
                 request.idempotencyKey(),
                 body,
@@ -138,7 +138,7 @@ final class ClientCalls {
         turns.record(
             object,
             new Entry(
-                "",
+                Entry.client(request.caller()),
                 handler.name(),
                 request.idempotencyKey(),
                 body,

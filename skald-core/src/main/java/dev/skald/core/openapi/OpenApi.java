@@ -161,7 +161,7 @@ public final class OpenApi {
     }
 
     void finish() {
-      fails(400, 401, 429, 500, 503);
+      fails(400, 401, 403, 429, 500, 503);
       node.put("description", "```sh\n" + String.join(" \\\n  ", curl) + "\n```");
     }
   }

@@ -98,6 +98,7 @@ public sealed interface Request {
    * @param idempotencyKey or empty
    * @param after empty, or the idempotency key of a call that the object must have handled first
    * @param trace a W3C traceparent, or empty
+   * @param caller the name of the client's token, or empty
    */
   record Call(
       Address address,
@@ -105,11 +106,12 @@ public sealed interface Request {
       byte[] body,
       String idempotencyKey,
       String after,
-      String trace)
+      String trace,
+      String caller)
       implements Addressed {
     /** The same call, to be handled only after the one with that key. */
     public Call following(String earlierKey) {
-      return new Call(address, handler, body, idempotencyKey, earlierKey, trace);
+      return new Call(address, handler, body, idempotencyKey, earlierKey, trace, caller);
     }
 
     @Override
@@ -157,7 +159,8 @@ public sealed interface Request {
   }
 
   /** Starts a saga, once for each id, and then answers as {@link Inspect} does. */
-  record Start(Address address, byte[] body, int waitMillis, String trace) implements Addressed {
+  record Start(Address address, byte[] body, int waitMillis, String trace, String caller)
+      implements Addressed {
     @Override
     public boolean isSettledBy(ResultCode code) {
       return code.succeeded() || code == ResultCode.CONFLICT;
@@ -165,7 +168,7 @@ public sealed interface Request {
 
     @Override
     public Start afterWaiting(long millis) {
-      return new Start(address, body, (int) Math.max(0, waitMillis - millis), trace);
+      return new Start(address, body, (int) Math.max(0, waitMillis - millis), trace, caller);
     }
 
     @Override
@@ -199,7 +202,7 @@ public sealed interface Request {
   }
 
   /** Gives a saga a signal, and answers as {@link Inspect} does. */
-  record Signal(Address address, String name, byte[] body) implements Addressed {
+  record Signal(Address address, String name, byte[] body, String caller) implements Addressed {
     /** The saga has that signal with another body, or is being undone. */
     @Override
     public boolean isSettledBy(ResultCode code) {
@@ -214,7 +217,7 @@ public sealed interface Request {
   }
 
   /** Undoes a saga and answers as {@link Inspect} does, or with a conflict if it will complete. */
-  record Cancel(Address address) implements Addressed {
+  record Cancel(Address address, String caller) implements Addressed {
     @Override
     public boolean isSettledBy(ResultCode code) {
       return code.succeeded() || code == ResultCode.CONFLICT;
@@ -276,7 +279,7 @@ public sealed interface Request {
   }
 
   static Call call(String type, String key, String handler, byte[] body, String idempotencyKey) {
-    return new Call(new Address(type, key), handler, body, idempotencyKey, "", "");
+    return new Call(new Address(type, key), handler, body, idempotencyKey, "", "", "");
   }
 
   static Read read(String type, String key) {
@@ -288,7 +291,7 @@ public sealed interface Request {
   }
 
   static Start start(String type, String id, byte[] body, int waitMillis) {
-    return new Start(new Address(type, id), body, waitMillis, "");
+    return new Start(new Address(type, id), body, waitMillis, "", "");
   }
 
   static Inspect inspect(String type, String id) {
@@ -296,11 +299,11 @@ public sealed interface Request {
   }
 
   static Signal signal(String type, String id, String name, byte[] body) {
-    return new Signal(new Address(type, id), name, body);
+    return new Signal(new Address(type, id), name, body, "");
   }
 
   static Cancel cancel(String type, String id) {
-    return new Cancel(new Address(type, id));
+    return new Cancel(new Address(type, id), "");
   }
 
   static Retry retry(String type, String key) {

@@ -28,19 +28,25 @@ public final class RequestCodec {
   public static Output write(Request request, Output out) {
     return switch (request) {
       case Request.Start r ->
-          begin(Tag.START, r, out).bytes(r.body()).varint(r.waitMillis()).string(r.trace());
+          begin(Tag.START, r, out)
+              .bytes(r.body())
+              .varint(r.waitMillis())
+              .string(r.trace())
+              .string(r.caller());
       case Request.Call r ->
           begin(Tag.CALL, r, out)
               .string(r.handler())
               .bytes(r.body())
               .string(r.idempotencyKey())
               .string(r.after())
-              .string(r.trace());
+              .string(r.trace())
+              .string(r.caller());
       case Request.Read r -> begin(Tag.READ, r, out);
       case Request.Journal r -> begin(Tag.JOURNAL, r, out).string(r.cursor()).varint(r.limit());
       case Request.Inspect r -> begin(Tag.INSPECT, r, out).varint(r.waitMillis());
-      case Request.Signal r -> begin(Tag.SIGNAL, r, out).string(r.name()).bytes(r.body());
-      case Request.Cancel r -> begin(Tag.CANCEL, r, out);
+      case Request.Signal r ->
+          begin(Tag.SIGNAL, r, out).string(r.name()).bytes(r.body()).string(r.caller());
+      case Request.Cancel r -> begin(Tag.CANCEL, r, out).string(r.caller());
       case Request.Retry r -> begin(Tag.RETRY, r, out);
       case Request.Resolve r -> begin(Tag.RESOLVE, r, out).string(r.callKey()).bytes(r.body());
       case Request.ListRunning r -> listing(Tag.LIST_RUNNING, r, out);
@@ -52,15 +58,22 @@ public final class RequestCodec {
 
   public static Request read(Input in) {
     return switch (in.oneOf(TAGS)) {
-      case START -> new Request.Start(Address.read(in), in.bytes(), in.varint(), in.string());
+      case START ->
+          new Request.Start(Address.read(in), in.bytes(), in.varint(), in.string(), in.string());
       case CALL ->
           new Request.Call(
-              Address.read(in), in.string(), in.bytes(), in.string(), in.string(), in.string());
+              Address.read(in),
+              in.string(),
+              in.bytes(),
+              in.string(),
+              in.string(),
+              in.string(),
+              in.string());
       case READ -> new Request.Read(Address.read(in));
       case JOURNAL -> new Request.Journal(Address.read(in), in.string(), in.varint());
       case INSPECT -> new Request.Inspect(Address.read(in), in.varint());
-      case SIGNAL -> new Request.Signal(Address.read(in), in.string(), in.bytes());
-      case CANCEL -> new Request.Cancel(Address.read(in));
+      case SIGNAL -> new Request.Signal(Address.read(in), in.string(), in.bytes(), in.string());
+      case CANCEL -> new Request.Cancel(Address.read(in), in.string());
       case RETRY -> new Request.Retry(Address.read(in));
       case RESOLVE -> new Request.Resolve(Address.read(in), in.string(), in.bytes());
       case LIST_RUNNING -> new Request.ListRunning(in.i32(), in.string(), in.varint());

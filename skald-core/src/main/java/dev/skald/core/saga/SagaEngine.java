@@ -12,6 +12,7 @@ import dev.skald.core.context.BatchQuota;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.UserCode;
+import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
@@ -71,7 +72,11 @@ public final class SagaEngine {
       saga = store.draft(address, model.terms(), fingerprint);
       saga.trace = request.trace();
       admit(saga, model, input.value());
-      machine.start(saga, "", new SagaStore.Origin(input.json(), null), input.value());
+      machine.start(
+          saga,
+          Entry.client(request.caller()),
+          new SagaStore.Origin(input.json(), null),
+          input.value());
     } else if (saga.fingerprint != fingerprint) {
       throw new Failure(ResultCode.CONFLICT, "a saga with that id was started with another body");
     }
@@ -169,19 +174,20 @@ public final class SagaEngine {
   }
 
   /** Takes each signal once. A repeat succeeds whatever has become of the saga since. */
-  public Response signal(Address address, String name, byte[] body) throws Failure {
+  public Response signal(Address address, String name, byte[] body, String sender) throws Failure {
     SagaRow saga = existing(address);
     long fingerprint = Failure.fingerprint(body);
     SagaRow.Signal earlier = saga.signal(name);
     if (earlier == null) {
-      takeSignal(saga, name, body, fingerprint);
+      takeSignal(saga, name, body, fingerprint, sender);
     } else if (earlier.fingerprint() != fingerprint) {
       throw new Failure(ResultCode.CONFLICT, "that signal has come already, with another body");
     }
     return describe(saga, ResultCode.OK);
   }
 
-  private void takeSignal(SagaRow saga, String name, byte[] body, long fingerprint) throws Failure {
+  private void takeSignal(SagaRow saga, String name, byte[] body, long fingerprint, String sender)
+      throws Failure {
     if (saga.status == SagaRow.Status.COMPENSATING || saga.status == SagaRow.Status.COMPENSATED) {
       throw new Failure(
           ResultCode.CONFLICT, "the saga is " + saga.status.label + ": " + saga.reason);
@@ -198,16 +204,16 @@ public final class SagaEngine {
     }
     byte[] value =
         context.user.parse(saga.address, model.signalCodec(step), body, Request.MAX_BODY).json();
-    machine.signal(saga, new SagaRow.Signal(step, name, fingerprint), value);
+    machine.signal(saga, new SagaRow.Signal(step, name, fingerprint), value, sender);
   }
 
-  public Response cancel(Address address) throws Failure {
+  public Response cancel(Address address, String sender) throws Failure {
     SagaRow saga = existing(address);
     if (saga.status == SagaRow.Status.FINISHING || saga.status == SagaRow.Status.COMPLETED) {
       throw new Failure(ResultCode.CONFLICT, "the saga has been decided, and will not be undone");
     }
     if (saga.status == SagaRow.Status.RUNNING) {
-      machine.cancel(saga);
+      machine.cancel(saga, sender);
     }
     return describe(saga, ResultCode.OK);
   }

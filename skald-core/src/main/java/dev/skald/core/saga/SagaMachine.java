@@ -154,9 +154,10 @@ final class SagaMachine {
         what + planner.stepName(saga, branch.step) + " on " + branch.target + ": " + reason;
   }
 
-  void signal(SagaRow saga, SagaRow.Signal signal, byte[] value) {
+  void signal(SagaRow saga, SagaRow.Signal signal, byte[] value, String sender) {
     store.putSignal(saga, signal, value);
-    store.record(saga, new Entry("", signal.name(), "", value, Entry.Verdict.APPLIED, Bytes.EMPTY));
+    store.record(
+        saga, new Entry(sender, signal.name(), "", value, Entry.Verdict.APPLIED, Bytes.EMPTY));
     for (Branch branch : saga.branches) {
       if (branch.step == signal.step()) {
         branch.settle(Branch.State.APPLIED);
@@ -165,8 +166,8 @@ final class SagaMachine {
     proceed(saga, null);
   }
 
-  void cancel(SagaRow saga) {
-    decideToUndo(saga, "", "it was cancelled");
+  void cancel(SagaRow saga, String sender) {
+    decideToUndo(saga, "", sender.isEmpty() ? "it was cancelled" : "it was cancelled by " + sender);
     proceed(saga, null);
   }
 

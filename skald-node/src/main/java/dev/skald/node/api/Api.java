@@ -1,8 +1,17 @@
 package dev.skald.node.api;
 
-import static dev.skald.node.api.Guard.Access.ADMIN;
-import static dev.skald.node.api.Guard.Access.ANYONE;
-import static dev.skald.node.api.Guard.Access.CLIENT;
+import static dev.skald.node.api.Access.ADMIN;
+import static dev.skald.node.api.Access.ANYONE;
+import static dev.skald.node.api.Access.BATCH;
+import static dev.skald.node.api.Access.CALL;
+import static dev.skald.node.api.Access.CANCEL;
+import static dev.skald.node.api.Access.INSPECT;
+import static dev.skald.node.api.Access.METRICS;
+import static dev.skald.node.api.Access.READ;
+import static dev.skald.node.api.Access.SIGNAL;
+import static dev.skald.node.api.Access.START;
+import static dev.skald.node.api.Access.STATUS;
+import static dev.skald.node.api.Access.TOKEN;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -11,7 +20,6 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Topology;
-import dev.skald.node.api.Guard.Access;
 import dev.skald.node.console.Console;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
@@ -29,9 +37,12 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The routes, for one loop. */
 public final class Api implements Router {
+  private static final Logger LOG = LoggerFactory.getLogger(Api.class);
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
   private static final AsciiString AFTER = AsciiString.cached("Skald-After");
 
@@ -73,17 +84,21 @@ public final class Api implements Router {
     this.guard = guard;
     this.meters = meters;
 
-    add(PUT, "v1/sagas/*/*", CLIENT, Kind.START, this::start);
-    add(POST, "v1/objects/*/*/*", CLIENT, Kind.CALL, this::call);
-    add(POST, "v1/batch", CLIENT, Kind.BATCH, this::batch);
-    add(GET, "v1/objects/*/*", CLIENT, Kind.READ, in -> ask(new Request.Read(in.address(2))));
-    add(GET, "v1/sagas/*/*", CLIENT, Kind.READ, this::inspect);
-    add(GET, "v1/objects/*/*/journal", CLIENT, this::journal);
-    add(GET, "v1/sagas/*/*/journal", CLIENT, this::journal);
-    add(POST, "v1/sagas/*/*/signals/*", CLIENT, this::signal);
-    add(POST, "v1/sagas/*/*/cancel", CLIENT, in -> ask(new Request.Cancel(in.address(2))));
-    add(GET, "v1/openapi.json", CLIENT, in -> later(views::openApi));
-    add(GET, "v1/routes", CLIENT, in -> now(views.routes()));
+    add(PUT, "v1/sagas/*/*", START, Kind.START, this::start);
+    add(POST, "v1/objects/*/*/*", CALL, Kind.CALL, this::call);
+    add(POST, "v1/batch", BATCH, Kind.BATCH, this::batch);
+    add(GET, "v1/objects/*/*", READ, Kind.READ, in -> ask(new Request.Read(in.address(2))));
+    add(GET, "v1/sagas/*/*", STATUS, Kind.READ, this::inspect);
+    add(GET, "v1/objects/*/*/journal", READ, this::journal);
+    add(GET, "v1/sagas/*/*/journal", READ, this::journal);
+    add(POST, "v1/sagas/*/*/signals/*", SIGNAL, this::signal);
+    add(
+        POST,
+        "v1/sagas/*/*/cancel",
+        CANCEL,
+        in -> ask(new Request.Cancel(in.address(2), in.caller.name())));
+    add(GET, "v1/openapi.json", TOKEN, in -> later(views::openApi));
+    add(GET, "v1/routes", TOKEN, in -> now(views.routes()));
 
     add(GET, "health", ANYONE, in -> now(health()));
     add(GET, "health/steady", ANYONE, in -> now(steadiness()));
@@ -91,18 +106,18 @@ public final class Api implements Router {
     add(GET, "console", ANYONE, Api::console);
     add(GET, "console/*", ANYONE, Api::console);
 
-    add(GET, "metrics", ADMIN, in -> later(views::metrics));
-    add(GET, "v1/admin/node", ADMIN, in -> later(views::node));
-    add(GET, "v1/admin/cluster", ADMIN, in -> later(views::cluster));
-    add(GET, "v1/admin/nodes", ADMIN, in -> directory("list", ""));
+    add(GET, "metrics", METRICS, in -> later(views::metrics));
+    add(GET, "v1/admin/node", INSPECT, in -> later(views::node));
+    add(GET, "v1/admin/cluster", INSPECT, in -> later(views::cluster));
+    add(GET, "v1/admin/nodes", INSPECT, in -> directory("list", ""));
     add(PUT, "v1/admin/nodes/*", ADMIN, in -> directory("add", in.segment(3)));
     for (String verb : List.of("drain", "remove", "activate")) {
       add(POST, "v1/admin/nodes/*/" + verb, ADMIN, in -> directory(verb, in.segment(3)));
     }
     add(POST, "v1/admin/shards/*/split", ADMIN, in -> directory("split", in.segment(3)));
-    add(GET, "v1/admin/running", ADMIN, in -> list(in, Request.ListRunning::new, "sagas"));
-    add(GET, "v1/admin/stalled", ADMIN, in -> list(in, Request.ListStalled::new, "stalled"));
-    add(GET, "v1/admin/locate/*/*", ADMIN, this::locate);
+    add(GET, "v1/admin/running", INSPECT, in -> list(in, Request.ListRunning::new, "sagas"));
+    add(GET, "v1/admin/stalled", INSPECT, in -> list(in, Request.ListStalled::new, "stalled"));
+    add(GET, "v1/admin/locate/*/*", INSPECT, this::locate);
     add(POST, "v1/admin/retry/*/*", ADMIN, in -> ask(new Request.Retry(in.address(3))));
     add(POST, "v1/admin/resolve/*/*/*", ADMIN, this::resolve);
     add(POST, "v1/admin/assume-lost/*", ADMIN, in -> later(() -> views.assumeLost(in.segment(3))));
@@ -114,14 +129,20 @@ public final class Api implements Router {
     HttpMethod method = head.method().equals(HEAD) ? GET : head.method();
     for (Entry entry : entries) {
       if (entry.method.equals(method) && entry.matches(in.segments)) {
-        guard.require(entry.access, head);
+        if (entry.access != ANYONE) {
+          in.caller = guard.authenticate(head);
+          entry.access.check(in.caller, in);
+        }
+        if (entry.access == ADMIN && !method.equals(GET)) {
+          LOG.info("{} asks: {} {}", in.caller.describe(), method, in.printablePath());
+        }
         int maxBody =
             method.equals(GET) ? 0 : entry.kind == Kind.BATCH ? Batch.MAX_BYTES : Request.MAX_BODY;
         return new Route(
             maxBody, entry.access != ANYONE, timed(entry.kind, entry.handler.prepare(in)));
       }
     }
-    guard.require(CLIENT, head);
+    guard.authenticate(head);
     String allowed =
         entries.stream()
             .filter(entry -> entry.matches(in.segments))
@@ -173,7 +194,7 @@ public final class Api implements Router {
     Address saga = in.address(2);
     int waitMillis = in.waitMillis();
     String trace = in.trace();
-    return askWithBody(body -> new Request.Start(saga, body, waitMillis, trace));
+    return askWithBody(body -> new Request.Start(saga, body, waitMillis, trace, in.caller.name()));
   }
 
   private Action call(Incoming in) throws Rejection {
@@ -183,7 +204,9 @@ public final class Api implements Router {
     String after = in.key(AFTER);
     String trace = in.trace();
     return askWithBody(
-        body -> new Request.Call(object, handler, body, idempotencyKey, after, trace));
+        body ->
+            new Request.Call(
+                object, handler, body, idempotencyKey, after, trace, in.caller.name()));
   }
 
   private Action inspect(Incoming in) throws Rejection {
@@ -191,7 +214,8 @@ public final class Api implements Router {
   }
 
   private Action signal(Incoming in) {
-    return askWithBody(body -> new Request.Signal(in.address(2), in.segment(5), body));
+    return askWithBody(
+        body -> new Request.Signal(in.address(2), in.segment(5), body, in.caller.name()));
   }
 
   private Action resolve(Incoming in) {
@@ -213,11 +237,11 @@ public final class Api implements Router {
     }
     String trace = in.trace();
     return (body, done) -> {
-      List<Request> calls = Batch.read(body, trace);
-      if (calls.isEmpty()) {
-        done.accept(Batch.answer(List.of()));
+      Batch.Screened batch = Batch.screen(Batch.read(body, trace, in.caller.name()), in.caller);
+      if (batch.allowed().isEmpty()) {
+        done.accept(batch.answer(List.of()));
       } else {
-        core.submit(calls, responses -> done.accept(Batch.answer(responses)));
+        core.submit(batch.allowed(), responses -> done.accept(batch.answer(responses)));
       }
     };
   }

@@ -9,9 +9,13 @@ import dev.skald.core.routing.Response;
 import dev.skald.core.wire.Bytes;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
+import dev.skald.node.security.Caller;
+import dev.skald.node.security.Scope;
+import dev.skald.node.security.Scope.Verb;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
@@ -45,28 +49,56 @@ final class Batch {
 
   private final byte[] json;
   private final JsonParser parser;
-  private final List<Request> calls = new ArrayList<>();
+  private final List<Request.Call> calls = new ArrayList<>();
 
   private Batch(byte[] json, JsonParser parser) {
     this.json = json;
     this.parser = parser;
   }
 
-  static List<Request> read(byte[] given, String trace) throws Rejection {
+  static List<Request.Call> read(byte[] given, String trace, String caller) throws Rejection {
     boolean marked = given.length >= 3 && Arrays.equals(given, 0, 3, BYTE_ORDER_MARK, 0, 3);
     byte[] json = marked ? Arrays.copyOfRange(given, 3, given.length) : given;
     try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), json)) {
-      return new Batch(json, parser).calls(trace);
+      return new Batch(json, parser).calls(trace, caller);
     } catch (JacksonException e) {
       String reason = String.valueOf(e.getOriginalMessage()).lines().findFirst().orElse("");
       throw new Rejection(400, "The batch is not valid JSON in UTF-8: " + reason);
     }
   }
 
-  static Answer answer(List<Response> responses) {
+  /** A batch, with those of its calls that its caller may make. Each of the others gets 403. */
+  record Screened(List<Request.Call> calls, List<Request> allowed, Caller caller) {
+    /** {@code responses} answer the allowed calls. */
+    Answer answer(List<Response> responses) {
+      List<Answer> answers = new ArrayList<>(calls.size());
+      Iterator<Response> next = responses.iterator();
+      for (Request.Call call : calls) {
+        answers.add(mayMake(caller, call) ? Answer.of(next.next()) : forbidden(call));
+      }
+      return join(answers);
+    }
+
+    private Answer forbidden(Request.Call call) {
+      Scope needed = new Scope(Verb.CALL, call.address().type(), call.handler());
+      return Answer.problem(403, Access.lacking(caller, needed));
+    }
+  }
+
+  static Screened screen(List<Request.Call> calls, Caller caller) {
+    List<Request> allowed = new ArrayList<>(calls);
+    allowed.removeIf(call -> !mayMake(caller, (Request.Call) call));
+    return new Screened(calls, allowed, caller);
+  }
+
+  private static boolean mayMake(Caller caller, Request.Call call) {
+    return caller.may(Verb.CALL, call.address().type(), call.handler());
+  }
+
+  private static Answer join(List<Answer> responses) {
     long size = 2;
     boolean refused = false;
-    for (Response response : responses) {
+    for (Answer response : responses) {
       size += STATUS.length + BODY.length + NULL.length + 5 + response.body().length;
       refused |= response.status() == 429;
     }
@@ -75,7 +107,7 @@ final class Batch {
           503, "The answers are over 64 MiB; repeat the calls in smaller batches");
     }
     ByteBuffer out = ByteBuffer.allocate((int) size).put((byte) '[');
-    for (Response response : responses) {
+    for (Answer response : responses) {
       if (out.position() > 1) {
         out.put((byte) ',');
       }
@@ -91,7 +123,7 @@ final class Batch {
     return refused ? answer.retryAfterASecond() : answer;
   }
 
-  private List<Request> calls(String trace) throws Rejection {
+  private List<Request.Call> calls(String trace, String caller) throws Rejection {
     if (parser.nextToken() != JsonToken.START_ARRAY) {
       throw new Rejection(400, "A batch is a JSON array of calls");
     }
@@ -99,7 +131,7 @@ final class Batch {
       if (calls.size() == MAX_CALLS) {
         throw new Rejection(413, "A batch may have " + MAX_CALLS + " calls");
       }
-      calls.add(call(trace));
+      calls.add(call(trace, caller));
     }
     if (parser.nextToken() != null) {
       throw new Rejection(400, "There is more after the batch's closing ]");
@@ -107,7 +139,7 @@ final class Batch {
     return calls;
   }
 
-  private Request call(String trace) throws Rejection {
+  private Request.Call call(String trace, String caller) throws Rejection {
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw wrong(400, "must be a JSON object");
     }
@@ -137,7 +169,8 @@ final class Batch {
         throw wrong(400, "lacks \"" + FIELDS.get(field) + '"');
       }
     }
-    return new Request.Call(new Address(text[0], text[1]), text[2], body, text[3], text[4], trace);
+    return new Request.Call(
+        new Address(text[0], text[1]), text[2], body, text[3], text[4], trace, caller);
   }
 
   private byte[] slice() throws Rejection {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.routing.Address;
 import dev.skald.node.http.Rejection;
+import dev.skald.node.security.Caller;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
@@ -28,6 +29,9 @@ final class Incoming {
   final String path;
   final List<String> segments = new ArrayList<>(6);
 
+  /** Set once its token has been checked. */
+  Caller caller = Caller.NOBODY;
+
   private final String query;
   private final HttpHeaders headers;
 
@@ -49,6 +53,11 @@ final class Incoming {
       segments.add(decode(path.substring(from, to), true, "The path"));
       from = to + 1;
     }
+  }
+
+  /** The path as it was sent, with no byte that could act on a log or a terminal. */
+  String printablePath() {
+    return path.replaceAll("[^!-~]", "?");
   }
 
   String segment(int index) {

@@ -13,34 +13,64 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A file of bearer tokens, one on each line. */
+/** A file of bearer tokens, with one {@link Credential} on each line. */
 public final class TokenFile {
   private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
-  private static final Pattern TOKEN = Pattern.compile("[A-Za-z0-9._~+/=-]{16,512}");
 
-  private final Path file;
-  private volatile List<String> tokens;
-  private String trouble = "";
-
-  /** Throws {@link ConfigException} if the file is missing, wrong or readable by all. */
-  public TokenFile(Path file) {
-    this.file = file;
-    tokens = read(file);
+  /** A credential, with its token ready to be compared. */
+  private record Accepted(Credential credential, byte[] token) {
+    Accepted(Credential credential) {
+      this(credential, credential.token().getBytes(ISO_8859_1));
+    }
   }
 
+  private final Path file;
+  private final Caller unnamed;
+  private volatile List<Accepted> accepted;
+  private String trouble = "";
+
+  private TokenFile(Path file, Caller unnamed) {
+    this.file = file;
+    this.unnamed = unnamed;
+    accepted = read().stream().map(Accepted::new).toList();
+  }
+
+  /** Throws {@link ConfigException} if the file is missing, wrong or readable by all. */
+  public static TokenFile ofClients(Path file) {
+    return new TokenFile(file, Caller.CLIENT);
+  }
+
+  /** As {@link #ofClients}, but a token with no name may do everything. */
+  public static TokenFile ofAdmins(Path file) {
+    return new TokenFile(file, Caller.ADMIN);
+  }
+
+  /** The first token that has no name, and so all of this file's rights; or else the first. */
   public String first() {
-    return tokens.getFirst();
+    List<Credential> all = credentials();
+    return all.stream()
+        .filter(each -> each.caller().equals(unnamed))
+        .findFirst()
+        .orElseGet(all::getFirst)
+        .token();
+  }
+
+  public List<Credential> credentials() {
+    return accepted.stream().map(Accepted::credential).toList();
   }
 
   /** The time that it takes does not depend on how much of a token is right. */
-  public boolean accepts(byte[] presented) {
-    boolean found = false;
-    for (String token : tokens) {
-      found |= MessageDigest.isEqual(presented, token.getBytes(ISO_8859_1));
+  public @Nullable Caller callerOf(byte[] presented) {
+    Caller found = null;
+    for (Accepted each : accepted) {
+      if (MessageDigest.isEqual(presented, each.token())) {
+        found = each.credential().caller();
+      }
     }
     return found;
   }
@@ -51,9 +81,9 @@ public final class TokenFile {
    */
   public void reload() {
     try {
-      List<String> fresh = read(file);
-      if (!fresh.equals(tokens)) {
-        tokens = fresh;
+      List<Credential> fresh = read();
+      if (!fresh.equals(credentials())) {
+        accepted = fresh.stream().map(Accepted::new).toList();
         LOG.info("Now accepting the {} token(s) in {}", fresh.size(), file);
       }
       trouble = "";
@@ -77,29 +107,58 @@ public final class TokenFile {
     } catch (IOException passing) {
       return; // Such as a shortage of file descriptors.
     }
-    List<String> words = TOKEN.matcher(listed).results().map(MatchResult::group).toList();
-    List<String> kept = tokens.stream().filter(words::contains).toList();
-    if (kept.size() < tokens.size()) {
-      LOG.warn("Revoked {} token(s) not found in {}", tokens.size() - kept.size(), file);
-      tokens = kept;
+    List<Credential> found = listed.lines().flatMap(this::salvage).toList();
+    // A token that is listed with other scopes goes too, since those may be fewer.
+    List<Accepted> kept =
+        accepted.stream().filter(each -> listedAsItIs(each.credential(), found)).toList();
+    if (kept.size() < accepted.size()) {
+      LOG.warn("Revoked {} token(s) not found in {}", accepted.size() - kept.size(), file);
+      accepted = kept;
     }
   }
 
-  private static List<String> read(Path file) {
-    List<String> tokens = new ArrayList<>();
+  private static boolean listedAsItIs(Credential credential, List<Credential> found) {
+    return found.contains(credential)
+        && found.stream()
+            .allMatch(
+                other -> other.equals(credential) || !other.token().equals(credential.token()));
+  }
+
+  /** The credentials on a line of a wrong file. One whose scopes can't be read gets none. */
+  private Stream<Credential> salvage(String line) {
+    int name = line.indexOf('[');
+    try {
+      return Stream.of(Credential.parse(line.substring(Math.max(0, name)), unnamed));
+    } catch (IllegalArgumentException wrong) {
+      Caller caller = name >= 0 || line.contains(":") ? Caller.NOBODY : unnamed;
+      return Credential.TOKEN
+          .matcher(line)
+          .results()
+          .map(MatchResult::group)
+          .map(token -> new Credential(token, caller));
+    }
+  }
+
+  private List<Credential> read() {
+    List<Credential> credentials = new ArrayList<>();
     List<String> lines = TextFiles.readSecret(file).lines().map(String::strip).toList();
     for (int i = 0; i < lines.size(); i++) {
-      String line = lines.get(i);
-      if (TOKEN.matcher(line).matches()) {
-        tokens.add(line);
-      } else if (!line.isEmpty() && !line.startsWith("#")) {
-        throw new ConfigException(
-            file + ", line " + (i + 1) + ": a token has 16 to 512 letters, digits or ._~+/=-");
+      if (lines.get(i).isEmpty() || lines.get(i).startsWith("#")) {
+        continue;
+      }
+      try {
+        Credential credential = Credential.parse(lines.get(i), unnamed);
+        credentials.add(credential);
+        if (!listedAsItIs(credential, credentials)) {
+          throw new IllegalArgumentException("an earlier line gives this token other rights");
+        }
+      } catch (IllegalArgumentException wrong) {
+        throw new ConfigException(file + ", line " + (i + 1) + ": " + wrong.getMessage(), wrong);
       }
     }
-    if (tokens.isEmpty()) {
+    if (credentials.isEmpty()) {
       throw new ConfigException(file + " has no token");
     }
-    return List.copyOf(tokens);
+    return credentials;
   }
 }

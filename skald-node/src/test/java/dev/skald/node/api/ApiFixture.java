@@ -39,14 +39,18 @@ abstract class ApiFixture {
   /** The core answers only once this is complete. */
   volatile CompletableFuture<?> gate = CompletableFuture.completedFuture(null);
 
+  /** More lines for the file of client tokens. */
+  String namedTokens = "";
+
   HttpServer server;
   int port;
 
   void start(HttpServer.Limits limits, SslContext tls) throws IOException {
     Guard guard =
         new Guard(
-            new TokenFile(Files.writeString(dir.resolve("client"), CLIENT)),
-            new TokenFile(Files.writeString(dir.resolve("admin"), ADMIN)));
+            TokenFile.ofClients(
+                Files.writeString(dir.resolve("client"), CLIENT + "\n" + namedTokens)),
+            TokenFile.ofAdmins(Files.writeString(dir.resolve("admin"), ADMIN)));
     Views namesItself =
         (Views)
             Proxy.newProxyInstance(

@@ -35,7 +35,7 @@ class ClusterSetupTest {
     assertThat(config.data()).isNotEmptyDirectory().startsWith(moved);
     assertThat(config.loops()).isEqualTo(2);
     assertThat(config.app()).isEqualTo(awkward);
-    assertThat(new TokenFile(config.http().adminTokens()).first())
+    assertThat(TokenFile.ofAdmins(config.http().adminTokens()).first())
         .isEqualTo(cluster.adminToken())
         .isNotEqualTo(cluster.token());
     for (String secret :
@@ -51,7 +51,7 @@ class ClusterSetupTest {
     NodeConfig config =
         NodeConfig.load(ClusterSetup.onHosts(hosts, 9000).write(dir).nodes().getFirst().config());
     Map<String, Runnable> users = new LinkedHashMap<>();
-    users.put("n1/admin.tokens", () -> new TokenFile(config.http().adminTokens()));
+    users.put("n1/admin.tokens", () -> TokenFile.ofClients(config.http().adminTokens()));
     users.put("n1/node.key", () -> Tls.peers(config));
     users.put("n1/../n1/node.key", () -> Tls.clients(config.http().tls()));
     users.put("authority/authority.key", () -> ClusterSetup.renewCertificates(dir));
@@ -131,7 +131,7 @@ class ClusterSetupTest {
     String old = "0123456789abcdef-old";
     String fresh = "0123456789abcdef-new";
     Path file = Files.writeString(dir.resolve("tokens"), old);
-    TokenFile tokens = new TokenFile(file);
+    TokenFile tokens = TokenFile.ofClients(file);
     Map<String, List<String>> edits = new LinkedHashMap<>();
     edits.put("\uFEFF# both\r\n" + old + "\r\n\r\n " + fresh + " \r\n", List.of(old, fresh));
     edits.put(fresh, List.of(fresh));
@@ -141,10 +141,10 @@ class ClusterSetupTest {
       Files.writeString(file, edit.getKey());
       tokens.reload();
       assertThat(List.of(old, fresh, "short", ""))
-          .filteredOn(token -> tokens.accepts(token.getBytes(US_ASCII)))
+          .filteredOn(token -> tokens.callerOf(token.getBytes(US_ASCII)) != null)
           .isEqualTo(edit.getValue());
     }
-    assertThatThrownBy(() -> new TokenFile(file))
+    assertThatThrownBy(() -> TokenFile.ofClients(file))
         .hasMessageContaining("line 2")
         .hasMessageNotContaining("short");
   }
@@ -159,12 +159,12 @@ class ClusterSetupTest {
     edits.put(("# " + leaked + "\n" + kept + "\nshort").getBytes(US_ASCII), List.of(kept));
     edits.put((kept + "\r\n").getBytes(UTF_16), List.of(kept));
     for (var edit : edits.entrySet()) {
-      TokenFile tokens = new TokenFile(Files.writeString(file, leaked + "\n" + kept));
+      TokenFile tokens = TokenFile.ofClients(Files.writeString(file, leaked + "\n" + kept));
       Files.write(file, edit.getKey());
       tokens.reload();
       tokens.reload();
       assertThat(List.of(leaked, kept))
-          .filteredOn(token -> tokens.accepts(token.getBytes(US_ASCII)))
+          .filteredOn(token -> tokens.callerOf(token.getBytes(US_ASCII)) != null)
           .isEqualTo(edit.getValue());
     }
   }

@@ -1,0 +1,123 @@
+package dev.skald.cli.local;
+
+import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.config.TextFiles;
+import dev.skald.node.security.Caller;
+import dev.skald.node.security.Credential;
+import dev.skald.node.security.Scope;
+import dev.skald.node.security.Secrets;
+import dev.skald.node.security.TokenFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code skald token}: edits the token files of every node in a cluster's folder. */
+@Command(
+    name = "token",
+    description = "Add, list or revoke named tokens.",
+    subcommands = {TokenCommand.Add.class, TokenCommand.Show.class, TokenCommand.Revoke.class})
+public final class TokenCommand {
+  private static final int TOKEN_BYTES = 24;
+
+  @Command(name = "add", description = "Make a token, and print it.")
+  static final class Add extends FolderCommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "What journals call its holder.")
+    private String name = "";
+
+    @Parameters(
+        index = "1..*",
+        arity = "1..*",
+        paramLabel = "SCOPE",
+        description = "Such as call:wallet/deposit, signal:checkout/paid, 'read:*' or metrics.")
+    private List<String> scopes = new ArrayList<>();
+
+    @Override
+    void run() throws IOException {
+      if (name.chars().anyMatch(Character::isWhitespace)) {
+        throw new IllegalArgumentException("a name has no spaces");
+      }
+      Credential draft =
+          new Credential(
+              Secrets.randomHex(TOKEN_BYTES),
+              new Caller(name, scopes.stream().map(Scope::parse).toList()));
+      Credential added = Credential.parse(draft + " " + draft.token(), Caller.ADMIN);
+      boolean admin = added.caller().may(Scope.Verb.ADMIN);
+      List<Path> files =
+          files(dir, admin ? NodeConfig.Http::adminTokens : NodeConfig.Http::clientTokens);
+      files.forEach(
+          admin ? TokenFile::ofAdmins : TokenFile::ofClients); // A wrong one adds nothing.
+      for (Path file : files) {
+        Secrets.write(
+            file, TextFiles.readSecret(file).stripTrailing() + "\n" + added.line() + "\n");
+      }
+      say(added.token());
+      remind(this);
+    }
+  }
+
+  @Command(name = "list", description = "List the named tokens and their scopes.")
+  static final class Show extends FolderCommand {
+    @Override
+    void run() throws IOException {
+      Stream.concat(
+              files(dir, NodeConfig.Http::clientTokens).stream().map(TokenFile::ofClients),
+              files(dir, NodeConfig.Http::adminTokens).stream().map(TokenFile::ofAdmins))
+          .flatMap(file -> file.credentials().stream())
+          .filter(credential -> !credential.caller().name().isEmpty())
+          .distinct()
+          .forEach(credential -> say(credential.toString()));
+    }
+  }
+
+  @Command(name = "revoke", description = "Revoke every token that has this name.")
+  static final class Revoke extends FolderCommand {
+    @Parameters(index = "0", paramLabel = "NAME")
+    private String name = "";
+
+    @Override
+    void run() throws IOException {
+      List<Path> files = new ArrayList<>(files(dir, NodeConfig.Http::clientTokens));
+      files.addAll(files(dir, NodeConfig.Http::adminTokens));
+      boolean found = false;
+      for (Path file : files) {
+        List<String> lines = TextFiles.readSecret(file).lines().toList();
+        List<String> kept =
+            lines.stream().filter(line -> !line.strip().startsWith("[" + name + "]")).toList();
+        if (kept.size() < lines.size()) {
+          found = true;
+          Secrets.write(file, kept.stream().map(line -> line + "\n").collect(Collectors.joining()));
+        }
+      }
+      if (!found) {
+        throw new ConfigException("No token has the name " + name);
+      }
+      say("Revoked " + name + ".");
+      remind(this);
+    }
+  }
+
+  private static List<Path> files(Path dir, Function<NodeConfig.Http, Path> which)
+      throws IOException {
+    return ClusterFile.read(dir).nodes().stream()
+        .map(node -> which.apply(NodeConfig.load(Path.of(node.config())).http()))
+        .distinct()
+        .toList();
+  }
+
+  private static void remind(FolderCommand command) throws IOException {
+    if (ClusterFile.read(command.dir).separateHosts()) {
+      command
+          .spec
+          .commandLine()
+          .getErr()
+          .println("skald: this takes effect once you copy each node's *.tokens to its host.");
+    }
+  }
+}

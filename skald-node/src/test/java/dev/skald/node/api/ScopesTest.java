@@ -1,0 +1,117 @@
+package dev.skald.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Request;
+import dev.skald.node.http.HttpServer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Each named token opens exactly the routes that its scopes name. */
+class ScopesTest extends ApiFixture {
+  private static final Map<String, String> SCOPES =
+      Map.of(
+          "marketing", "call:customer/track",
+          "psp", "signal:checkout/paid",
+          "shop", "start:checkout cancel:checkout call:wallet/*",
+          "support", "read:* inspect",
+          "prometheus", "metrics");
+
+  /** Each route, and who besides the admin may use it. */
+  private static final String ROUTES =
+      """
+      POST /v1/objects/customer/c/track       | client marketing
+      POST /v1/objects/customer/c/remind      | client
+      POST /v1/objects/order/customer/track   | client
+      POST /v1/objects/wallet/c/deposit       | client shop
+      POST /v1/batch                          | client marketing shop
+      GET /v1/objects/customer/c              | client support
+      GET /v1/objects/checkout/c/journal      | client support
+      GET /v1/sagas/checkout/c/journal        | client support
+      GET /v1/sagas/checkout/c                | client shop support
+      GET /v1/sagas/refund/c                  | client support
+      PUT /v1/sagas/checkout/c                | client shop
+      PUT /v1/sagas/refund/c                  | client
+      POST /v1/sagas/checkout/c/signals/paid  | client psp
+      POST /v1/sagas/checkout/paid/signals/ok | client
+      POST /v1/sagas/refund/c/signals/paid    | client
+      POST /v1/sagas/checkout/c/cancel        | client shop
+      POST /v1/objects/%2A/c/%2A              | client
+      GET /v1/openapi.json                    | client marketing psp shop support prometheus
+      GET /metrics                            | prometheus
+      GET /v1/admin/cluster                   | support
+      GET /v1/admin/nodes                     | support
+      GET /v1/admin/stalled                   | support
+      POST /v1/admin/retry/checkout/c         |
+      POST /v1/admin/resolve/checkout/c/k     |
+      POST /v1/admin/nodes/n1/drain           |
+      PUT /v1/admin/nodes/n9                  |
+      POST /v1/admin/shards/0-8/split         |
+      POST /v1/admin/assume-lost/n1           |
+      """;
+
+  @BeforeEach
+  void start() throws IOException {
+    namedTokens =
+        SCOPES.keySet().stream()
+            .map(name -> "[" + name + "] " + SCOPES.get(name) + " " + tokenOf(name) + "\n")
+            .collect(Collectors.joining());
+    start(HttpServer.Limits.of(100, 1 << 20), null);
+  }
+
+  private static String tokenOf(String name) {
+    return name + "-0123456789abcdef";
+  }
+
+  @Test
+  void eachRouteIsOpenToExactlyThoseWithItsScope() throws IOException {
+    core = request -> ok("{}");
+    List<String> callers = new ArrayList<>(SCOPES.keySet());
+    callers.addAll(List.of("client", "admin"));
+    for (String row : ROUTES.lines().toList()) {
+      String route = row.substring(0, row.indexOf('|')).strip();
+      List<String> allowed = List.of(("admin" + row.substring(row.indexOf('|') + 1)).split(" "));
+      for (String caller : callers) {
+        seen.clear();
+        int status = ask(route, tokenOf(caller), route.endsWith("batch") ? "[]" : "").status();
+        assertThat(status)
+            .as("%s by %s", route, caller)
+            .isEqualTo(allowed.contains(caller) ? 200 : 403);
+        assertThat(status == 200 || seen.isEmpty()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aBatchMakesOnlyTheCallsThatItsTokenMay() throws IOException {
+    String call = "{\"type\":\"%s\",\"key\":\"k\",\"handler\":\"%s\",\"body\":%d}";
+    List<String> calls =
+        List.of(
+            call.formatted("wallet", "track", 1),
+            call.formatted("customer", "track", 2),
+            call.formatted("customer", "remind", 3),
+            call.formatted("customer", "track", 4));
+
+    JsonNode answers =
+        Json.tree(
+            ask("POST /v1/batch", tokenOf("marketing"), calls.toString()).body().getBytes(UTF_8));
+
+    assertThat(answers)
+        .extracting(a -> a.path("status").asInt())
+        .containsExactly(403, 200, 403, 200);
+    assertThat(answers.at("/3/body").asInt()).isEqualTo(4);
+    assertThat(answers.at("/2/body/detail").asString())
+        .isEqualTo("The token marketing lacks the scope call:customer/remind");
+    assertThat(seen)
+        .extracting(r -> ((Request.Call) r).caller())
+        .containsExactly("marketing", "marketing");
+  }
+}
