@@ -17,8 +17,8 @@ silently drop. Another system's answer may hold anything. Every turn reads and w
 
 The reader fills an array and calls the canonical constructor. Only when a field is missing does it look for a default, by
 walking the parser's own path into the initial value, so nested records gain fields too and the usual case pays nothing.
-A record with Jackson annotations other than `@JsonProperty` and `@JsonTypeName` is left to Jackson, and then loses the
-required-field check and the defaults.
+A record whose Jackson annotations do more than rename or tag is left to Jackson. At first it lost the required-field check
+and the defaults, so one `@JsonFormat` turned a missing amount into 0. Now a wrapper around Jackson's instantiator applies both.
 
 Best of six rounds of 500,000 in a plain loop (not JMH), JDK 25, on a shared AMD EPYC machine:
 
@@ -41,7 +41,31 @@ before and after, and three had changed without a word.
 | 09:00 in Tokyo, as a `ZonedDateTime` or an `OffsetDateTime` | 00:00 in UTC, which can be another day | The zone and the offset are kept. |
 | An enum constant whose `toString` another shares | The other constant, since Jackson 3 writes that text | Constants go by name. |
 
-Comparing the two values would catch more, but would refuse every array and every class without `equals`.
+We then decided against comparing the two values, since `equals` would refuse every array and every class that lacks it. That
+was the wrong conclusion: the next review found four more (a derived `@JsonProperty`, a comparator, decimals under `Object`, and a
+field added inside a list), and `equals` would not even have seen the comparator. Mending cases one by one does not end, so
+`RoundTrip` now compares by structure: fields by reflection, items in order, numbers by value. Writing its tests turned up
+three more of the kind, all caught by the one rule: a subclass without a tag, a time finer than its `@JsonFormat`, and enum constants
+that share a `@JsonValue`. A `Set` also lost its order, and is now read as a `LinkedHashSet`.
+
+Plain types (records of scalars and lists) still skip the read-back, so the checkout pays nothing. The hole that leaves is a plain record whose
+constructor or accessor alters its value, which reflection can't see. Only the initial state is checked for that.
+
+| choice | other options |
+| --- | --- |
+| Decimals under `Object` are always `BigDecimal`. | A `Double` when the text is what `Double.toString` gives would have kept more classes, but a price's class would then depend on its digits. |
+| A field added inside a list needs `@Added`, or the read fails. | Zero was the fault. Copying from the initial list's first item would give every old line the welcome gift's discount. |
+| An untagged interface is refused at start-up. | Tagging sealed interfaces ourselves would change the JSON that clients and providers are sent. |
+| A default is parsed afresh from the initial state's JSON. | Handing out the initial state's own list let one customer read another's card. |
+| A saga's cached input is shared only if a walk finds it immutable. | Parsing it for each step costs about 640 ns for the cart, and the walk about 50 ns. Unmodifiable lists from the reader would break `lines.sort(..)`, and miss a constructor that copies. |
+
+Best of ten rounds of 200,000 in a plain loop, best of three runs, on a busy shared machine where single runs differ by half:
+
+| ns | before | after |
+| --- | --- | --- |
+| Stock, read; write | 152; 113 | 151; 117 |
+| The cart, read; write | 638; 401 | 638; 390 |
+| A map of five numbers, write | 546 | 816 |
 
 ## The fingerprint
 

@@ -39,6 +39,7 @@ public record Checkout(
   }
 
   public Checkout {
+    lines = List.copyOf(lines); // Steps can share an input that can't change.
     Require.key("customer", customer);
     Require.that(
         !lines.isEmpty() && lines.size() <= MAX_LINES, "lines must have from 1 to 1,000 entries");

@@ -24,7 +24,9 @@ public final class Failure extends Exception {
   public static String shorten(@Nullable String reason) {
     return reason == null
         ? ""
-        : reason.length() <= MAX_REASON ? reason : reason.substring(0, MAX_REASON) + "...";
+        : reason.length() <= MAX_REASON
+            ? reason
+            : reason.substring(0, reason.offsetByCodePoints(MAX_REASON + 1, -1)) + "...";
   }
 
   /** Describes the application's exception, whose own methods may throw too. */

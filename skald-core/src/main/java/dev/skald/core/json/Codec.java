@@ -1,5 +1,6 @@
 package dev.skald.core.json;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ObjectReader;
@@ -7,21 +8,23 @@ import tools.jackson.databind.ObjectWriter;
 
 /**
  * Reads and writes one type. Make it once and share it between threads. {@code Void} reads and
- * writes as null. Every failure is a {@link BadJsonException}.
+ * writes as null. Every failure to read or write is a {@link BadJsonException}.
  */
 public final class Codec<T> {
+  private final JavaType type;
   private final boolean isVoid;
-  private final boolean plain;
+  private final PlainTypes.Check check;
   private final ObjectReader client;
   private final ObjectReader store;
   private final ObjectWriter writer;
 
-  private Codec(JavaType type, @Nullable Object initial) {
+  private Codec(JavaType type, @Nullable Supplier<@Nullable Object> initial) {
+    this.type = type;
     isVoid = type.hasRawClass(Void.class);
-    plain = PlainTypes.isPlain(type);
+    check = PlainTypes.checkFor(type);
     client = Mappers.CLIENT.readerFor(type);
     ObjectReader stored = Mappers.STORE.readerFor(type);
-    store = initial == null ? stored : stored.withAttribute(RecordReader.INITIAL, initial);
+    store = initial == null ? stored : stored.withAttribute(MissingFields.INITIAL, initial);
     writer = Mappers.STORE.writerFor(type);
   }
 
@@ -33,9 +36,32 @@ public final class Codec<T> {
     return new Codec<>(type, null);
   }
 
-  /** For {@code initial}'s class. A field missing from stored JSON takes its value from there. */
+  /**
+   * For an object's state, of {@code initial}'s class. A field missing from stored JSON takes a
+   * copy of the value that {@code initial} has now.
+   */
   public static <T> Codec<T> withDefaults(T initial) {
-    return new Codec<>(Mappers.STORE.constructType(initial.getClass()), initial);
+    JavaType type = Mappers.STORE.constructType(initial.getClass());
+    Codec<Object> plain = of(type).storable();
+    byte[] json = plain.toStore(initial);
+    // No write would notice a constructor or an accessor that alters a plain record; this may.
+    RoundTrip.requireSame(initial, plain.fromStore(json));
+    return new Codec<>(type, () -> plain.fromStore(json));
+  }
+
+  /** For state that has no initial value, such as a collection's entries. */
+  public static <T> Codec<T> withoutDefaults(Class<T> type) {
+    return new Codec<T>(Mappers.STORE.constructType(type), () -> null).storable();
+  }
+
+  /**
+   * Returns this codec, unless its type shows that values could be written but never read back.
+   *
+   * @throws IllegalArgumentException naming the field and the remedy
+   */
+  public Codec<T> storable() {
+    StorableTypes.require(type);
+    return this;
   }
 
   /**
@@ -51,31 +77,41 @@ public final class Codec<T> {
   }
 
   /**
-   * Reads what this or an earlier build wrote. A missing field gets its default, or else zero, null
-   * or an empty value. An unknown field fails, since the next write would drop it.
+   * Reads what this or an earlier build wrote. {@link MissingFields} says what a missing field
+   * gets. An unknown field fails, since the next write would drop it.
    */
   public T fromStore(byte[] json) {
     return Json.read(store, json);
   }
 
   /**
-   * Writes a value that {@link #fromStore} will be asked for. One that it could not read, such as a
-   * map with a huge key, fails now, while nothing depends on it.
+   * Writes a value that {@link #fromStore} will be asked for. One that would come back changed, or
+   * not at all, fails now, while nothing depends on it.
    */
   public byte[] toStore(@Nullable T value) {
-    byte[] json = write(value);
-    if (!plain) {
-      try {
-        fromStore(json);
-      } catch (BadJsonException unreadable) {
-        throw new BadJsonException(
-            "The value could not be read back once stored. " + unreadable.getMessage());
-      }
+    byte[] json = Json.writeExactly(writer, value);
+    if (check != PlainTypes.Check.NONE) {
+      RoundTrip.requireSame(value, check == PlainTypes.Check.READ_BACK ? readBack(json) : value);
     }
     return json;
   }
 
+  private T readBack(byte[] json) {
+    try {
+      return fromStore(json);
+    } catch (BadJsonException unreadable) {
+      throw new BadJsonException(
+          "The value could not be read back once stored. " + unreadable.getMessage());
+    }
+  }
+
+  /** Writes a value that only goes to a client. */
   public byte[] write(@Nullable T value) {
-    return Json.write(writer, value);
+    return Json.validText(Json.writeExactly(writer, value));
+  }
+
+  /** A value that the application may change without changing {@code value}. */
+  public T copy(T value) {
+    return Immutability.holds(value) ? value : fromStore(Json.writeExactly(writer, value));
   }
 }

@@ -21,6 +21,7 @@ public final class Json {
   public static final int MAX_NAME = 1024;
 
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
+  private static final byte[] REPLACEMENT = {'F', 'F', 'F', 'D'};
   private static final ObjectWriter WRITER = Mappers.STORE.writer();
   private static final ObjectReader TREES = Mappers.TREE.readerFor(JsonNode.class);
 
@@ -32,10 +33,41 @@ public final class Json {
   }
 
   public static byte[] write(@Nullable Object value) {
-    return write(WRITER, value);
+    return validText(writeExactly(WRITER, value));
   }
 
-  static byte[] write(ObjectWriter writer, @Nullable Object value) {
+  /**
+   * JSON that every parser accepts. A Java string can hold half of a surrogate pair, which is
+   * stored as an escape so that it comes back the same, and is shown to clients as U+FFFD.
+   */
+  public static byte[] validText(byte[] json) {
+    byte[] valid = null;
+    for (int i = 0; i + 5 < json.length; i++) {
+      if (json[i] == '\\' && json[++i] == 'u' && isSurrogate(json, i)) {
+        boolean paired =
+            json[i + 2] <= 'B'
+                && i + 10 < json.length
+                && json[i + 5] == '\\'
+                && json[i + 6] == 'u'
+                && isSurrogate(json, i + 6)
+                && json[i + 8] >= 'C';
+        if (paired) {
+          i += 6;
+        } else {
+          valid = valid == null ? json.clone() : valid;
+          System.arraycopy(REPLACEMENT, 0, valid, i + 1, REPLACEMENT.length);
+        }
+      }
+    }
+    return valid == null ? json : valid;
+  }
+
+  /** Whether the escape whose {@code u} is at that place is D800 to DFFF, as Jackson writes it. */
+  private static boolean isSurrogate(byte[] json, int at) {
+    return json[at + 1] == 'D' && json[at + 2] >= '8';
+  }
+
+  static byte[] writeExactly(ObjectWriter writer, @Nullable Object value) {
     try {
       return writer.writeValueAsBytes(value);
     } catch (JacksonException e) {
@@ -59,6 +91,8 @@ public final class Json {
       return reader.readValue(orEmptyObject(json));
     } catch (JacksonException e) {
       throw Problems.reading(e);
+    } catch (NumberFormatException hugeExponent) {
+      throw new BadJsonException("The JSON has a number that is out of range");
     }
   }
 

@@ -2,6 +2,8 @@ package dev.skald.core.json;
 
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
@@ -19,6 +21,7 @@ import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.introspect.AccessorNamingStrategy;
 import tools.jackson.databind.introspect.AnnotatedClass;
@@ -36,7 +39,7 @@ final class Mappers {
 
   /** For clients' bodies: nothing is guessed. */
   static final JsonMapper CLIENT =
-      builder(MAX_CLIENT_DEPTH, Json.MAX_NAME)
+      exact(builder(MAX_CLIENT_DEPTH, Json.MAX_NAME))
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
@@ -49,11 +52,12 @@ final class Mappers {
                       .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
           .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
           .addModule(records(true))
+          .addModule(StrictScalars.module())
           .build();
 
   /** For what Skald writes and reads back. */
   static final JsonMapper STORE =
-      builder(MAX_DEPTH, Json.MAX_NAME)
+      exact(builder(MAX_DEPTH, Json.MAX_NAME))
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .addModule(records(false))
           .addModule(new SimpleModule("classes").setSerializerModifier(new WholeClasses()))
@@ -95,10 +99,31 @@ final class Mappers {
         .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY);
   }
 
+  /** A decimal keeps its digits even where no type is declared, and a set keeps its order. */
+  private static JsonMapper.Builder exact(JsonMapper.Builder builder) {
+    return builder
+        .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+        .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+        .addModule(new SimpleModule("sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class));
+  }
+
   private static JacksonModule records(boolean strict) {
     return new SimpleModule("records")
         .setDeserializerModifier(
             new ValueDeserializerModifier() {
+              @Override
+              public BeanDeserializerBuilder updateBuilder(
+                  DeserializationConfig config,
+                  BeanDescription.Supplier bean,
+                  BeanDeserializerBuilder builder) {
+                AnnotatedRecords.skipDerived(bean.get(), builder);
+                if (bean.getBeanClass().isRecord()) {
+                  builder.setValueInstantiator(
+                      new AnnotatedRecords(builder.getValueInstantiator(), bean.getType(), strict));
+                }
+                return builder;
+              }
+
               @Override
               public ValueDeserializer<?> modifyDeserializer(
                   DeserializationConfig config,

@@ -3,14 +3,23 @@ package dev.skald.core.json;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import tools.jackson.databind.JavaType;
 
-/** Picks out the types whose JSON can always be read back, so that no write need prove it. */
+/** Picks out the types whose JSON always reads back the same, so that no write need prove it. */
 final class PlainTypes {
+  /** What a write must do to know that its value is kept, from the least to the most. */
+  enum Check {
+    NONE,
+    /** Look through the value, since a set may have a comparator. */
+    INSPECT,
+    READ_BACK
+  }
+
   /** Deeper than this, a type is probably recursive. */
   private static final int MAX_DEPTH = 6;
 
@@ -26,24 +35,31 @@ final class PlainTypes {
           Instant.class,
           Duration.class,
           LocalDate.class);
-  private static final Set<Class<?>> CONTAINERS = Set.of(List.class, Set.class, Optional.class);
 
   private PlainTypes() {}
 
-  static boolean isPlain(JavaType type) {
-    return isPlain(type, MAX_DEPTH);
+  static Check checkFor(JavaType type) {
+    return checkFor(type, MAX_DEPTH);
   }
 
-  private static boolean isPlain(JavaType type, int depth) {
+  private static Check checkFor(JavaType type, int depth) {
     Class<?> raw = type.getRawClass();
-    if (raw.isPrimitive() || raw.isEnum() || SCALARS.contains(raw)) {
-      return true;
+    if (raw.isPrimitive() || SCALARS.contains(raw)) {
+      return Check.NONE;
     }
-    if (raw.isArray() || CONTAINERS.contains(raw)) {
-      return type.getContentType() != null && isPlain(type.getContentType(), depth);
+    if (raw.isEnum()) {
+      return Annotations.customize(raw) ? Check.READ_BACK : Check.NONE;
     }
-    return depth > 0
-        && RecordReader.canRead(raw)
-        && RecordField.of(type).stream().allMatch(field -> isPlain(field.type(), depth - 1));
+    if (raw.isArray() || raw == List.class || raw == Optional.class || raw == Set.class) {
+      Check content = checkFor(type.getContentType(), depth);
+      return raw == Set.class && content == Check.NONE ? Check.INSPECT : content;
+    }
+    if (depth == 0 || !RecordReader.canRead(raw)) {
+      return Check.READ_BACK;
+    }
+    return RecordField.of(type).stream()
+        .map(field -> checkFor(field.type(), depth - 1))
+        .max(Comparator.naturalOrder())
+        .orElse(Check.NONE);
   }
 }

@@ -1,8 +1,12 @@
 package dev.skald.core.json;
 
 import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Date;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,12 @@ final class Problems {
           Short.class,
           Byte.class,
           BigInteger.class);
+
+  private static final Map<Class<?>, String> EXAMPLES =
+      Map.of(
+          Instant.class, ", such as \"2030-01-31T09:00:00Z\"",
+          LocalDate.class, ", such as \"2030-01-31\"",
+          Duration.class, ", such as \"PT5S\"");
 
   /** A failure that is already in our words. It gathers its path as it passes through Jackson. */
   private static final class Worded extends DatabindException {
@@ -72,6 +82,12 @@ final class Problems {
     return new BadJsonException(subject + " can't be written as JSON" + why);
   }
 
+  /** A value would not read back as it was. */
+  static BadJsonException changed(String path, String how) {
+    String subject = path.isEmpty() ? "The value" : "Field \"" + shorten(path, MAX_PATH) + "\"";
+    return new BadJsonException(subject + " can't be stored: " + how);
+  }
+
   private static String describe(JacksonException e) {
     String original = String.valueOf(e.getOriginalMessage());
     return switch (e) {
@@ -107,7 +123,7 @@ final class Problems {
       return "must be true or false";
     } else if (type == double.class || type == float.class || Number.class.isAssignableFrom(type)) {
       return "must be a number";
-    } else if (type == String.class) {
+    } else if (type == String.class || type == char.class || type == Character.class) {
       return "must be a string";
     } else if (type.isEnum()) {
       return "must be one of "
@@ -119,7 +135,9 @@ final class Problems {
     } else if (type.isRecord() || Map.class.isAssignableFrom(type)) {
       return "must be an object";
     }
-    return type.getPackageName().equals("java.time") ? "must be in ISO 8601 form" : "is not valid";
+    return type.getPackageName().equals("java.time") || type == Date.class
+        ? "must be a string in ISO 8601 form" + EXAMPLES.getOrDefault(type, "")
+        : "is not valid";
   }
 
   private static String subject(JacksonException e) {

@@ -1,8 +1,6 @@
 package dev.skald.core.json;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.List;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.SerializationConfig;
@@ -31,17 +29,11 @@ final class WholeClasses extends ValueSerializerModifier {
             .toList();
     for (Class<?> type = bean.getBeanClass(); type != null; type = type.getSuperclass()) {
       for (Field field : type.getDeclaredFields()) {
-        if (holdsState(field) && !written.contains(field.getName())) {
+        if (Fields.holdsState(field) && !written.contains(field.getName())) {
           throw new LostFieldException(field);
         }
       }
     }
-  }
-
-  private static boolean holdsState(Field field) {
-    return !field.isSynthetic()
-        && !field.isAnnotationPresent(JsonIgnore.class)
-        && (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0;
   }
 
   /** Jackson reports this kind of exception as a fault in the type. */

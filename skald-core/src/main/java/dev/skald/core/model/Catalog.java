@@ -97,8 +97,10 @@ public final class Catalog {
   }
 
   /** The codec for the values of a keyed collection. */
+  @SuppressWarnings("unchecked") // A collection is given only values of its own type.
   public Codec<Object> codecOf(Keyed<?> collection) {
-    return valueCodecs.computeIfAbsent(collection.valueType(), Declarations::codec);
+    return valueCodecs.computeIfAbsent(
+        collection.valueType(), type -> (Codec<Object>) Codec.withoutDefaults(type));
   }
 
   private static <T> T declared(Map<Class<?>, T> known, Object value, String where) {

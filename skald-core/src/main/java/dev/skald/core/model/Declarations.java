@@ -36,7 +36,7 @@ final class Declarations {
 
   @SuppressWarnings("unchecked") // The runtime passes a codec only values of its own type.
   static Codec<Object> codec(Class<?> type) {
-    return (Codec<Object>) Codec.of(type);
+    return (Codec<Object>) Codec.of(type).storable();
   }
 
   static <K, V> void putOnce(Map<K, V> map, K key, V value, String what) {

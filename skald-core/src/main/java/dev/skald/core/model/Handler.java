@@ -68,6 +68,10 @@ public record Handler(
     }
     JavaType result =
         kind == Kind.EVENT || kind == Kind.STEP ? null : Json.typeArgument(type, kind.api, 1);
+    Codec<Object> resultCodec = result == null ? Declarations.codec(Void.class) : Codec.of(result);
+    if (kind == Kind.STEP_WITH_RESULT || kind == Kind.CALLBACK) {
+      resultCodec.storable(); // The other kinds' results only go to clients.
+    }
     return new Handler(
         owner,
         Declarations.storedName(type),
@@ -76,6 +80,6 @@ public record Handler(
         exposed,
         Declarations.codec(type),
         result,
-        result == null ? Declarations.codec(Void.class) : Codec.of(result));
+        resultCodec);
   }
 }

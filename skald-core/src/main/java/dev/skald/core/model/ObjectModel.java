@@ -29,8 +29,8 @@ public final class ObjectModel {
     if (!stateType().isRecord()) {
       throw new IllegalArgumentException("The state of " + type.name() + " must be a record");
     }
-    codec = Codec.<Object>withDefaults(type.initial());
     try {
+      codec = Codec.<Object>withDefaults(type.initial());
       initial = codec.toStore(type.initial());
     } catch (BadJsonException bad) {
       throw new IllegalArgumentException(

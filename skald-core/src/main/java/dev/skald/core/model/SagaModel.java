@@ -36,7 +36,7 @@ public final class SagaModel {
   @SuppressWarnings("unchecked") // The input always comes from this saga's own codec.
   SagaModel(Saga<?, ?> declared) {
     saga = (Saga<Object, Object>) declared;
-    input = Codec.of(saga.inputType());
+    input = Codec.of(saga.inputType()).storable();
     Output shape = new Output(128).i32(saga.firstFinalStage());
     Duration deadline = saga.deadline();
     for (Plan.Entry<Object> step : saga.steps()) {

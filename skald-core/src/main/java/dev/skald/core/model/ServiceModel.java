@@ -1,6 +1,7 @@
 package dev.skald.core.model;
 
 import dev.skald.api.Action;
+import dev.skald.api.ExternalStep;
 import dev.skald.api.Service;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
@@ -28,6 +29,9 @@ public final class ServiceModel {
               type,
               Declarations.codec(type),
               Codec.of(Json.typeArgument(type, Action.class, 1)));
+      if (ExternalStep.class.isAssignableFrom(type)) {
+        action.resultCodec().storable(); // Its undo is given the result.
+      }
       Declarations.putOnce(actions, action.name(), action, service.name() + " action");
     }
   }

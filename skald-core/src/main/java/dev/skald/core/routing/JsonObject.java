@@ -13,7 +13,7 @@ public final class JsonObject {
 
   public JsonObject json(String name, byte[] value) {
     if (value.length > 0) {
-      field(name).raw(value);
+      field(name).raw(Json.validText(value));
     }
     return this;
   }

@@ -118,7 +118,8 @@ final class Planner {
                   new Piece(
                       new Branch(step, saga.stages, Branch.Kind.SIGNAL, SIGNAL), "", Bytes.EMPTY));
             }
-            for (Object work : workOf(entry, input, new Done(saga, model))) {
+            // One step must not see what another has done to the input.
+            for (Object work : workOf(entry, model.input().copy(input), new Done(saga, model))) {
               pieces.add(piece(step, saga.stages, work));
             }
           }

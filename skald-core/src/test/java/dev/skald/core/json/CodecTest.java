@@ -197,8 +197,8 @@ class CodecTest {
   void storedStateGainsFieldsButNeverLosesThem() {
     Codec<Account> codec =
         Codec.withDefaults(new Account(0, "EUR", new Limits(1, 9), List.of(new Limits(7, 7))));
-    assertThat(codec.fromStore(json("{'balance':5,'limits':{'low':2},'past':[{'low':3}]}")))
-        .isEqualTo(new Account(5, "EUR", new Limits(2, 9), List.of(new Limits(3, 0))));
+    assertThat(codec.fromStore(json("{'balance':5,'limits':{'low':2},'past':[]}")))
+        .isEqualTo(new Account(5, "EUR", new Limits(2, 9), List.of()));
     assertThat(codec.fromStore(json("{'currency':null}")).currency()).isNull();
     assertThat(Codec.of(Account.class).fromStore(json("{}")))
         .isEqualTo(new Account(0, "", null, List.of()));

@@ -1,0 +1,267 @@
+package dev.skald.core.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.skald.api.Added;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.annotation.JsonNaming;
+
+/** A value comes back as it was stored, or is refused before it is. */
+class StoredValuesTest {
+  record Limits(int low, int high) {}
+
+  record Wallet(long balance, List<String> cards) {}
+
+  private static byte[] json(String text) {
+    return text.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T> T roundTrip(T value) {
+    Codec<T> codec = Codec.of((Class<T>) value.getClass()).storable();
+    return codec.fromStore(codec.toStore(value));
+  }
+
+  private static void assertRefused(Object value, String... words) {
+    assertThatThrownBy(() -> roundTrip(value))
+        .isInstanceOf(BadJsonException.class)
+        .hasMessageContainingAll(words);
+  }
+
+  @Test
+  void eachOlderObjectGetsItsOwnCopyOfAnAddedField() {
+    Wallet initial = new Wallet(0, new ArrayList<>());
+    Codec<Wallet> codec = Codec.withDefaults(initial);
+
+    codec.fromStore(json("{'balance':1}")).cards().add("Ann's card");
+    initial.cards().add("a later change");
+
+    assertThat(codec.fromStore(json("{'balance':2}")).cards()).isEmpty();
+  }
+
+  @Test
+  void aFieldAddedInsideAnOptionalOrAMapComesFromTheSamePlaceInTheInitialState() {
+    record State(Optional<Limits> daily, Map<String, Limits> named) {}
+    Codec<State> codec =
+        Codec.withDefaults(new State(Optional.of(new Limits(1, 9)), Map.of("a", new Limits(1, 8))));
+
+    assertThat(codec.fromStore(json("{'daily':{'low':2},'named':{'a':{'low':3}}}")))
+        .isEqualTo(new State(Optional.of(new Limits(2, 9)), Map.of("a", new Limits(3, 8))));
+    assertThatThrownBy(() -> codec.fromStore(json("{'named':{'b':{'low':3}}}")))
+        .hasMessageContainingAll("\"named.b.high\"", "@Added");
+  }
+
+  @Test
+  void stateIsNeverGivenAGuessedValue() {
+    record State(List<Limits> past, Optional<Limits> daily) {}
+    Codec<State> codec = Codec.withDefaults(new State(List.of(new Limits(7, 7)), Optional.empty()));
+
+    assertThatThrownBy(() -> codec.fromStore(json("{'past':[{'low':3}]}")))
+        .hasMessageContainingAll("\"past[0].high\"", "@Added");
+    assertThatThrownBy(() -> codec.fromStore(json("{'daily':{'low':3}}")))
+        .hasMessageContainingAll("\"daily.high\"", "@Added");
+    assertThatThrownBy(() -> Codec.withoutDefaults(Limits.class).fromStore(json("{'low':3}")))
+        .hasMessageContainingAll("\"high\"", "@Added");
+  }
+
+  @Test
+  void addedSuppliesStoredValuesButNotClients() {
+    record Item(
+        @Added("1") int quantity, @Added("\"EUR\"") String currency, Optional<String> note) {}
+    record Wrong(@Added("EUR") String currency) {}
+    Codec<Item> codec = Codec.withoutDefaults(Item.class);
+
+    assertThat(codec.fromStore(json("{}"))).isEqualTo(new Item(1, "EUR", Optional.empty()));
+    assertThatThrownBy(() -> codec.fromClient(json("{}"))).hasMessageContaining("is required");
+    assertThatThrownBy(() -> Codec.of(Wrong.class).storable())
+        .hasMessageContainingAll("Wrong.currency", "@Added");
+  }
+
+  @Test
+  void anAnnotatedRecordGainsFieldsToo() {
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    record State(
+        @JsonFormat(pattern = "dd.MM.yyyy") LocalDate openedOn,
+        Limits dailyLimits,
+        int freeDays,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String nickName,
+        @JsonIgnore int cached) {}
+    LocalDate day = LocalDate.of(2030, 1, 2);
+    Codec<State> codec = Codec.withDefaults(new State(day, new Limits(1, 9), 30, "new", 5));
+
+    assertThat(codec.fromStore(json("{'daily_limits':{'low':2}}")))
+        .isEqualTo(new State(day, new Limits(2, 9), 30, null, 0));
+  }
+
+  @Test
+  void aDerivedPropertyIsShownAndPassedOver() {
+    record Line(int price, int quantity) {
+      @JsonProperty
+      int total() {
+        return price * quantity;
+      }
+    }
+    record Order(List<Line> lines) {}
+    Order order = new Order(List.of(new Line(3, 2)));
+    Codec<Order> codec = Codec.of(Order.class);
+
+    assertThat(codec.toStore(order)).asString(UTF_8).contains("\"total\":6");
+    assertThat(roundTrip(order)).isEqualTo(order);
+    assertThat(codec.fromClient(codec.write(order))).isEqualTo(order);
+  }
+
+  @Test
+  void aComparatorIsRefusedWhereverItIs() {
+    record Sorted(TreeMap<String, Integer> byName) {}
+    record Hidden(Map<String, Integer> byName) {}
+    record Tags(List<Set<String>> tags) {}
+    TreeMap<String, Integer> anyCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+    assertRefused(new Sorted(anyCase), "\"byName\"", "comparator");
+    assertRefused(new Hidden(anyCase), "\"byName\"", "comparator");
+    assertRefused(new Tags(List.of(new TreeSet<>(Comparator.reverseOrder()))), "\"tags[0]\"");
+    assertThat(roundTrip(new Sorted(new TreeMap<>(Map.of("a", 1)))).byName()).hasSize(1);
+  }
+
+  @Test
+  void aSetKeepsItsOrder() {
+    record Queue(Set<String> waiting, HashSet<BigDecimal> prices) {}
+    HashSet<BigDecimal> prices = new HashSet<>(4096);
+    for (int i = 0; i < 50; i++) {
+      prices.add(BigDecimal.valueOf(i * 37L, 2));
+    }
+
+    Queue back = roundTrip(new Queue(new LinkedHashSet<>(List.of("z", "a", "m")), prices));
+
+    assertThat(back.waiting()).containsExactly("z", "a", "m");
+    assertThat(back.prices()).isEqualTo(prices);
+  }
+
+  @Test
+  void untypedValuesKeepTheirDigitsOrAreRefused() {
+    record Bag(Map<String, Object> extras) {}
+    record Tree(JsonNode extras) {}
+    BigDecimal exact = new BigDecimal("12345678901234567890.10");
+
+    assertThat(roundTrip(new Bag(Map.of("a", exact, "b", List.of(5L, 0.5)))).extras())
+        .isEqualTo(Map.of("a", exact, "b", List.of(5, new BigDecimal("0.5"))));
+    assertThat(Codec.of(Bag.class).fromClient(json("{'extras':{'a':" + exact + "}}")).extras())
+        .containsEntry("a", exact);
+    assertThat(roundTrip(new Tree(Json.tree(json("[" + exact + "]")))).extras().toString())
+        .isEqualTo("[" + exact + "]");
+    assertRefused(new Bag(Map.of("at", Instant.EPOCH)), "\"extras.at\"", "Instant", "String");
+    assertRefused(new Bag(Map.of("a", new Limits(1, 2))), "\"extras.a\"", "Limits");
+    assertRefused(new Bag(Map.of("a", Double.NaN)), "\"extras.a\"");
+  }
+
+  enum Grade {
+    GOOD,
+    FINE;
+
+    @JsonValue
+    String label() {
+      return "ok";
+    }
+  }
+
+  static class Animal {
+    public int legs;
+  }
+
+  static final class Bird extends Animal {}
+
+  @Test
+  void anyOtherChangeIsRefused() {
+    record Visit(@JsonFormat(pattern = "yyyy-MM-dd HH:mm") LocalDateTime at) {}
+    record Pet(Animal animal, byte[] photo) {}
+    record Marks(List<Grade> grades) {}
+    record Counts(Map<Object, Integer> byKey) {}
+
+    assertRefused(new Visit(LocalDateTime.of(2030, 1, 1, 9, 0, 30)), "\"at\"", "another value");
+    assertRefused(new Pet(new Bird(), new byte[1]), "\"animal\"", "Bird", "Animal");
+    assertRefused(new Marks(List.of(Grade.values())), "\"grades[");
+    assertRefused(new Counts(Map.of(1, 1)), "\"byKey\"", "keys");
+    assertThat(roundTrip(new Pet(new Animal(), new byte[] {1})).photo()).containsExactly(1);
+  }
+
+  @Test
+  void anInitialStateThatItsConstructorAltersIsRefused() {
+    record Price(long cents) {
+      Price {
+        cents *= 100;
+      }
+    }
+    assertThatThrownBy(() -> Codec.withDefaults(new Price(1))).hasMessageContaining("\"cents\"");
+  }
+
+  sealed interface Payment {}
+
+  record Paid(String id) implements Payment {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Tagged {}
+
+  record Sent(String id) implements Tagged {}
+
+  @Test
+  void typesThatCouldNeverBeReadAreFoundWithoutAValue() {
+    record History(Optional<List<Payment>> payments) {}
+    record Grid(Map<Limits, String> cells) {}
+    record Parcel(Tagged status) {}
+
+    assertThatThrownBy(() -> Codec.of(History.class).storable())
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("History.payments", "@JsonTypeInfo");
+    assertThatThrownBy(() -> Codec.of(Grid.class).storable()).hasMessageContaining("Grid.cells");
+    assertThat(roundTrip(new Parcel(new Sent("a"))).status()).isEqualTo(new Sent("a"));
+  }
+
+  @Test
+  void onlyAValueThatCannotChangeIsShared() {
+    record Frozen(List<Limits> limits, Optional<Instant> at, Map<String, List<String>> tags) {}
+    Frozen frozen = new Frozen(List.of(new Limits(1, 2)), Optional.of(Instant.EPOCH), Map.of());
+    Frozen thawed = new Frozen(List.of(), Optional.empty(), Map.of("a", new ArrayList<>()));
+    Codec<Frozen> codec = Codec.of(Frozen.class);
+
+    assertThat(codec.copy(frozen)).isSameAs(frozen);
+    codec.copy(thawed).tags().values().forEach(tags -> tags.add("changed"));
+    assertThat(thawed.tags()).containsEntry("a", List.of());
+  }
+
+  @Test
+  void halfOfASurrogatePairIsKeptButNeverShown() {
+    record Name(String text) {}
+    for (String text : List.of("a\ud83d", "\ud83dx", "\ude00\ud83d", "\ud83d\ud83d\ude00")) {
+      assertThat(roundTrip(new Name(text)).text()).isEqualTo(text);
+      assertThat(Json.read(Json.write(text), String.class))
+          .isEqualTo(text.replaceAll("\\p{Cs}", "\ufffd"));
+    }
+    String valid = "😀".repeat(5000) + "\\uD83D";
+    assertThat(Json.read(Json.write("x" + valid), String.class)).isEqualTo("x" + valid);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.skald.testkit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.ExternalStep;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import org.junit.jupiter.api.Test;
+
+/** What the application's code is given is its own, and what it stores can be read. */
+class ValuesTest {
+  record Log(String text) {
+    record Write(String text) implements Step<Log> {
+      @Override
+      public Log apply(Log log, Turn<Log> turn) {
+        return new Log(text);
+      }
+
+      @Override
+      public Log undo(Log log, Turn<Log> turn) {
+        return new Log("");
+      }
+    }
+  }
+
+  record Stops(List<String> names) {}
+
+  @Test
+  void aStepDoesNotSeeWhatAnotherDidToTheInput() {
+    Saga<Stops, Void> saga =
+        Saga.of(
+            "route",
+            Stops.class,
+            plan -> {
+              plan.step("a", (stops, done) -> new Log.Write(stops.names().removeFirst()).to("a"));
+              plan.alongside()
+                  .step("b", (stops, done) -> new Log.Write(stops.names().removeFirst()).to("b"));
+              return plan.step(
+                  "c", (stops, done) -> new Log.Write(stops.names().getFirst()).to("c"));
+            });
+    Sim sim = Sim.of(App.named("routes").object("log", new Log("")).saga(saga));
+
+    sim.start(saga, "r", new Stops(List.of("first", "second", "third"))).await();
+
+    assertThat(List.of("a", "b", "c").stream().map(key -> sim.state(Log.class, key).text()))
+        .containsOnly("first");
+  }
+
+  sealed interface Payment {}
+
+  record Paid(String id) implements Payment {}
+
+  record Provider() {
+    record Charge() implements ExternalStep<Provider, Payment> {
+      @Override
+      public CompletionStage<Payment> run(Provider provider, Attempt attempt) {
+        return completedFuture(new Paid("p"));
+      }
+
+      @Override
+      public CompletionStage<?> undo(Provider provider, Payment payment, Attempt attempt) {
+        return completedFuture(payment);
+      }
+    }
+  }
+
+  @Test
+  void anApplicationWhoseUndoCouldNotReadItsResultDoesNotStart() {
+    App app = App.named("shop").service(Service.of("provider", Provider.class, new Provider()));
+
+    assertThatThrownBy(() -> Sim.of(app))
+        .hasMessageContainingAll("Payment can't be stored", "@JsonTypeInfo");
+  }
+}
