@@ -1,7 +1,5 @@
 package dev.skald.simulation;
 
-import dev.skald.simulation.check.Invariant;
-import dev.skald.simulation.check.Violation;
 import dev.skald.testkit.cluster.Cluster;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +15,7 @@ import org.slf4j.helpers.NOPMDCAdapter;
 import org.slf4j.spi.MDCAdapter;
 import org.slf4j.spi.SLF4JServiceProvider;
 
-/**
- * Takes all logging. It goes to the trace of this thread's run, and an error from MicroRaft, which
- * logs exceptions instead of throwing them, fails that run.
- */
+/** Takes all logging. It goes to the trace of this thread's run. */
 public final class LogWatch implements SLF4JServiceProvider {
   private static final ThreadLocal<Cluster> CURRENT = new ThreadLocal<>();
 
@@ -58,11 +53,8 @@ public final class LogWatch implements SLF4JServiceProvider {
   private static final class Watcher extends LegacyAbstractLogger {
     private static final long serialVersionUID = 1;
 
-    private final boolean raft;
-
     Watcher(String name) {
       this.name = name;
-      raft = name.startsWith("io.microraft");
     }
 
     @Override
@@ -77,9 +69,6 @@ public final class LogWatch implements SLF4JServiceProvider {
               MessageFormatter.basicArrayFormat(pattern, arguments)
                   + (cause == null ? "" : ": " + cause);
       cluster.trace().note(() -> level + " " + text.get());
-      if (raft && level == Level.ERROR) {
-        cluster.fail(new Violation(Invariant.NO_INTERNAL_ERROR, text.get(), cause));
-      }
     }
 
     @Override
@@ -99,7 +88,7 @@ public final class LogWatch implements SLF4JServiceProvider {
 
     @Override
     public boolean isInfoEnabled() {
-      return !raft;
+      return true;
     }
 
     @Override

@@ -339,6 +339,7 @@ class MovingTest {
 
   /** Lets the newcomer be taught, and then keeps batches from these nodes. */
   private static Network.Trap keepLastBatchFrom(Stage stage, Integer... nodes) {
+    stage.time.runFor(100); // One follower may be yet to be sent the last write.
     AtomicBoolean begun = new AtomicBoolean();
     return stage.network.trap(
         frame -> {

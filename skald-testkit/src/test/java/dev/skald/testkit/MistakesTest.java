@@ -169,7 +169,8 @@ class MistakesTest {
   }
 
   private long commits() {
-    return cluster.status(cluster.node(0)).getFirst().applied();
+    var shard = cluster.status(cluster.node(0)).getFirst();
+    return shard.applied() + shard.counters().get("readBatches");
   }
 
   private Response make(Mistake mistake, int number) {

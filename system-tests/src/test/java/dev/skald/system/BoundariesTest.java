@@ -75,17 +75,6 @@ class BoundariesTest {
   }
 
   @Test
-  void onlyReplicationSeesMicroRaft() {
-    noClasses()
-        .that()
-        .resideOutsideOfPackage("dev.skald.core.replication..")
-        .should()
-        .dependOnClassesThat()
-        .resideInAPackage("io.microraft..")
-        .check(SKALD);
-  }
-
-  @Test
   void theCoreHasNoSocketsOrFiles() {
     noClasses()
         .that()

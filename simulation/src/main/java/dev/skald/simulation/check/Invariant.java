@@ -28,7 +28,7 @@ public enum Invariant {
   REPLICAS_AGREE,
   /** No step key, fence, parcel, call, parked message or timer outlives its work. */
   NOTHING_LEFT_BEHIND,
-  /** The core throws nothing, answers in time and as documented, and Raft logs no error. */
+  /** The core throws nothing, and answers in time and as documented. */
   NO_INTERNAL_ERROR;
 
   /** Throws a {@link Violation} unless {@code holds}. */

@@ -21,8 +21,8 @@ public final class BatchQuota {
 
   /** As {@link #take(int)}, with only that share of the limit. */
   public boolean take(int cost, double share) {
-    if (batch != context.rows.batch()) {
-      batch = context.rows.batch();
+    if (batch != context.rows.seals()) {
+      batch = context.rows.seals();
       used = 0;
     }
     if (used >= share * limit) {

@@ -18,6 +18,7 @@ public final class Counters {
     FAILED_ATTEMPTS("failedAttempts"),
     REFUSED_AS_BUSY("refusedAsBusy"),
     BATCHES("batches"),
+    READ_BATCHES("readBatches"),
     BATCH_BYTES("batchBytes");
 
     private final String label;

@@ -233,6 +233,24 @@ final class Shard implements Replica.Owner {
     reportingDamage(() -> applyEntry(position, payload));
   }
 
+  @Override
+  public void applyMembership(Position position, byte[] entry) {
+    state.applyMembership(position, entry);
+  }
+
+  @Override
+  public byte[] membership() {
+    return state.membership();
+  }
+
+  @Override
+  public void confirmed() {
+    if (tenure != null && tenure.proposing()) {
+      counters.add(Counters.Count.READ_BATCHES, 1);
+      tenure.committed();
+    }
+  }
+
   /**
    * The replica also calls back from timers and disk callbacks, where nobody else would catch it.
    */
@@ -410,7 +428,10 @@ final class Shard implements Replica.Owner {
   /** Whether it holds all that it should, and can take more. A learner owes nothing. */
   boolean sound() {
     return !spec.isOn(env.node())
-        || (replica.caughtUp() && log.trouble() == null && !succession.ended());
+        || (replica.caughtUp()
+            && !replica.excluded()
+            && log.trouble() == null
+            && !succession.ended());
   }
 
   /** Whether it knows its leader, if it needs one. */

@@ -105,6 +105,12 @@ final class Tenure {
     if (more && leader.wantsMoreTurns()) {
       return true;
     }
+    if (leader.wantsCommit() && !leader.hasChanges() && !current.closing()) {
+      // Reads and refusals need no entry: only proof that no other leader has been elected.
+      leader.sealUnchanged();
+      await(replica.confirm(term));
+      return true;
+    }
     if (leader.wantsCommit()) {
       byte[] batch = leader.seal();
       propose(current.mover().closing() ? Succession.mark(batch) : batch);
@@ -124,9 +130,13 @@ final class Tenure {
   }
 
   private void propose(byte[] entry) {
+    await(replica.propose(term, entry));
+  }
+
+  private void await(boolean begun) {
     proposing = true;
     proposedAt = loop.nanos();
-    if (!replica.propose(term, entry)) {
+    if (!begun) {
       end(Replica.NOBODY);
       replica.stepDown();
     }

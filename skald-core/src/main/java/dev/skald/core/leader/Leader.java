@@ -204,10 +204,25 @@ public final class Leader {
 
   /** Closes the open batch. The one before it must have committed and been released. */
   public byte[] seal() {
+    holdOutputs();
+    return context.rows.seal(context.passed());
+  }
+
+  /** Whether the open batch changes any row. */
+  public boolean hasChanges() {
+    return context.rows.weight() > 0;
+  }
+
+  /** As {@link #seal}, for a batch that has only outputs, and so needs no log entry. */
+  public void sealUnchanged() {
+    holdOutputs();
+    context.rows.sealUnchanged();
+  }
+
+  private void holdOutputs() {
     ticked = false;
     stalls.sealed();
     awaitingCommit = context.takeOutputs();
-    return context.rows.seal(context.passed());
   }
 
   public void committed() {

@@ -36,10 +36,10 @@ final class Purger {
 
   void run() {
     Key next = queue.firstDue(0);
-    if (next == null || lastBatch == context.rows.batch() || !context.hasRoom()) {
+    if (next == null || lastBatch == context.rows.seals() || !context.hasRoom()) {
       return;
     }
-    lastBatch = context.rows.batch();
+    lastBatch = context.rows.seals();
     Input in = queue.rest(next);
     Address object = Address.read(in);
     long life = in.i64();

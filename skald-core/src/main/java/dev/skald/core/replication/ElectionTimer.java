@@ -10,11 +10,11 @@ final class ElectionTimer {
 
   private static final long TURN = 50;
   private static final long NOISE = 20;
-  private static final long TRIAL = 100;
+  private static final long PRE_VOTE = 100;
   private static final long FIRST_ELECTION = 200;
   private static final int MAX_DOUBLINGS = 4;
 
-  private final Seat seat;
+  private final ReplicaContext context;
   private final Runnable due;
   private long deadline;
   private int lastLeader = Replica.NOBODY;
@@ -22,53 +22,58 @@ final class ElectionTimer {
   private int yieldedInTerm;
 
   /** {@code due} may be run early, and must ask {@link #expired}. */
-  ElectionTimer(Seat seat, Runnable due) {
-    this.seat = seat;
+  ElectionTimer(ReplicaContext context, Runnable due) {
+    this.context = context;
     this.due = due;
-    long headStart = seat.spec.generation() == 0 ? HEAD_START : HEAD_START_AFTER_MOVE;
-    deadline = seat.now() + (turn() == 0 ? 0 : headStart + stagger());
+    long headStart = context.spec.generation() == 0 ? HEAD_START : HEAD_START_AFTER_MOVE;
+    deadline = context.now() + (turn() == 0 ? 0 : headStart + stagger());
   }
 
-  /** If the time has come, says so once, and allows a short while for a pre-vote. */
+  /** If the time has come, says so once. */
   boolean expired() {
-    if (seat.now() < deadline) {
+    if (context.now() < deadline) {
       return false;
     }
-    deadline = seat.now() + TRIAL + random(TRIAL);
+    preVoteBegan();
     return true;
+  }
+
+  /** Allows a short while for the answers. */
+  void preVoteBegan() {
+    deadline = context.now() + PRE_VOTE + random(PRE_VOTE);
   }
 
   /** Arranges a call for a deadline that falls before the next tick. */
   void tick() {
-    long left = deadline - seat.now();
+    long left = deadline - context.now();
     if (left < Timing.TICK) {
-      seat.after(Math.max(0, left), due);
+      context.after(Math.max(0, left), due);
     }
   }
 
   void heard(int leader) {
     lastLeader = leader;
     elections = 0;
-    deadline = seat.now() + Timing.LEADER_TIMEOUT + stagger();
+    deadline = context.now() + Timing.LEADER_TIMEOUT + stagger();
   }
 
   /** Stands after {@code millis} and its turn, unless a leader is heard first. */
   void hurry(long millis) {
-    deadline = Math.min(deadline, seat.now() + millis + stagger());
+    deadline = Math.min(deadline, context.now() + millis + stagger());
     tick();
   }
 
   /** Gives an election time to finish, and more each time, in case disks or links are slow. */
   void electionBegan() {
     long patience = FIRST_ELECTION << Math.min(elections++, MAX_DOUBLINGS);
-    deadline = seat.now() + patience + random(patience);
+    deadline = context.now() + patience + random(patience);
   }
 
   /** Lets a peer go first, but once a term: it may be unable to hear the answers. */
-  void grantedTrial(int term) {
+  void grantedPreVote(int term) {
     if (term > yieldedInTerm) {
       yieldedInTerm = term;
-      deadline = Math.max(deadline, seat.now() + FIRST_ELECTION + stagger());
+      deadline = Math.max(deadline, context.now() + FIRST_ELECTION + stagger());
     }
   }
 
@@ -78,12 +83,12 @@ final class ElectionTimer {
 
   /** This replica's place in the order of preference, leaving out the leader being replaced. */
   private int turn() {
-    int place = seat.spec.nodes().indexOf(seat.node);
-    int replaced = seat.spec.nodes().indexOf(lastLeader);
+    int place = context.spec.nodes().indexOf(context.node);
+    int replaced = context.spec.nodes().indexOf(lastLeader);
     return replaced >= 0 && replaced < place ? place - 1 : place;
   }
 
   private long random(long bound) {
-    return seat.loop.random().nextLong(bound);
+    return context.loop.random().nextLong(bound);
   }
 }

@@ -7,15 +7,25 @@ import java.util.List;
 
 /** What the replicas of a shard say to each other. Any may be lost, repeated or late. */
 sealed interface Message {
-  /** The round of a reply that answers no particular {@link Append}, and acknowledges nothing. */
+  /**
+   * The round of a reply that answers no particular {@link AppendEntries}, and acknowledges
+   * nothing.
+   */
   long NO_ROUND = 0;
 
   /**
    * Entries that follow {@code previous}, or a heartbeat if there are none.
    *
    * @param round grows through the leader's term, and comes back in the reply
+   * @param allInSync whether the leader finds all three members fit to lead
    */
-  record Append(int term, long round, Position previous, long committed, List<Log.Entry> entries)
+  record AppendEntries(
+      int term,
+      long round,
+      Position previous,
+      long committed,
+      boolean allInSync,
+      List<Log.Entry> entries)
       implements Message {}
 
   /**
@@ -24,34 +34,41 @@ sealed interface Message {
    * @param full whether it takes no entries for now
    * @param electable whether it would stand if asked
    */
-  record Accepted(int term, long round, long index, boolean full, boolean electable)
+  record AppendAccepted(int term, long round, long index, boolean full, boolean electable)
       implements Message {}
 
   /** The follower lacks the previous entry, and suggests going on after {@code hint}. */
-  record Rejected(int term, long round, long hint) implements Message {}
+  record AppendRejected(int term, long round, long hint) implements Message {}
 
   /**
    * Asks for a vote in {@code term}.
    *
-   * @param trial a pre-vote, which changes nothing
+   * @param preVote a trial, which changes nothing
    * @param sticky whether a voter that still hears a leader should refuse
    */
-  record VoteWanted(int term, Position last, boolean trial, boolean sticky) implements Message {}
+  record RequestVote(int term, Position last, boolean preVote, boolean sticky) implements Message {}
 
   /** A grant carries the term asked for, and a refusal the voter's own. */
-  record Vote(int term, boolean trial, boolean granted) implements Message {}
+  record Vote(int term, boolean preVote, boolean granted) implements Message {}
 
   /** The leader asks a follower whose log ends at {@code last} to stand at once. */
-  record TakeOver(int term, Position last) implements Message {}
+  record TimeoutNow(int term, Position last) implements Message {}
 
   /** The leader of {@code term} has stepped down, so there is no need to wait for a time-out. */
-  record Resigned(int term) implements Message {}
+  record SteppedDown(int term) implements Message {}
+
+  /** The follower answers its leader much more slowly than the other follower does. */
+  record Lagging(int term) implements Message {}
 
   /** A replica that has just started asks what its peer has. */
   record Probe(long nonce) implements Message {}
 
-  /** Answers a {@link Probe}. It may overstate, but never understates. */
-  record Report(long nonce, int term, Position last) implements Message {}
+  /**
+   * Answers a {@link Probe}. It may overstate, but never understates.
+   *
+   * @param excluded the member that the sender's log proves to be left out, or nobody
+   */
+  record Report(long nonce, int term, Position last, int excluded) implements Message {}
 
   /** The leader has a snapshot to be pulled. Ids grow through its term. */
   record Offer(int term, long id, Position position, List<Store.Part> parts) implements Message {}

@@ -4,18 +4,19 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.replication.Message.Accepted;
-import dev.skald.core.replication.Message.Append;
+import dev.skald.core.replication.Message.AppendAccepted;
+import dev.skald.core.replication.Message.AppendEntries;
+import dev.skald.core.replication.Message.AppendRejected;
 import dev.skald.core.replication.Message.Chunk;
+import dev.skald.core.replication.Message.Lagging;
 import dev.skald.core.replication.Message.Offer;
 import dev.skald.core.replication.Message.Probe;
 import dev.skald.core.replication.Message.Pull;
-import dev.skald.core.replication.Message.Rejected;
 import dev.skald.core.replication.Message.Report;
-import dev.skald.core.replication.Message.Resigned;
-import dev.skald.core.replication.Message.TakeOver;
+import dev.skald.core.replication.Message.RequestVote;
+import dev.skald.core.replication.Message.SteppedDown;
+import dev.skald.core.replication.Message.TimeoutNow;
 import dev.skald.core.replication.Message.Vote;
-import dev.skald.core.replication.Message.VoteWanted;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
@@ -23,17 +24,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Replica} on MicroRaft. It passes each event to its {@link Entrance}, {@link Member} or
- * {@link SnapshotInstaller}. It tells the owner what has changed only once the event is fully
- * handled, so the owner may throw, call back or close it.
+ * The {@link Replica}. It passes each event to its {@link Startup}, {@link Raft} or {@link
+ * SnapshotInstaller}. It tells the owner what has changed only once the event is fully handled, so
+ * the owner may throw, call back or close it.
  */
 public final class RaftReplica implements Replica {
-  private final Seat seat;
+  private final ReplicaContext context;
   private final Owner owner;
   private final RestartGuard guard;
-  private final Entrance entrance;
+  private final Startup startup;
   private final SnapshotInstaller snapshots;
-  private @Nullable Member member;
+  private @Nullable Raft raft;
   private long applied;
   private long checkpointed;
   private long wanted = -1;
@@ -41,24 +42,25 @@ public final class RaftReplica implements Replica {
   private int toldLeader = NOBODY;
   private int leadingTerm;
   private boolean telling;
+  private long laggingUntil = Long.MIN_VALUE;
 
   /** Whether its group has just been made by a split or a move, and has had no leader yet. */
   private boolean newborn;
 
   public RaftReplica(
       int node, ShardSpec spec, Loop loop, Log log, Store store, Replica.Owner owner) {
-    this.seat = new Seat(node, spec, loop, log, store, owner);
+    this.context = new ReplicaContext(node, spec, loop, log, store, owner);
     this.owner = owner;
     this.guard =
         new RestartGuard(
-            seat.learner ? List.of() : seat.peers, loop.random().nextLong(), log.term());
-    entrance = new Entrance(seat, guard);
-    snapshots = new SnapshotInstaller(seat, owner::mayFetch, this::restartFromStore);
+            context.learner ? List.of() : context.peers, loop.random().nextLong(), log.term());
+    startup = new Startup(context, guard);
+    snapshots = new SnapshotInstaller(context, owner::mayFetch, this::restartFromStore);
   }
 
   @Override
   public void start() {
-    resume(seat.store.position());
+    resume(context.store.position());
   }
 
   @Override
@@ -69,29 +71,33 @@ public final class RaftReplica implements Replica {
 
   @Override
   public void end(long index, int floor) {
-    seat.end(index, floor);
-    Leadership leadership = leadership();
-    if (leadership != null) {
-      leadership.beat();
+    context.end(index, floor);
+    announceCommit();
+  }
+
+  private void announceCommit() {
+    LeaderState leading = leaderState();
+    if (leading != null) {
+      leading.broadcastHeartbeat();
     }
   }
 
   @Override
   public boolean predates(Position position) {
-    return !seat.learner && guard.rulesOut(position);
+    return !context.learner && guard.rulesOut(position);
   }
 
   @Override
   public void resume(Position from) {
-    checkpointed = seat.store.position().index();
-    seat.log.onSynced(this::settle);
+    checkpointed = context.store.position().index();
+    context.log.onSynced(this::settle);
     tick();
-    new Recovery(
-            seat,
+    new LogReplay(
+            context,
             owner,
             from,
             result -> {
-              entrance.recovered(result);
+              startup.recovered(open(result));
               settle();
             })
         .start();
@@ -100,30 +106,40 @@ public final class RaftReplica implements Replica {
   @Override
   public void receive(int node, Input frame) {
     if (!hears(node)) {
-      throw new MalformedException("node " + node + " is no peer in shard " + seat.spec.id());
+      throw new MalformedException("node " + node + " is no peer in shard " + context.spec.id());
     }
-    Message message = Codec.read(frame);
-    if (message instanceof Append append) {
-      append.entries().forEach(entry -> owner.check(entry.payload()));
+    Message message = MessageCodec.read(frame);
+    if (message instanceof AppendEntries append) {
+      append.entries().forEach(entry -> check(entry.payload()));
     }
     boolean reply =
-        message instanceof Accepted || message instanceof Rejected || message instanceof Pull;
-    if (seat.closed() || seat.outlived() || !(reply || seat.peers.contains(node))) {
+        message instanceof AppendAccepted
+            || message instanceof AppendRejected
+            || message instanceof Pull;
+    if (context.closed() || context.outlived() || !(reply || context.peers.contains(node))) {
       return;
     }
     guard.heard(node);
     if (message instanceof Probe probe) {
-      entrance.answer(node, probe, member);
+      startup.answer(node, probe, raft);
       suspect(node); // A leader that probes has restarted.
-      if (newborn && member != null && member.leader() == NOBODY) {
-        member.standSoon(); // The peer has only now started, and missed any earlier canvass.
+      if (newborn && raft != null && raft.leader() == NOBODY) {
+        raft.campaignSoon(); // The peer has only now started, and missed any earlier request.
       }
     } else if (message instanceof Report report) {
       guard.take(node, report);
-    } else if (member != null) {
-      dispatch(member, node, message);
+    } else if (raft != null) {
+      dispatch(raft, node, message);
     }
     settle();
+  }
+
+  private void check(byte[] payload) {
+    if (Exclusion.isIn(payload)) {
+      Exclusion.read(payload);
+    } else {
+      owner.check(payload);
+    }
   }
 
   @Override
@@ -131,33 +147,62 @@ public final class RaftReplica implements Replica {
     if (payload.length > Log.MAX_PAYLOAD) {
       throw new IllegalArgumentException("an entry of " + payload.length + " bytes is too large");
     }
-    return member != null
-        && term == leadingTerm
-        && term == member.term()
-        && member.propose(payload);
+    if (Exclusion.isIn(payload)) {
+      throw new IllegalArgumentException("an entry starts with a mark that is reserved");
+    }
+    LeaderState leading = leaderState();
+    return leading != null && leadsIn(leading, term) && leading.propose(payload);
+  }
+
+  @Override
+  public boolean confirm(int term) {
+    LeaderState leading = leaderState();
+    return leading != null && leadsIn(leading, term) && leading.beginRead();
+  }
+
+  private boolean leadsIn(LeaderState leading, int term) {
+    return term == leadingTerm && term == leading.term;
   }
 
   @Override
   public void flush() {
-    Leadership leadership = leadership();
-    if (leadership != null) {
-      leadership.pump();
+    LeaderState leading = leaderState();
+    if (leading != null) {
+      leading.flush();
+      if (context.peers.isEmpty()) {
+        settle(); // A lone member's reads wait for no answer.
+      }
     }
   }
 
   @Override
+  public boolean excluded() {
+    return raft != null && !raft.log.inSync.counts(context.node);
+  }
+
+  @Override
+  public boolean allInSync() {
+    return raft != null && raft.allInSync();
+  }
+
+  @Override
+  public boolean lagging() {
+    return context.now() < laggingUntil;
+  }
+
+  @Override
   public int leader() {
-    return member == null ? NOBODY : member.leader();
+    return raft == null ? NOBODY : raft.leader();
   }
 
   @Override
   public int referral() {
-    return member == null ? NOBODY : member.referral();
+    return raft == null ? NOBODY : raft.referral();
   }
 
   @Override
   public boolean behind() {
-    return member == null || !caughtUp() || member.behind();
+    return raft == null || !caughtUp() || raft.behind();
   }
 
   @Override
@@ -172,48 +217,48 @@ public final class RaftReplica implements Replica {
 
   @Override
   public boolean canHandOverTo(int node) {
-    Leadership leadership = leadership();
-    return leadership != null && leadership.canHandOverTo(node);
+    LeaderState leading = leaderState();
+    return leading != null && leading.canTransferTo(node);
   }
 
   @Override
   public boolean hears(int node) {
-    Leadership leadership = leadership();
-    return seat.peers.contains(node) || (leadership != null && leadership.teaches(node));
+    LeaderState leading = leaderState();
+    return context.peers.contains(node) || (leading != null && leading.isLearner(node));
   }
 
   @Override
   public void teach(int node) {
-    Leadership leadership = leadership();
-    if (leadership != null) {
-      leadership.teach(node);
+    LeaderState leading = leaderState();
+    if (leading != null) {
+      leading.setLearner(node);
     }
   }
 
   @Override
   public boolean inStep(int node) {
-    Leadership leadership = leadership();
-    return leadership != null && hears(node) && leadership.inStep(node);
+    LeaderState leading = leaderState();
+    return leading != null && hears(node) && leading.inStep(node);
   }
 
   @Override
   public boolean installing() {
-    return member != null && member.frozen();
+    return raft != null && raft.frozen();
   }
 
   @Override
   public void handOver(int node) {
-    Leadership leadership = leadership();
-    if (leadership == null) {
+    LeaderState leading = leaderState();
+    if (leading == null) {
       return;
     }
-    if (seat.peers.contains(node)) {
-      leadership.handOver(node);
+    if (context.peers.contains(node)) {
+      leading.transferTo(node);
     }
-    seat.after(
-        Timing.HAND_OVER,
+    context.after(
+        Timing.TRANSFER,
         () -> {
-          if (member != null && member.term() == leadership.term) {
+          if (raft != null && raft.term() == leading.term) {
             stepDown();
           }
         });
@@ -221,28 +266,28 @@ public final class RaftReplica implements Replica {
 
   @Override
   public void stepDown() {
-    if (member != null) {
-      member.stepDown();
+    if (raft != null) {
+      raft.stepDown();
       settle();
     }
   }
 
   @Override
   public void checkpointed(long index) {
-    if (!seat.closed() && index > checkpointed) {
+    if (!context.closed() && index > checkpointed) {
       checkpointed = index;
       wanted = -1;
       releaseLog();
-      if (member != null && !member.frozen() && !owner.backlogged()) {
-        member.hasRoom();
+      if (raft != null && !raft.frozen() && !owner.backlogged()) {
+        raft.hasRoom();
       }
     }
   }
 
   @Override
   public void suspect(int node) {
-    if (member != null) {
-      member.suspect(node);
+    if (raft != null) {
+      raft.suspect(node);
     }
   }
 
@@ -254,60 +299,74 @@ public final class RaftReplica implements Replica {
 
   @Override
   public String describe() {
-    if (seat.closed()) {
+    if (context.closed()) {
       return "stopped";
     }
-    if (member == null) {
-      return entrance.obstacle();
+    if (raft == null) {
+      return startup.obstacle();
     }
-    if (member.frozen()) {
+    if (raft.frozen()) {
       return "installing a snapshot";
     }
     String receiving = snapshots.progress();
     if (receiving != null) {
       return receiving;
     }
-    if (seat.learner) {
-      return "taking a copy, at entry " + member.tail().last().index();
+    if (context.learner) {
+      return "taking a copy, at entry " + raft.log.last().index();
     }
     if (!caughtUp()) {
-      return "catching up, at entry " + member.tail().last().index() + " of " + guard.bar().index();
+      return "catching up, at entry " + raft.log.last().index() + " of " + guard.bar().index();
     }
+    int excluded = raft.log.inSync.excluded();
+    String without =
+        excluded == NOBODY ? "" : ", with " + ReplicaContext.name(excluded) + " left out";
     if (leader() == NOBODY) {
-      return "waiting for an election after term " + member.term();
+      return "waiting for an election after term " + raft.term() + without;
     }
-    return (leader() == seat.node ? "leading" : "following " + Seat.name(leader()))
+    return (leader() == context.node ? "leading" : "following " + ReplicaContext.name(leader()))
         + " in term "
-        + member.term();
+        + raft.term()
+        + without;
   }
 
   @Override
   public void close() {
-    seat.close();
+    context.close();
     // The log outlives the replica, and would keep it and its store in memory.
-    seat.log.onSynced(() -> {});
-    entrance.close();
-    if (member != null) {
-      member.close();
-      member = null;
+    context.log.onSynced(() -> {});
+    startup.close();
+    if (raft != null) {
+      raft.close();
+      raft = null;
     }
     snapshots.close();
   }
 
-  private @Nullable Leadership leadership() {
-    return member == null ? null : member.leadership();
+  private @Nullable LeaderState leaderState() {
+    return raft == null ? null : raft.leaderState();
   }
 
-  private void dispatch(Member joined, int from, Message message) {
+  private void dispatch(Raft joined, int from, Message message) {
     switch (message) {
-      case Append m -> joined.append(from, m, owner.backlogged());
-      case Accepted m -> joined.accepted(from, m);
-      case Rejected m -> joined.rejected(from, m);
-      case VoteWanted m -> joined.voteWanted(from, m);
-      case Vote m -> joined.vote(from, m);
-      case TakeOver m -> joined.takeOver(from, m);
-      case Resigned m -> joined.resigned(from, m);
-      case Pull m -> joined.pulled(from, m);
+      case AppendEntries m -> joined.onAppendEntries(from, m, owner.backlogged());
+      case AppendAccepted m -> joined.onAccepted(from, m);
+      case AppendRejected m -> joined.onRejected(from, m);
+      case RequestVote m -> joined.onRequestVote(from, m);
+      case Vote m -> joined.onVote(from, m);
+      case TimeoutNow m -> joined.onTimeoutNow(from, m);
+      case SteppedDown m -> joined.onSteppedDown(from, m);
+      case Lagging m -> {
+        if (m.term() == joined.term()) {
+          laggingUntil = context.now() + Timing.MISSED_BEATS;
+        }
+      }
+      case Pull m -> {
+        LeaderState leading = joined.leaderState();
+        if (leading != null && m.term() == leading.term) {
+          leading.progress(from).pulled(m);
+        }
+      }
       case Offer m -> snapshots.offered(joined, from, m);
       case Chunk m -> snapshots.take(m);
       default -> throw new IllegalArgumentException("not for a member: " + message);
@@ -315,63 +374,71 @@ public final class RaftReplica implements Replica {
   }
 
   private void tick() {
-    seat.after(
+    context.after(
         Timing.TICK,
         () -> {
           tick();
           settle();
         });
-    entrance.tick();
-    if (member != null) {
-      member.tick();
+    startup.tick();
+    if (raft != null) {
+      raft.tick();
     }
     snapshots.tick();
     releaseLog();
   }
 
   private void releaseLog() {
-    Leadership leadership = leadership();
-    long needed = leadership == null ? checkpointed : Math.min(checkpointed, leadership.wanted());
+    LeaderState leading = leaderState();
+    long needed = leading == null ? checkpointed : Math.min(checkpointed, leading.wanted());
     if (needed != wanted) {
       wanted = needed;
-      seat.log.release(checkpointed, wanted);
+      context.log.release(checkpointed, wanted);
     }
   }
 
   private void restartFromStore() {
-    Position position = seat.store.position();
-    seat.log.clear();
+    Position position = context.store.position();
+    context.log.clear();
     checkpointed(position.index());
-    join(new Recovery.Result(position, List.of()));
     owner.restored();
-    settle();
+    if (!context.closed()) {
+      join(open(new LogReplay.Result(position, List.of())));
+      settle();
+    }
   }
 
-  private void join(Recovery.Result start) {
+  private RaftLog open(LogReplay.Result start) {
+    InSyncSet inSync = new InSyncSet(context, guard, owner.membership());
+    start.rest().forEach(entry -> inSync.logged(entry.index(), entry.payload()));
     applied = start.applied().index();
-    member =
-        new Member(
-            seat,
-            guard,
-            start,
-            () -> {
-              if (member != null) {
-                member.standIfDue();
-                settle();
-              }
-            });
-    member.advance();
-    member.tick();
+    return new RaftLog(context, start, inSync);
+  }
+
+  private void join(RaftLog log) {
+    raft = new Raft(context, guard, log, this::campaignIfDue);
+    raft.advance();
+    raft.tick();
+    if (!newborn && guard.reportedLess(context.spec.nodes().getFirst(), log.last())) {
+      raft.campaignSoon(); // The preferred leader has a head start that it can't use.
+    }
+  }
+
+  private void campaignIfDue() {
+    if (raft != null) {
+      raft.campaignIfDue();
+      settle();
+    }
   }
 
   /** Ends every event: joins if it now can, and brings the owner up to date. */
   private void settle() {
-    Recovery.Result start = entrance.admit();
+    RaftLog start = startup.admit();
     if (start != null) {
       join(start);
     }
-    if (member != null) {
-      member.advance();
+    if (raft != null) {
+      raft.advance();
     }
     if (telling) {
       return;
@@ -379,8 +446,8 @@ public final class RaftReplica implements Replica {
     telling = true;
     try {
       boolean more = true;
-      while (more && member != null) {
-        more = tellOwner(member);
+      while (more && raft != null) {
+        more = tellOwner(raft);
       }
     } finally {
       telling = false;
@@ -388,22 +455,26 @@ public final class RaftReplica implements Replica {
   }
 
   /** Tells the owner one thing, and returns false if there was nothing to tell. */
-  private boolean tellOwner(Member joined) {
-    Leadership leadership = joined.leadership();
+  private boolean tellOwner(Raft joined) {
+    LeaderState leading = joined.leaderState();
     if (joined.term() != toldTerm || joined.leader() != toldLeader) {
       toldTerm = joined.term();
       toldLeader = joined.leader();
       newborn &= toldLeader == NOBODY;
       owner.leaderChanged(toldTerm, toldLeader);
-    } else if (applied < joined.committed() && !joined.frozen()) {
-      Log.Entry entry = joined.tail().get(++applied);
-      joined.tail().trim(applied);
-      owner.apply(new Position(entry.term(), entry.index()), entry.payload());
-    } else if (leadership != null
-        && leadingTerm != leadership.term
-        && applied >= leadership.firstIndex) {
-      leadingTerm = leadership.term;
+    } else if (applied < joined.log.committed() && !joined.frozen()) {
+      Log.Entry entry = joined.log.cache.get(++applied);
+      joined.log.cache.trim(applied);
+      joined.log.inSync.applied(applied);
+      context.apply(entry);
+      if (leading != null && Exclusion.isIn(entry.payload())) {
+        announceCommit(); // Followers act on this entry only once they know that it has committed.
+      }
+    } else if (leading != null && leadingTerm != leading.term && applied >= leading.firstIndex) {
+      leadingTerm = leading.term;
       owner.leading(leadingTerm);
+    } else if (leading != null && leading.takeConfirmedRead()) {
+      owner.confirmed();
     } else {
       return false;
     }

@@ -25,6 +25,18 @@ public interface Replica {
     /** Gives every committed entry after the store's position, in order. Raft's own are empty. */
     void apply(Position position, byte[] payload);
 
+    /**
+     * As {@link #apply}, for an entry that leaves a member out or takes it back. The owner need
+     * only keep the last one with its state, so that it outlasts the log and goes with snapshots.
+     */
+    void applyMembership(Position position, byte[] entry);
+
+    /** The last entry given to {@link #applyMembership} in the applied state, or an empty one. */
+    byte[] membership();
+
+    /** Answers {@link Replica#confirm}. */
+    void confirmed();
+
     /** Whether to take no more entries for now, because applied ones are not yet checkpointed. */
     boolean backlogged();
 
@@ -86,10 +98,16 @@ public interface Replica {
   void receive(int node, Input frame);
 
   /**
-   * Appends an entry, if this replica leads in {@code term}. It is then either applied, in the
-   * order proposed and once two replicas have synced it, or the term ends.
+   * AppendEncoder an entry, if this replica leads in {@code term}. It is then either applied, in
+   * the order proposed and once two replicas have synced it, or the term ends.
    */
   boolean propose(int term, byte[] payload);
+
+  /**
+   * Asks a follower whether this replica still leads in {@code term}, as Raft's ReadIndex does, and
+   * writes nothing. {@link Owner#confirmed} follows, or the term ends. Ask for one at a time.
+   */
+  boolean confirm(int term);
 
   /** Sends what has built up. Called at the end of each round of the loop. */
   void flush();
@@ -110,6 +128,15 @@ public interface Replica {
 
   /** Whether this replica has synced all that it may have acknowledged before it started. */
   boolean caughtUp();
+
+  /** Whether the other two have left this replica out, and are yet to take it back. */
+  boolean excluded();
+
+  /** Whether its leader has just found all members fit to lead, so that any one may stop. */
+  boolean allInSync();
+
+  /** Whether its leader has just found it much slower to answer than the other follower. */
+  boolean lagging();
 
   /** Whether this replica leads, and {@code node} is in touch, caught up and close behind. */
   boolean canHandOverTo(int node);

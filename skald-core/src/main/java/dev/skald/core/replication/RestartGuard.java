@@ -3,13 +3,14 @@ package dev.skald.core.replication;
 import dev.skald.core.port.Position;
 import dev.skald.core.replication.Message.Probe;
 import dev.skald.core.replication.Message.Report;
-import dev.skald.core.replication.Message.VoteWanted;
+import dev.skald.core.replication.Message.RequestVote;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replica whose disk may be old or empty from breaking promises that it has forgotten.
@@ -17,7 +18,10 @@ import java.util.TreeSet;
  * <p>Any vote that it cast is in a term that a peer has reached, so it never again votes at or
  * below the peers' highest term, the floor. Any commit that it helped is in a peer's log, so until
  * it has synced as much as the greater of theirs, the bar, it votes as if its log were the bar, and
- * does not stand. The full argument is in journal/restart-guard.md.
+ * does not campaign.
+ *
+ * <p>One peer's report is enough if it proves that the other is left out, since that peer has then
+ * had a part in every election and commit. The full argument is in docs/replication.md.
  */
 final class RestartGuard {
   /** More terms than a lost peer could have run through unnoticed. */
@@ -28,6 +32,9 @@ final class RestartGuard {
 
   /** The least that each peer has reported, since a peer may lose entries it never synced. */
   private final Map<Integer, Position> reported = new TreeMap<>();
+
+  /** The least that a peer has reported along with proof that the other is left out. */
+  private @Nullable Position sufficient;
 
   private final Set<Integer> lost = new TreeSet<>();
   private int floor;
@@ -45,12 +52,20 @@ final class RestartGuard {
   }
 
   void take(int peer, Report report) {
-    if (report.nonce() == nonce) {
-      if (!reported.containsKey(peer)) {
-        floor = Math.max(floor, report.term());
-      }
-      reported.merge(peer, report.last(), (a, b) -> a.compareTo(b) <= 0 ? a : b);
+    if (report.nonce() != nonce) {
+      return;
     }
+    if (!informed()) {
+      floor = Math.max(floor, report.term());
+    }
+    reported.merge(peer, report.last(), RestartGuard::least);
+    if (report.excluded() != peer && peers.contains(report.excluded())) {
+      sufficient = sufficient == null ? report.last() : least(sufficient, report.last());
+    }
+  }
+
+  private static Position least(Position a, Position b) {
+    return a.compareTo(b) <= 0 ? a : b;
   }
 
   /** The group is newer than this process, so there is nothing that it could have forgotten. */
@@ -61,7 +76,7 @@ final class RestartGuard {
 
   /** Whether an entry there was uncommitted at the start, since a peer would have had it. */
   boolean rulesOut(Position position) {
-    return heardAll() && lost.isEmpty() && bar().compareTo(position) < 0;
+    return informed() && lost.isEmpty() && bar().compareTo(position) < 0;
   }
 
   /** A peer that speaks is not lost after all. */
@@ -73,12 +88,29 @@ final class RestartGuard {
 
   void assumeLost(int peer) {
     lost.add(peer);
-    if (peers.contains(peer) && reported.put(peer, Position.NONE) == null) {
-      guessing = true;
+    if (peers.contains(peer)) {
+      guessing |= !informed() && !reported.containsKey(peer);
+      reported.put(peer, Position.NONE);
     }
   }
 
-  boolean heardAll() {
+  /** Whether an operator has given up a member other than {@code member}. */
+  boolean lostOtherThan(int member) {
+    return !lost.isEmpty()
+        && peers.stream().anyMatch(peer -> peer != member && lost.contains(peer));
+  }
+
+  /** Whether it has heard enough to know its floor and its bar. */
+  boolean informed() {
+    return sufficient != null || heardAll();
+  }
+
+  /** Whether {@code peer} has reported a log that is behind {@code position}. */
+  boolean reportedLess(int peer, Position position) {
+    return reported.getOrDefault(peer, position).compareTo(position) < 0;
+  }
+
+  private boolean heardAll() {
     return reported.size() == peers.size();
   }
 
@@ -86,25 +118,29 @@ final class RestartGuard {
     return peers.stream().filter(peer -> !reported.containsKey(peer)).toList();
   }
 
-  /** Fixed once {@link #heardAll}. */
+  /** Fixed once {@link #informed}. */
   int floor() {
     return guessing ? floor + LOST_PEER_TERMS : floor;
   }
 
   Position bar() {
-    return reported.values().stream().max(Comparator.naturalOrder()).orElse(Position.NONE);
+    Position best = reported.values().stream().max(Comparator.naturalOrder()).orElse(Position.NONE);
+    if (sufficient == null) {
+      return best;
+    }
+    return heardAll() ? least(sufficient, best) : sufficient;
   }
 
   /** Takes in how far this replica's durable log goes. */
   void synced(Position position) {
-    caughtUp = caughtUp || (heardAll() && position.index() > 0 && position.compareTo(bar()) >= 0);
+    caughtUp = caughtUp || (informed() && position.index() > 0 && position.compareTo(bar()) >= 0);
   }
 
   boolean caughtUp() {
     return caughtUp;
   }
 
-  boolean allows(VoteWanted request) {
+  boolean allows(RequestVote request) {
     return request.term() > floor() && (caughtUp || request.last().compareTo(bar()) >= 0);
   }
 }

@@ -11,23 +11,23 @@ import org.slf4j.LoggerFactory;
 final class SnapshotInstaller {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotInstaller.class);
 
-  private final Seat seat;
+  private final ReplicaContext context;
   private final BooleanSupplier mayFetch;
   private final Runnable installed;
   private @Nullable SnapshotReceiver incoming;
 
   /** When {@code installed} runs, the member is closed, and another must start from the store. */
-  SnapshotInstaller(Seat seat, BooleanSupplier mayFetch, Runnable installed) {
-    this.seat = seat;
+  SnapshotInstaller(ReplicaContext context, BooleanSupplier mayFetch, Runnable installed) {
+    this.context = context;
     this.mayFetch = mayFetch;
     this.installed = installed;
   }
 
-  void offered(Member member, int from, Offer offer) {
-    if (offer.term() != member.term()
-        || from != member.leader()
-        || member.frozen()
-        || member.has(offer.position())) {
+  void offered(Raft raft, int from, Offer offer) {
+    if (offer.term() != raft.term()
+        || from != raft.leader()
+        || raft.frozen()
+        || raft.log.has(offer.position())) {
       return;
     }
     if (incoming != null) {
@@ -37,7 +37,7 @@ final class SnapshotInstaller {
       incoming.abandon();
     }
     if (mayFetch.getAsBoolean()) {
-      incoming = new SnapshotReceiver(seat, from, offer, whole -> install(member, whole));
+      incoming = new SnapshotReceiver(context, from, offer, whole -> install(raft, whole));
       incoming.advance();
     }
   }
@@ -72,24 +72,24 @@ final class SnapshotInstaller {
     }
   }
 
-  private void install(Member member, SnapshotReceiver whole) {
+  private void install(Raft raft, SnapshotReceiver whole) {
     // Another leader may have sent the entries meanwhile, and counted on them and on later ones.
-    if (member.leadership() != null || member.has(whole.offer.position())) {
+    if (raft.leaderState() != null || raft.log.has(whole.offer.position())) {
       whole.abandon();
       return;
     }
-    member.freeze(true);
+    raft.freeze(true);
     whole.install(
         succeeded -> {
-          if (seat.closed()) {
+          if (context.closed()) {
             return;
           }
           if (succeeded) {
-            member.close();
+            raft.close();
             installed.run();
           } else {
-            LOG.warn("Shard {}: a snapshot could not be installed", seat.spec.id());
-            member.freeze(false);
+            LOG.warn("Shard {}: a snapshot could not be installed", context.spec.id());
+            raft.freeze(false);
           }
         });
   }

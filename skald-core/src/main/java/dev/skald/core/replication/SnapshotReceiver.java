@@ -33,7 +33,7 @@ final class SnapshotReceiver {
   }
 
   final Offer offer;
-  private final Seat seat;
+  private final ReplicaContext context;
   private final int peer;
   private final Store.Import target;
   private final Consumer<SnapshotReceiver> complete;
@@ -48,13 +48,14 @@ final class SnapshotReceiver {
   private boolean pulling = true;
 
   /** {@code complete} runs when all is written, and must {@link #install} or {@link #abandon}. */
-  SnapshotReceiver(Seat seat, int peer, Offer offer, Consumer<SnapshotReceiver> complete) {
-    this.seat = seat;
+  SnapshotReceiver(
+      ReplicaContext context, int peer, Offer offer, Consumer<SnapshotReceiver> complete) {
+    this.context = context;
     this.peer = peer;
     this.offer = offer;
     this.complete = complete;
-    target = seat.store.beginImport(offer.parts());
-    progressAt = seat.now();
+    target = context.store.beginImport(offer.parts());
+    progressAt = context.now();
     retriedAt = progressAt;
   }
 
@@ -64,7 +65,7 @@ final class SnapshotReceiver {
 
   /** Whether it is pulling, and has not stalled. */
   boolean flowing() {
-    return pulling && seat.now() - progressAt < Timing.LEADER_TIMEOUT;
+    return pulling && context.now() - progressAt < Timing.LEADER_TIMEOUT;
   }
 
   long percent() {
@@ -79,14 +80,14 @@ final class SnapshotReceiver {
         }
         slot.bytes = chunk.bytes();
         received += slot.length;
-        progressAt = seat.now();
+        progressAt = context.now();
       }
     }
     advance();
   }
 
   void tick() {
-    long now = seat.now();
+    long now = context.now();
     if (writes == 0 && now - progressAt >= 2 * SnapshotSender.IDLE_MILLIS) {
       abandon();
     } else if (now - Math.max(progressAt, retriedAt) >= RETRY_MILLIS) {
@@ -149,13 +150,13 @@ final class SnapshotReceiver {
 
   private void ask(Slot slot) {
     if (slot.bytes == null) {
-      seat.send(peer, slot.pull);
+      context.send(peer, slot.pull);
     }
   }
 
   private void written(boolean ok) {
     writes--;
-    progressAt = seat.now();
+    progressAt = context.now();
     if (ok) {
       advance();
     } else {

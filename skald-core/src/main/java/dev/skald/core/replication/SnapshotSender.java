@@ -19,7 +19,7 @@ final class SnapshotSender {
   /** Pulls beyond this many reads at once are dropped, and asked for again. */
   private static final int MAX_READS = 8;
 
-  private final Seat seat;
+  private final ReplicaContext context;
   private final int peer;
   private final int term;
   private final long id;
@@ -28,8 +28,8 @@ final class SnapshotSender {
   private int reads;
   private boolean closed;
 
-  SnapshotSender(Seat seat, int peer, int term, long id) {
-    this.seat = seat;
+  SnapshotSender(ReplicaContext context, int peer, int term, long id) {
+    this.context = context;
     this.peer = peer;
     this.term = term;
     this.id = id;
@@ -40,10 +40,10 @@ final class SnapshotSender {
   }
 
   void start() {
-    seat.store.export(
+    context.store.export(
         made -> {
           export = made;
-          activeAt = seat.now();
+          activeAt = context.now();
           if (closed || made == null) {
             close();
           } else {
@@ -59,7 +59,7 @@ final class SnapshotSender {
 
   /** Repeats an offer that may have been lost. Returns false once it has given up. */
   boolean tick() {
-    long idle = seat.now() - activeAt;
+    long idle = context.now() - activeAt;
     if (export != null && idle >= IDLE_MILLIS) {
       close();
     } else if (export != null && idle >= Timing.TICK) {
@@ -76,7 +76,7 @@ final class SnapshotSender {
     if (pull.part() >= parts.size() || pull.offset() >= parts.get(pull.part()).size()) {
       throw new MalformedException("a pull is outside the snapshot");
     }
-    activeAt = seat.now();
+    activeAt = context.now();
     reads++;
     export.read(
         pull.part(),
@@ -87,7 +87,7 @@ final class SnapshotSender {
           if (bytes == null) {
             close();
           } else if (!closed) {
-            seat.send(peer, new Chunk(pull, bytes));
+            context.send(peer, new Chunk(pull, bytes));
           }
         });
   }
@@ -101,6 +101,6 @@ final class SnapshotSender {
   }
 
   private void offer(Store.Export offered) {
-    seat.send(peer, new Offer(term, id, offered.position(), offered.parts()));
+    context.send(peer, new Offer(term, id, offered.position(), offered.parts()));
   }
 }

@@ -9,16 +9,19 @@ final class Timing {
   static final long LEADER_TIMEOUT = 800;
 
   /** How long after hearing a leader a follower refuses to help replace it. */
-  static final long LOYALTY = 700;
+  static final long STICKINESS = 700;
 
   /** The silence after which a follower stops sending others to its leader. */
   static final long MISSED_BEATS = 250;
 
   /** How long after last hearing a leader a follower expects to know the next. */
-  static final long SUCCESSION = 1500;
+  static final long NEXT_LEADER = 1500;
+
+  /** The silence after which a leader leaves a follower out of the group's quorums. */
+  static final long EXCLUSION = 1500;
 
   /** How long a hand-over may take before the leader simply steps down. */
-  static final long HAND_OVER = 300;
+  static final long TRANSFER = 300;
 
   /** A sync this late bars standing, and makes a leader yield to a follower that is ahead. */
   static final long SLOW_SYNC = 1000;

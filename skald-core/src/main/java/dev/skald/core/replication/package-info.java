@@ -1,8 +1,10 @@
 /**
- * One replica of a shard's Raft group.
+ * One replica of a shard's Raft group, with pre-votes, check-quorum, leadership transfer and
+ * ReadIndex as in Ongaro's dissertation.
  *
- * <p>MicroRaft decides who leads, which entries a follower keeps and what is committed. Only {@code
- * Consensus} and {@code Models} touch it. The rest decides when and what to send, waits for the
- * disk, guards against a disk that has gone back in time, and moves snapshots.
+ * <p>{@code Raft} holds the paper's rules, and {@code LeaderState} and {@code Progress} the
+ * leader's share of them. Two things are added: {@code RestartGuard} protects against a disk that
+ * has gone back in time, and {@code InSyncSet} lets two members go on without a dead third. Their
+ * safety arguments are in docs/replication.md.
  */
 package dev.skald.core.replication;

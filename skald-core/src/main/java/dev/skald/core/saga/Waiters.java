@@ -66,8 +66,8 @@ final class Waiters {
   }
 
   private boolean hasRoom() {
-    if (batch != context.rows.batch()) {
-      batch = context.rows.batch();
+    if (batch != context.rows.seals()) {
+      batch = context.rows.seals();
       answerBytes = 0;
     }
     return answerBytes < ANSWER_BYTES_PER_BATCH;

@@ -2,6 +2,7 @@ package dev.skald.core.state;
 
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
+import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,13 +24,29 @@ public final class CommittedState {
   private BatchFormat.Header last;
   private Position applied;
   private long checkpointed;
+  private byte[] membership = Bytes.EMPTY;
 
   public CommittedState(Store store) {
     this.store = store;
     applied = store.position();
     checkpointed = applied.index();
     byte[] meta = store.get(META.bytes());
-    last = meta == null ? new BatchFormat.Header(0, 0) : BatchFormat.Header.read(new Input(meta));
+    last = new BatchFormat.Header(0, 0);
+    if (meta != null) {
+      Input in = new Input(meta);
+      last = BatchFormat.Header.read(in);
+      membership = in.raw(in.remaining());
+    }
+  }
+
+  /** Applies one of Raft's own entries, which is saved with each checkpoint until the next. */
+  public void applyMembership(Position position, byte[] entry) {
+    membership = entry;
+    applied = position;
+  }
+
+  public byte[] membership() {
+    return membership;
   }
 
   /** Applies the next log entry, which is a batch unless it is empty. */
@@ -97,7 +114,7 @@ public final class CommittedState {
     }
     Generation saving = active;
     Position position = applied;
-    byte[] meta = last.writeTo(Table.META.key()).toBytes();
+    byte[] meta = last.writeTo(Table.META.key()).raw(membership).toBytes();
     Store.Changes rows = saving.changes();
     checkpointing.addFirst(saving);
     active = saving.next();

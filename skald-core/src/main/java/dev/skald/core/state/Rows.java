@@ -46,6 +46,7 @@ public final class Rows {
   private Map<Key, Slot> open = new LinkedHashMap<>();
   private Map<Key, Slot> sealed = Map.of();
   private long batch;
+  private long seals = 1;
   private long weight;
   private @Nullable Predicate<Key> foreign;
 
@@ -57,6 +58,16 @@ public final class Rows {
   /** The open batch's number. */
   public long batch() {
     return batch;
+  }
+
+  /** Changes whenever a batch is sealed. {@link #batch} counts only those that are logged. */
+  public long seals() {
+    return seals;
+  }
+
+  /** Closes an open batch that has no changes. It is not logged, so the next one has its number. */
+  public void sealUnchanged() {
+    seals++;
   }
 
   /** Roughly the bytes of the open batch, or 0 if it is empty. */
@@ -192,6 +203,7 @@ public final class Rows {
         out.u8(BatchFormat.DELETE).bytes(slot.key.bytes());
       }
     }
+    seals++;
     sealed = open;
     open = LinkedHashMap.newLinkedHashMap(2 * open.size());
     weight = 0;

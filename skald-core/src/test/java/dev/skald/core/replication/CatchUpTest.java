@@ -2,9 +2,9 @@ package dev.skald.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.replication.Message.Accepted;
+import dev.skald.core.replication.Message.AppendAccepted;
+import dev.skald.core.replication.Message.AppendRejected;
 import dev.skald.core.replication.Message.Chunk;
-import dev.skald.core.replication.Message.Rejected;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,7 @@ class CatchUpTest {
     assertThat(sent.size()).isLessThan(60);
   }
 
-  /** MicroRaft alone never goes back below what a follower once acknowledged. */
+  /** Plain Raft never goes back below what a follower once acknowledged. */
   @Test
   void refillsAnEmptiedFollowerUnderTheSameLeader() {
     group.commit(100, 8);
@@ -47,7 +47,7 @@ class CatchUpTest {
         .filter(
             packet ->
                 packet.from() == 2
-                    && packet.message() instanceof Accepted reply
+                    && packet.message() instanceof AppendAccepted reply
                     && reply.index() > 0)
         .forEach(group::deliver);
 
@@ -56,7 +56,6 @@ class CatchUpTest {
     group.await(300, group::level);
   }
 
-  /** MicroRaft alone would step back one entry in each round trip. */
   @Test
   void aNewLeaderFindsAFollowersPlaceAtOnce() {
     group.isolate(0);
@@ -70,7 +69,7 @@ class CatchUpTest {
 
     group.await(300, group::level);
 
-    assertThat(sent.stream().filter(packet -> packet.message() instanceof Rejected).count())
+    assertThat(sent.stream().filter(packet -> packet.message() instanceof AppendRejected).count())
         .isBetween(1L, 3L);
   }
 

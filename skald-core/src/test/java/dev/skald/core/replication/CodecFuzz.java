@@ -13,20 +13,20 @@ public final class CodecFuzz {
   public static void fuzzerTestOneInput(byte[] bytes) {
     Message message;
     try {
-      message = Codec.read(new Input(bytes));
+      message = MessageCodec.read(new Input(bytes));
     } catch (MalformedException expected) {
       return;
     }
     byte[] written = write(message);
-    assertThat(write(Codec.read(new Input(written)))).isEqualTo(written);
-    if (message instanceof Message.Append) {
-      assertThat(written).isEqualTo(bytes).hasSize(Codec.size(message));
+    assertThat(write(MessageCodec.read(new Input(written)))).isEqualTo(written);
+    if (message instanceof Message.AppendEntries) {
+      assertThat(written).isEqualTo(bytes).hasSize(MessageCodec.size(message));
     }
   }
 
   private static byte[] write(Message message) {
     Output out = new Output(64);
-    Codec.write(message, out);
+    MessageCodec.write(message, out);
     return out.toBytes();
   }
 }

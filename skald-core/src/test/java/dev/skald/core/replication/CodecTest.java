@@ -6,18 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.replication.Message.Accepted;
-import dev.skald.core.replication.Message.Append;
+import dev.skald.core.replication.Message.AppendAccepted;
+import dev.skald.core.replication.Message.AppendEntries;
+import dev.skald.core.replication.Message.AppendRejected;
 import dev.skald.core.replication.Message.Chunk;
 import dev.skald.core.replication.Message.Offer;
 import dev.skald.core.replication.Message.Probe;
 import dev.skald.core.replication.Message.Pull;
-import dev.skald.core.replication.Message.Rejected;
 import dev.skald.core.replication.Message.Report;
-import dev.skald.core.replication.Message.Resigned;
-import dev.skald.core.replication.Message.TakeOver;
+import dev.skald.core.replication.Message.RequestVote;
+import dev.skald.core.replication.Message.SteppedDown;
+import dev.skald.core.replication.Message.TimeoutNow;
 import dev.skald.core.replication.Message.Vote;
-import dev.skald.core.replication.Message.VoteWanted;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
 class CodecTest {
   @Property(tries = 300)
   void readsWhatItWrote(@ForAll("messages") Message message) {
-    assertThat(Codec.read(new Input(bytes(message))))
+    assertThat(MessageCodec.read(new Input(bytes(message))))
         .hasSameClassAs(message)
         .usingRecursiveComparison()
         .isEqualTo(message);
@@ -58,16 +58,16 @@ class CodecTest {
     bytes[Math.floorMod(at, bytes.length)] = value;
     Message read;
     try {
-      read = Codec.read(new Input(bytes));
+      read = MessageCodec.read(new Input(bytes));
     } catch (MalformedException refused) {
       return;
     }
-    assertThat(bytes(Codec.read(new Input(bytes(read))))).isEqualTo(bytes(read));
+    assertThat(bytes(MessageCodec.read(new Input(bytes(read))))).isEqualTo(bytes(read));
   }
 
   @Property(tries = 100)
   void knowsTheExactSizeOfAnAppend(@ForAll("appends") Message append) {
-    assertThat(Codec.size(append)).isEqualTo(bytes(append).length);
+    assertThat(MessageCodec.size(append)).isEqualTo(bytes(append).length);
   }
 
   @Test
@@ -82,8 +82,13 @@ class CodecTest {
     for (int term : new int[] {2, 6}) {
       assertMalformed(
           bytes(
-              new Append(
-                  5, 1, new Position(3, 9), 0, List.of(new Log.Entry(10, term, 3, Bytes.EMPTY)))));
+              new AppendEntries(
+                  5,
+                  1,
+                  new Position(3, 9),
+                  0,
+                  true,
+                  List.of(new Log.Entry(10, term, 3, Bytes.EMPTY)))));
     }
   }
 
@@ -99,14 +104,18 @@ class CodecTest {
     return Arbitraries.oneOf(
         List.of(
             appends(),
-            Combinators.combine(terms(), numbers(), numbers(), flags, flags).as(Accepted::new),
-            Combinators.combine(terms(), numbers(), numbers()).as(Rejected::new),
-            Combinators.combine(terms(), positions(), flags, flags).as(VoteWanted::new),
+            Combinators.combine(terms(), numbers(), numbers(), flags, flags)
+                .as(AppendAccepted::new),
+            Combinators.combine(terms(), numbers(), numbers()).as(AppendRejected::new),
+            Combinators.combine(terms(), positions(), flags, flags).as(RequestVote::new),
             Combinators.combine(terms(), flags, flags).as(Vote::new),
-            Combinators.combine(terms(), positions()).as(TakeOver::new),
-            terms().map(Resigned::new),
+            Combinators.combine(terms(), positions()).as(TimeoutNow::new),
+            terms().map(SteppedDown::new),
             nonces.map(Probe::new),
-            Combinators.combine(nonces, terms(), positions()).as(Report::new),
+            Combinators.combine(
+                    nonces, terms(), positions(), Arbitraries.integers().between(-1, 999))
+                .as(Report::new),
+            terms().map(Message.Lagging::new),
             Combinators.combine(terms(), numbers(), positions(), parts.list().ofMaxSize(3))
                 .as(Offer::new),
             pulls,
@@ -126,7 +135,7 @@ class CodecTest {
                     new Log.Entry(previous.index() + entries.size() + 1, next, term, payload));
                 term = next;
               }
-              return new Append(term, round, previous, committed, entries);
+              return new AppendEntries(term, round, previous, committed, round % 2 == 0, entries);
             });
   }
 
@@ -148,11 +157,12 @@ class CodecTest {
 
   private static byte[] bytes(Message message) {
     Output out = new Output(0);
-    Codec.write(message, out);
+    MessageCodec.write(message, out);
     return out.toBytes();
   }
 
   private static void assertMalformed(byte[] bytes) {
-    assertThatThrownBy(() -> Codec.read(new Input(bytes))).isInstanceOf(MalformedException.class);
+    assertThatThrownBy(() -> MessageCodec.read(new Input(bytes)))
+        .isInstanceOf(MalformedException.class);
   }
 }

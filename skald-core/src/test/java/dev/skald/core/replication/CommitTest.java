@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Position;
 import dev.skald.core.replication.Message.Probe;
+import dev.skald.core.replication.Message.RequestVote;
 import dev.skald.core.replication.Message.Vote;
-import dev.skald.core.replication.Message.VoteWanted;
 import dev.skald.core.wire.MalformedException;
 import java.util.Arrays;
 import java.util.List;
@@ -64,7 +64,7 @@ class CommitTest {
     group.kill(0);
     group.machine(2).diskStuck = true;
     List<Group.Packet> sent = group.watch();
-    group.inject(1, 2, new VoteWanted(9, new Position(2, 9), false, false));
+    group.inject(1, 2, new RequestVote(9, new Position(2, 9), false, false));
     group.pass(500);
     assertThat(sent).noneMatch(packet -> packet.message() instanceof Vote);
 
@@ -74,10 +74,47 @@ class CommitTest {
   }
 
   @Test
-  void anEntryCostsFourFrames() {
+  void anEntryCostsTwoFramesAndAShareOfTwoMore() {
     List<Group.Packet> sent = group.watch();
     group.commit(1000, 100);
-    assertThat(sent.size()).isBetween(3900, 4010);
+    assertThat(sent.size()).isBetween(2000, 2300);
+  }
+
+  @Test
+  void theFollowerThatIsSentEntriesAtOnceIsTheQuicker() {
+    for (int slow = 1; slow <= 2; slow++) {
+      group.machine(slow).diskMicros = 5000;
+      group.machine(3 - slow).diskMicros = 300;
+      group.commit(1000, 8);
+      long from = group.micros();
+      group.commit(100, 8);
+      assertThat(group.micros() - from).isLessThan(100 * 1000);
+    }
+  }
+
+  @Test
+  void aReadWritesNothingAndCostsTwoFrames() {
+    long written = leader.log.written();
+    List<Group.Packet> sent = group.watch();
+    leader.read();
+    group.await(1, () -> leader.readOf < 0);
+    assertThat(sent).hasSize(2);
+    assertThat(leader.log.written()).isEqualTo(written);
+  }
+
+  @Test
+  void aDeposedLeaderConfirmsNoReadByAnEarlierAnswer() {
+    List<Group.Packet> sent = group.watch();
+    group.pass(200);
+    List<Group.Packet> answers = sent.stream().filter(packet -> packet.to() == 0).toList();
+    group.isolate(0);
+    group.run(1).replica.suspect(0);
+    group.run(2).replica.suspect(0);
+    group.await(300, () -> group.run(1).leads());
+    leader.read();
+    answers.forEach(group::deliver);
+    group.pass(100);
+    assertThat(leader.readOf).isPositive();
   }
 
   @Test

@@ -2,8 +2,8 @@ package dev.skald.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.replication.Message.Rejected;
-import dev.skald.core.replication.Message.VoteWanted;
+import dev.skald.core.replication.Message.AppendRejected;
+import dev.skald.core.replication.Message.RequestVote;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
@@ -89,7 +89,7 @@ class ElectionTest {
     Group group = Group.started(1);
     group.kill(2);
     group.run(0).replica.handOver(2);
-    group.await(Timing.HAND_OVER + 1, () -> !group.run(0).leads());
+    group.await(Timing.TRANSFER + 1, () -> !group.run(0).leads());
     group.await(100, () -> group.run(1).leads());
     assertThat(group.run(1).replica.canHandOverTo(2)).isFalse();
   }
@@ -111,7 +111,7 @@ class ElectionTest {
     List<Group.Packet> sent = group.watch();
     group.pass(5000);
     assertThat(sent)
-        .noneMatch(packet -> packet.from() == 0 && packet.message() instanceof VoteWanted);
+        .noneMatch(packet -> packet.from() == 0 && packet.message() instanceof RequestVote);
   }
 
   @Test
@@ -134,7 +134,7 @@ class ElectionTest {
     assertThat(group.await(20_000, () -> group.leader() != null)).isGreaterThan(1000);
   }
 
-  /** MicroRaft alone ignores the higher term in a refused pre-vote, and would wait for ever. */
+  /** A candidate that ignored the higher term in a refused pre-vote would wait for ever. */
   @Test
   void theLongestLogWinsThoughItsTermIsFarBehind() {
     Group group = Group.started(1);
@@ -142,7 +142,7 @@ class ElectionTest {
     group.commit(3, 8);
     group.kill(0);
     group.pass(1);
-    group.inject(0, 2, new Rejected(50, 0, 0));
+    group.inject(0, 2, new AppendRejected(50, 0, 0));
     group.heal();
 
     group.await(2000, () -> group.run(1).leads());

@@ -194,7 +194,15 @@ final class Group {
 
   void transmit(int from, int to, byte[] frame) {
     trace = ((trace * 31 + micros) * 31 + to) * 31 + frame.length;
-    Packet packet = new Packet(from, to, Codec.read(body(frame)), frame);
+    Packet packet = new Packet(from, to, MessageCodec.read(body(frame)), frame);
+    if (packet.message() instanceof Message.Report report
+        && report.excluded() != Replica.NOBODY
+        && !machine(from).recovering) {
+      check(
+          report.last().index() >= committed()
+              && leaders.keySet().stream().allMatch(term -> term <= report.term()),
+          "whoever says that a member is out has had a part in every commit and election");
+    }
     if (lose.test(packet) || cut[from][to] || mishap()) {
       return;
     }
@@ -213,7 +221,7 @@ final class Group {
   /** Delivers a message that no replica sent. */
   void inject(int from, int to, Message message) {
     Output frame = new Output(64).u8(0);
-    Codec.write(message, frame);
+    MessageCodec.write(message, frame);
     deliver(new Packet(from, to, message, frame.toBytes()));
   }
 

@@ -17,14 +17,15 @@ import java.util.stream.IntStream;
 /** A store that holds only a position and a hash of the entries up to it. */
 final class MemoryStore extends PartialStore {
   /** What a store holds. */
-  record Contents(Position position, long hash) {
-    static final Contents EMPTY = new Contents(Position.NONE, 0);
+  record Contents(Position position, long hash, byte[] membership) {
+    static final Contents EMPTY = new Contents(Position.NONE, 0, Bytes.EMPTY);
 
     /** A header, an empty file, and filler that differs from one checkpoint to the next. */
     List<byte[]> files(int fillerBytes) {
       byte[] filler = new byte[fillerBytes];
       new SplittableRandom(hash).nextBytes(filler);
-      Output header = new Output(20).i32(position.term()).i64(position.index()).i64(hash);
+      Output header =
+          new Output(20).i32(position.term()).i64(position.index()).i64(hash).bytes(membership);
       return List.of(header.toBytes(), Bytes.EMPTY, filler);
     }
   }
@@ -113,7 +114,8 @@ final class MemoryStore extends PartialStore {
     public void install(Consumer<Boolean> done) {
       openTransfers--;
       Input header = new Input(files.getFirst().toByteArray());
-      Contents contents = new Contents(new Position(header.i32(), header.i64()), header.i64());
+      Contents contents =
+          new Contents(new Position(header.i32(), header.i64()), header.i64(), header.bytes());
       assertThat(
               Arrays.mismatch(
                   files.getLast().toByteArray(), contents.files(run.group.snapshotBytes).getLast()))

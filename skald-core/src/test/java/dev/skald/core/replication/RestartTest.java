@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.Position;
-import dev.skald.core.replication.Message.Append;
+import dev.skald.core.replication.Message.AppendEntries;
 import dev.skald.core.replication.Message.Probe;
 import dev.skald.core.replication.Message.Report;
+import dev.skald.core.replication.Message.RequestVote;
 import dev.skald.core.replication.Message.Vote;
-import dev.skald.core.replication.Message.VoteWanted;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -84,7 +84,7 @@ class RestartTest {
     group.kill(1);
     group.start(1);
     List<Group.Packet> sent = group.watch();
-    group.inject(2, 1, new Report(123, 2, Position.NONE));
+    group.inject(2, 1, new Report(123, 2, Position.NONE, 0));
     group.pass(3000);
 
     assertThat(sent)
@@ -102,7 +102,7 @@ class RestartTest {
     group.pass(2000);
     List<Group.Packet> sent = group.watch();
 
-    group.inject(1, 2, new VoteWanted(2, new Position(2, 99), false, false));
+    group.inject(1, 2, new RequestVote(2, new Position(2, 99), false, false));
     group.pass(10);
 
     assertThat(sent).anyMatch(packet -> packet.message().equals(new Vote(2, false, false)));
@@ -110,7 +110,7 @@ class RestartTest {
 
   @Test
   void theBarFallsWhenAPeerLosesAnUnsyncedEntry() {
-    group.lose = packet -> packet.message() instanceof Append;
+    group.lose = packet -> packet.message() instanceof AppendEntries;
     group.machine(0).diskStuck = true;
     group.run(0).propose(8);
     group.kill(1);
@@ -224,7 +224,8 @@ class RestartTest {
       Group other = Group.started(1);
       other.commit(10, 8);
       other.spec.nodes().forEach(other::kill);
-      other.machine(0).stored = new MemoryStore.Contents(new Position(3, storedIndex), 0);
+      other.machine(0).stored =
+          new MemoryStore.Contents(new Position(3, storedIndex), 0, new byte[0]);
       other.start(0);
       other.pass(100);
       assertThat(other.machine(0).logged.entries).isEmpty();

@@ -33,6 +33,11 @@ final class Run implements Loop, Replica.Owner {
   private final ArrayDeque<Runnable> diskWork = new ArrayDeque<>();
   private final long origin;
   private long hash;
+  private byte[] membership;
+
+  /** How much was committed when the read that waits began, or -1. */
+  long readOf = -1;
+
   private long diskFreeAt;
   private boolean checkpointing;
 
@@ -46,6 +51,7 @@ final class Run implements Loop, Replica.Owner {
     store = new MemoryStore(this);
     applied = store.position();
     hash = machine.stored.hash();
+    membership = machine.stored.membership();
     replica = new RaftReplica(node, group.spec, this, log, store, this);
   }
 
@@ -55,7 +61,7 @@ final class Run implements Loop, Replica.Owner {
 
   boolean propose(int bytes) {
     byte[] payload = new byte[bytes];
-    Bytes.setLong(payload, 0, random.nextLong());
+    Bytes.setLong(payload, 0, random.nextLong() >>> 1);
     boolean taken = replica.propose(leadingTerm, payload);
     replica.flush();
     return taken;
@@ -102,12 +108,36 @@ final class Run implements Loop, Replica.Owner {
     onApply.run();
   }
 
+  @Override
+  public void applyMembership(Position position, byte[] entry) {
+    membership = entry;
+    apply(position, entry);
+  }
+
+  @Override
+  public byte[] membership() {
+    return membership;
+  }
+
+  void read() {
+    if (readOf < 0 && replica.confirm(leadingTerm)) {
+      readOf = group.committed();
+      replica.flush();
+    }
+  }
+
+  @Override
+  public void confirmed() {
+    Group.check(readOf >= 0 && applied.index() >= readOf, "a read sees all commits before it");
+    readOf = -1;
+  }
+
   private void checkpointIfDue() {
     long index = applied.index();
     if (!checkpointing && index - store.position().index() >= group.checkpointEvery) {
       checkpointing = true;
       store.save(
-          new MemoryStore.Contents(applied, hash),
+          new MemoryStore.Contents(applied, hash, membership),
           () -> {
             checkpointing = false;
             replica.checkpointed(index);
@@ -133,6 +163,7 @@ final class Run implements Loop, Replica.Owner {
     group.restores++;
     applied = store.position();
     hash = machine.stored.hash();
+    membership = machine.stored.membership();
     group.reached(applied, hash);
   }
 
@@ -149,6 +180,7 @@ final class Run implements Loop, Replica.Owner {
     this.term = term;
     if (term != leadingTerm || leader != node) {
       leadingTerm = 0;
+      readOf = -1;
     }
   }
 

@@ -62,7 +62,8 @@ final class Storm {
     }
     for (Run run : group.runs()) {
       if (run.leads() && run.pausedUntil <= group.micros()) {
-        for (int left = pick(1, 1, 1, 5); left > 0; left--) {
+        run.read();
+        for (int left = pick(0, 1, 1, 1, 5); left > 0; left--) {
           run.propose(random.nextInt(20) == 0 ? largePayload : 8);
         }
       }

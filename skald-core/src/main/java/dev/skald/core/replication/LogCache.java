@@ -5,7 +5,7 @@ import dev.skald.core.port.Position;
 import org.jspecify.annotations.Nullable;
 
 /** The end of the log, in memory: all that is not yet applied, and a little that is. */
-final class Tail {
+final class LogCache {
   /** Applied entries are kept within these limits, for a follower that is slightly behind. */
   private static final int KEPT_BYTES = 2 << 20;
 
@@ -16,7 +16,7 @@ final class Tail {
   private Position last;
   private long bytes;
 
-  Tail(Position before) {
+  LogCache(Position before) {
     this.before = before;
     this.last = before;
   }

@@ -3,18 +3,19 @@ package dev.skald.core.replication;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.replication.Message.Accepted;
-import dev.skald.core.replication.Message.Append;
+import dev.skald.core.replication.Message.AppendAccepted;
+import dev.skald.core.replication.Message.AppendEntries;
+import dev.skald.core.replication.Message.AppendRejected;
 import dev.skald.core.replication.Message.Chunk;
+import dev.skald.core.replication.Message.Lagging;
 import dev.skald.core.replication.Message.Offer;
 import dev.skald.core.replication.Message.Probe;
 import dev.skald.core.replication.Message.Pull;
-import dev.skald.core.replication.Message.Rejected;
 import dev.skald.core.replication.Message.Report;
-import dev.skald.core.replication.Message.Resigned;
-import dev.skald.core.replication.Message.TakeOver;
+import dev.skald.core.replication.Message.RequestVote;
+import dev.skald.core.replication.Message.SteppedDown;
+import dev.skald.core.replication.Message.TimeoutNow;
 import dev.skald.core.replication.Message.Vote;
-import dev.skald.core.replication.Message.VoteWanted;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
@@ -23,15 +24,15 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /** Messages as bytes. {@code Frames.VERSION} covers this format. */
-final class Codec {
-  /** The most entries in an {@link Append}. */
+final class MessageCodec {
+  /** The most entries in an {@link AppendEntries}. */
   static final int MAX_ENTRIES = 1024;
 
   /** Far beyond any real term or index, and far enough from overflow to add to. */
   private static final int MAX_TERM = 1 << 30;
 
   private static final long MAX_NUMBER = 1L << 62;
-  private static final int APPEND_HEADER_BYTES = 37;
+  private static final int APPEND_HEADER_BYTES = 38;
   private static final int ENTRY_HEADER_BYTES = 8;
   private static final int SMALL_MESSAGE_BYTES = 40;
 
@@ -40,24 +41,25 @@ final class Codec {
     APPEND,
     ACCEPTED,
     REJECTED,
-    VOTE_WANTED,
+    REQUEST_VOTE,
     VOTE,
-    TAKE_OVER,
-    RESIGNED,
+    TIMEOUT_NOW,
+    STEPPED_DOWN,
     PROBE,
     REPORT,
     OFFER,
     PULL,
-    CHUNK
+    CHUNK,
+    LAGGING
   }
 
   private static final Kind[] KINDS = Kind.values();
 
-  private Codec() {}
+  private MessageCodec() {}
 
-  /** The encoded size: exact for an {@link Append}, and a guess for the rest. */
+  /** The encoded size: exact for an {@link AppendEntries}, and a guess for the rest. */
   static int size(Message message) {
-    if (message instanceof Append append) {
+    if (message instanceof AppendEntries append) {
       int size = APPEND_HEADER_BYTES;
       for (Log.Entry entry : append.entries()) {
         size += ENTRY_HEADER_BYTES + entry.payload().length;
@@ -69,30 +71,33 @@ final class Codec {
 
   static void write(Message message, Output out) {
     switch (message) {
-      case Append m -> {
+      case AppendEntries m -> {
         put(start(out, Kind.APPEND).i32(m.term()).i64(m.round()), m.previous());
-        out.i64(m.committed()).i32(m.entries().size());
+        out.i64(m.committed()).bool(m.allInSync()).i32(m.entries().size());
         for (Log.Entry entry : m.entries()) {
           out.i32(entry.term()).i32(entry.payload().length).raw(entry.payload());
         }
       }
-      case Accepted m ->
+      case AppendAccepted m ->
           start(out, Kind.ACCEPTED)
               .i32(m.term())
               .i64(m.round())
               .i64(m.index())
               .bool(m.full())
               .bool(m.electable());
-      case Rejected m -> start(out, Kind.REJECTED).i32(m.term()).i64(m.round()).i64(m.hint());
-      case VoteWanted m ->
-          put(start(out, Kind.VOTE_WANTED).i32(m.term()), m.last())
-              .bool(m.trial())
+      case AppendRejected m -> start(out, Kind.REJECTED).i32(m.term()).i64(m.round()).i64(m.hint());
+      case RequestVote m ->
+          put(start(out, Kind.REQUEST_VOTE).i32(m.term()), m.last())
+              .bool(m.preVote())
               .bool(m.sticky());
-      case Vote m -> start(out, Kind.VOTE).i32(m.term()).bool(m.trial()).bool(m.granted());
-      case TakeOver m -> put(start(out, Kind.TAKE_OVER).i32(m.term()), m.last());
-      case Resigned m -> start(out, Kind.RESIGNED).i32(m.term());
+      case Vote m -> start(out, Kind.VOTE).i32(m.term()).bool(m.preVote()).bool(m.granted());
+      case TimeoutNow m -> put(start(out, Kind.TIMEOUT_NOW).i32(m.term()), m.last());
+      case SteppedDown m -> start(out, Kind.STEPPED_DOWN).i32(m.term());
       case Probe m -> start(out, Kind.PROBE).i64(m.nonce());
-      case Report m -> put(start(out, Kind.REPORT).i64(m.nonce()).i32(m.term()), m.last());
+      case Report m ->
+          put(start(out, Kind.REPORT).i64(m.nonce()).i32(m.term()), m.last())
+              .varint(m.excluded() + 1);
+      case Lagging m -> start(out, Kind.LAGGING).i32(m.term());
       case Offer m -> {
         put(start(out, Kind.OFFER).i32(m.term()).i64(m.id()), m.position());
         out.varint(m.parts().size());
@@ -109,14 +114,16 @@ final class Codec {
     Message message =
         switch (in.oneOf(KINDS)) {
           case APPEND -> append(in);
-          case ACCEPTED -> new Accepted(term(in), number(in), number(in), in.bool(), in.bool());
-          case REJECTED -> new Rejected(term(in), number(in), number(in));
-          case VOTE_WANTED -> new VoteWanted(term(in), position(in), in.bool(), in.bool());
+          case ACCEPTED ->
+              new AppendAccepted(term(in), number(in), number(in), in.bool(), in.bool());
+          case REJECTED -> new AppendRejected(term(in), number(in), number(in));
+          case REQUEST_VOTE -> new RequestVote(term(in), position(in), in.bool(), in.bool());
           case VOTE -> new Vote(term(in), in.bool(), in.bool());
-          case TAKE_OVER -> new TakeOver(term(in), position(in));
-          case RESIGNED -> new Resigned(term(in));
+          case TIMEOUT_NOW -> new TimeoutNow(term(in), position(in));
+          case STEPPED_DOWN -> new SteppedDown(term(in));
           case PROBE -> new Probe(in.i64());
-          case REPORT -> new Report(in.i64(), term(in), position(in));
+          case REPORT -> new Report(in.i64(), term(in), position(in), in.varint() - 1);
+          case LAGGING -> new Lagging(term(in));
           case OFFER -> new Offer(term(in), number(in), position(in), parts(in));
           case PULL -> pull(in);
           case CHUNK -> chunk(in);
@@ -125,11 +132,12 @@ final class Codec {
     return message;
   }
 
-  private static Append append(Input in) {
+  private static AppendEntries append(Input in) {
     int term = term(in);
     long round = number(in);
     Position previous = position(in);
     long committed = number(in);
+    boolean allInSync = in.bool();
     int count = in.i32();
     require(count >= 0 && count <= MAX_ENTRIES, "the number of entries is out of range");
     List<Log.Entry> entries = new ArrayList<>(count);
@@ -142,7 +150,7 @@ final class Codec {
       entries.add(new Log.Entry(previous.index() + i, entryTerm, previousTerm, in.raw(length)));
       previousTerm = entryTerm;
     }
-    return new Append(term, round, previous, committed, entries);
+    return new AppendEntries(term, round, previous, committed, allInSync, entries);
   }
 
   private static List<Store.Part> parts(Input in) {

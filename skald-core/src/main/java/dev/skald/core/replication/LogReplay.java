@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads the log at a start: applies what is known to be committed, and collects the rest. */
-final class Recovery {
-  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+final class LogReplay {
+  private static final Logger LOG = LoggerFactory.getLogger(LogReplay.class);
   private static final int READ_BYTES = 2 << 20;
   private static final long POLL_MILLIS = 5;
 
@@ -22,7 +22,7 @@ final class Recovery {
     }
   }
 
-  private final Seat seat;
+  private final ReplicaContext context;
   private final Log log;
   private final Replica.Owner owner;
   private final Consumer<Result> done;
@@ -32,9 +32,9 @@ final class Recovery {
   private Position last;
 
   /** {@code stored} is how far the owner has got without the log. */
-  Recovery(Seat seat, Replica.Owner owner, Position stored, Consumer<Result> done) {
-    this.seat = seat;
-    this.log = seat.log;
+  LogReplay(ReplicaContext context, Replica.Owner owner, Position stored, Consumer<Result> done) {
+    this.context = context;
+    this.log = context.log;
     this.owner = owner;
     this.done = done;
     this.stored = stored;
@@ -45,8 +45,8 @@ final class Recovery {
   void start() {
     if (log.synced() < log.written()) {
       // An earlier replica in this process left writes that can't be read yet.
-      seat.after(POLL_MILLIS, this::start);
-    } else if (seat.peers.isEmpty() && lostEntries()) {
+      context.after(POLL_MILLIS, this::start);
+    } else if (context.peers.isEmpty() && lostEntries()) {
       throw beyondRepair(
           "a store at entry %d, but a log of entries %d to %d"
               .formatted(stored.index(), log.firstIndex(), log.lastIndex()));
@@ -71,7 +71,7 @@ final class Recovery {
   }
 
   private BeyondRepairException beyondRepair(String found) {
-    return new BeyondRepairException(seat.spec.id(), "has " + found, null);
+    return new BeyondRepairException(context.spec.id(), "has " + found, null);
   }
 
   /** A checkpoint can outrun the log, which may then end in entries that were being replaced. */
@@ -87,7 +87,7 @@ final class Recovery {
     if (last.index() >= log.lastIndex()) {
       finish();
     } else if (owner.backlogged()) {
-      seat.after(POLL_MILLIS, this::readOn);
+      context.after(POLL_MILLIS, this::readOn);
     } else {
       read(last.index() + 1, this::take);
     }
@@ -109,8 +109,8 @@ final class Recovery {
         continue;
       }
       applied = last;
-      owner.apply(last, entry.payload());
-      if (seat.closed()) {
+      context.apply(entry);
+      if (context.closed()) {
         return;
       }
     }
@@ -118,10 +118,11 @@ final class Recovery {
   }
 
   private void endEarly() {
-    if (seat.peers.isEmpty()) {
+    if (context.peers.isEmpty()) {
       throw beyondRepair("a log that can't be read past " + last);
     }
-    LOG.warn("Shard {}: the log can't be followed past {}, so it ends there", seat.spec.id(), last);
+    LOG.warn(
+        "Shard {}: the log can't be followed past {}, so it ends there", context.spec.id(), last);
     if (last.equals(stored)) {
       dropLog();
     } else {
@@ -143,7 +144,7 @@ final class Recovery {
         from,
         READ_BYTES,
         entries -> {
-          if (!seat.closed()) {
+          if (!context.closed()) {
             then.accept(entries);
           }
         });

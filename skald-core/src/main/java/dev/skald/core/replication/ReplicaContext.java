@@ -2,13 +2,14 @@ package dev.skald.core.replication;
 
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
+import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Output;
 import java.util.List;
 
-/** A replica's place in its group: who it is, its disk, its loop and the way to its peers. */
-final class Seat {
+/** What every part of a replica needs: who it is, its disk, its loop and the way to its peers. */
+final class ReplicaContext {
   final int node;
   final ShardSpec spec;
   final boolean learner;
@@ -25,7 +26,7 @@ final class Seat {
   private int nextGroupsFloor;
   private boolean closed;
 
-  Seat(int node, ShardSpec spec, Loop loop, Log log, Store store, Replica.Owner owner) {
+  ReplicaContext(int node, ShardSpec spec, Loop loop, Log log, Store store, Replica.Owner owner) {
     this.learner = !spec.nodes().contains(node);
     this.node = node;
     this.spec = spec;
@@ -67,17 +68,31 @@ final class Seat {
 
   /** Asks for a buffer that an append will fill exactly, which saves copying its payloads twice. */
   byte[] encode(Message message) {
-    int capacity = Math.max(0, Codec.size(message) - spareBytes);
+    int capacity = Math.max(0, MessageCodec.size(message) - spareBytes);
     Output out = owner.newFrame(capacity);
     spareBytes = Math.max(0, out.array().length - out.size() - capacity);
-    Codec.write(message, out);
+    MessageCodec.write(message, out);
     return out.size() == out.array().length ? out.array() : out.toBytes();
+  }
+
+  /** Gives the owner a committed entry. */
+  void apply(Log.Entry entry) {
+    Position position = new Position(entry.term(), entry.index());
+    if (Exclusion.isIn(entry.payload())) {
+      owner.applyMembership(position, entry.payload());
+    } else {
+      owner.apply(position, entry.payload());
+    }
   }
 
   /** See {@link Replica#end}. */
   void end(long index, int floor) {
     lastIndex = index;
     nextGroupsFloor = floor;
+  }
+
+  boolean ended() {
+    return lastIndex != Long.MAX_VALUE;
   }
 
   /** How much of the log up to {@code committed} stays committed in any later group. */

@@ -2,30 +2,33 @@ package dev.skald.core.replication;
 
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
-import dev.skald.core.replication.Message.Append;
+import dev.skald.core.replication.Message.AppendEntries;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers and encodes one term's appends. Followers that are level share a frame. */
-final class Appends {
+final class AppendEncoder {
   /** An append stops growing once it has this much. */
   static final int MAX_BYTES = 2 << 20;
 
   /** An encoded append of the entries from {@code first} to {@code last}. */
   record Frame(long round, long first, Position last, byte[] bytes) {}
 
-  private final Seat seat;
-  private final Consensus consensus;
-  private final Tail tail;
+  private final ReplicaContext context;
+  private final int term;
+  private final RaftLog log;
+  private final BooleanSupplier allInSync;
   private long round = Message.NO_ROUND;
   private @Nullable Frame latest;
 
-  Appends(Seat seat, Consensus consensus, Tail tail) {
-    this.seat = seat;
-    this.consensus = consensus;
-    this.tail = tail;
+  AppendEncoder(ReplicaContext context, int term, RaftLog log, BooleanSupplier allInSync) {
+    this.context = context;
+    this.term = term;
+    this.log = log;
+    this.allInSync = allInSync;
   }
 
   long nextRound() {
@@ -36,25 +39,33 @@ final class Appends {
     return encode(previous, List.of(), previous);
   }
 
-  /** Entries in memory from {@code first} on, in a round later than {@code afterRound}. */
-  Frame fromTail(long first, long afterRound) {
-    if (latest == null || latest.first() != first || latest.round() <= afterRound) {
-      latest = of(first, tail.last().index(), tail::get);
+  /**
+   * Entries in memory from {@code first} up to {@code last}, in a round after {@code afterRound}.
+   */
+  Frame fromCache(long first, long last, long afterRound) {
+    if (latest == null
+        || latest.first() != first
+        || latest.last().index() != last
+        || latest.round() <= afterRound) {
+      latest = of(first, last, log.cache::get);
     }
     return latest;
   }
 
-  /** As many of {@code entries} as fit, and at least one. */
-  Frame fromDisk(List<Log.Entry> entries) {
+  /** As many of {@code entries} up to {@code last} as fit, and at least one. */
+  Frame fromDisk(List<Log.Entry> entries, long last) {
     long first = entries.getFirst().index();
-    return of(first, entries.getLast().index(), index -> entries.get((int) (index - first)));
+    return of(
+        first,
+        Math.min(last, entries.getLast().index()),
+        index -> entries.get((int) (index - first)));
   }
 
   private Frame of(long first, long last, LongFunction<Log.Entry> source) {
     List<Log.Entry> entries = new ArrayList<>();
     long bytes = 0;
     for (long index = first;
-        index <= last && bytes < MAX_BYTES && entries.size() < Codec.MAX_ENTRIES;
+        index <= last && bytes < MAX_BYTES && entries.size() < MessageCodec.MAX_ENTRIES;
         index++) {
       Log.Entry entry = source.apply(index);
       entries.add(entry);
@@ -66,9 +77,9 @@ final class Appends {
   }
 
   private Frame encode(Position previous, List<Log.Entry> entries, Position last) {
-    Append append =
-        new Append(
-            consensus.term(), nextRound(), previous, seat.lasting(consensus.committed()), entries);
-    return new Frame(append.round(), previous.index() + 1, last, seat.encode(append));
+    AppendEntries append =
+        new AppendEntries(
+            term, nextRound(), previous, log.committed(), allInSync.getAsBoolean(), entries);
+    return new Frame(append.round(), previous.index() + 1, last, context.encode(append));
   }
 }

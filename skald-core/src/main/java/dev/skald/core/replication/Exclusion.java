@@ -1,0 +1,28 @@
+package dev.skald.core.replication;
+
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/**
+ * The log entry that leaves a member out of its group's quorums, or takes it back. It names its
+ * group, since the groups that a move or a split makes inherit the log but not the decision.
+ *
+ * @param out whether {@code node} is left out, or else taken back
+ */
+record Exclusion(int shard, int generation, int node, boolean out) {
+  /** Starts the entry. No entry of the owner's may start with it. */
+  private static final byte MARK = (byte) 0x83;
+
+  static boolean isIn(byte[] payload) {
+    return payload.length > 0 && payload[0] == MARK;
+  }
+
+  static Exclusion read(byte[] payload) {
+    Input in = new Input(payload, 1, payload.length);
+    return new Exclusion(in.i32(), in.varint(), in.varint(), in.bool());
+  }
+
+  byte[] toPayload() {
+    return new Output(16).u8(MARK).i32(shard).varint(generation).varint(node).bool(out).toBytes();
+  }
+}

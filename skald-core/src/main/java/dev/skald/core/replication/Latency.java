@@ -1,0 +1,68 @@
+package dev.skald.core.replication;
+
+import dev.skald.core.port.Loop;
+
+/**
+ * How long one follower takes to answer its leader. That covers the link, the follower's loop and
+ * its disk, so comparing two followers shows a slow host whatever slows it.
+ */
+final class Latency {
+  /** The average is over about this much time, however many answers come in it. */
+  private static final double AVERAGE_NANOS = 500e6;
+
+  /** No answer counts as slower than this, so that one pause is soon forgotten. */
+  private static final long LONGEST_NANOS = 250_000_000;
+
+  /** Smaller differences are not worth changing which follower is sent to first. */
+  private static final long MARGIN_NANOS = 1_000_000;
+
+  /** A follower lags if it takes this many times as long as the other, and this much more. */
+  private static final int LAG_FACTOR = 3;
+
+  private static final long LAG_NANOS = 10_000_000;
+
+  private final Loop loop;
+  private double average;
+  private long sampledAt;
+  private boolean waiting;
+  private long waitingSince;
+
+  Latency(Loop loop) {
+    this.loop = loop;
+    sampledAt = loop.nanos();
+  }
+
+  /** The oldest message that has no answer yet was sent at {@code nanos}. */
+  void waitingSince(long nanos) {
+    waiting = true;
+    waitingSince = nanos;
+  }
+
+  /** That message has been answered. */
+  void answered() {
+    if (waiting) {
+      waiting = false;
+      long now = loop.nanos();
+      double weight = Math.min(1, (now - sampledAt) / AVERAGE_NANOS);
+      average += weight * (Math.min(now - waitingSince, LONGEST_NANOS) - average);
+      sampledAt = now;
+    }
+  }
+
+  /** Whether this follower is likely to answer clearly sooner than {@code other}. */
+  boolean beats(Latency other) {
+    long now = loop.nanos();
+    double own = Math.max(average, (double) waited(now));
+    return other.waited(now) > 2 * own + MARGIN_NANOS || other.average > 1.25 * own + MARGIN_NANOS;
+  }
+
+  /** Whether this follower has lately been much slower than {@code other}. */
+  boolean farAbove(Latency other) {
+    double others = Math.max(other.average, (double) other.waited(loop.nanos()));
+    return average > LAG_FACTOR * others + LAG_NANOS;
+  }
+
+  private long waited(long now) {
+    return waiting ? now - waitingSince : 0;
+  }
+}

@@ -1,0 +1,321 @@
+package dev.skald.core.replication;
+
+import static dev.skald.core.replication.Replica.NOBODY;
+
+import dev.skald.core.replication.Message.Lagging;
+import dev.skald.core.replication.Message.TimeoutNow;
+import dev.skald.core.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One term as leader: sends the log, advances the commit index, confirms reads, and decides who is
+ * left out.
+ *
+ * <p>A commit needs one follower, so only the quicker one is sent each entry at once. The other is
+ * sent several together, which saves it most of its wake-ups and syncs, and takes the first one's
+ * place as soon as that is late.
+ */
+final class LeaderState {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderState.class);
+
+  /** The most entries that may be proposed and not yet committed. */
+  private static final int MAX_UNCOMMITTED = 1024;
+
+  /** A follower within this many entries can take over without a noticeable wait. */
+  private static final int CLOSE_BEHIND = 2 * Progress.GATHER_ENTRIES;
+
+  /** The log is no longer kept for a follower that has been silent this long. */
+  private static final long PIN_MILLIS = 10_000;
+
+  /** A little over the tick of those who ask whether a follower has just answered. */
+  private static final long JUST_NOW_MILLIS = 30;
+
+  private static final long NO_READ = Long.MAX_VALUE;
+
+  final int term;
+
+  /** The index of the empty entry that opens the term. */
+  final long firstIndex;
+
+  private final ReplicaContext context;
+  private final RaftLog log;
+  private final AppendEncoder encoder;
+  private final List<Progress> followers = new ArrayList<>();
+  private @Nullable Progress learner;
+
+  /** The place in {@link #followers} of the one that is sent entries at once. */
+  private int prompt;
+
+  /** The first round whose answer confirms the read that waits. */
+  private long readRound = NO_READ;
+
+  private @Nullable Progress transferee;
+  private boolean timeoutNowSent;
+
+  /** The entry that left a member out, while no other follows it. */
+  private long exclusionIndex;
+
+  LeaderState(ReplicaContext context, int term, RaftLog log) {
+    this.context = context;
+    this.term = term;
+    this.log = log;
+    firstIndex = log.last().index();
+    encoder = new AppendEncoder(context, term, log, this::allInSync);
+    context.peers.forEach(peer -> followers.add(new Progress(context, peer, term, log, encoder)));
+  }
+
+  Progress progress(int peer) {
+    return isLearner(peer) && learner != null
+        ? learner
+        : followers.get(context.peers.indexOf(peer));
+  }
+
+  boolean isLearner(int node) {
+    return learner != null && learner.peer == node;
+  }
+
+  void setLearner(int node) {
+    if (!isLearner(node)) {
+      if (learner != null) {
+        learner.close();
+      }
+      learner = node == NOBODY ? null : new Progress(context, node, term, log, encoder);
+    }
+  }
+
+  /** See {@link Replica#inStep}. */
+  boolean inStep(int node) {
+    Progress progress = progress(node);
+    return progress.heardWithin(JUST_NOW_MILLIS)
+        && (isLearner(node) ? !progress.full() : progress.electable() && counts(progress))
+        && progress.match() >= Math.max(firstIndex, log.last().index() - CLOSE_BEHIND);
+  }
+
+  /** Whether either follower could go on with the other, were this leader to stop. */
+  boolean allInSync() {
+    for (Progress follower : followers) {
+      if (!follower.electable()) {
+        return false;
+      }
+    }
+    return log.inSync.excluded() == NOBODY;
+  }
+
+  boolean propose(byte[] payload) {
+    if (transferee != null || log.last().index() - log.committed() >= MAX_UNCOMMITTED) {
+      return false;
+    }
+    log.append(term, payload);
+    return true;
+  }
+
+  /** Begins to confirm, by an answer to a later message, that no other leader has been elected. */
+  boolean beginRead() {
+    if (transferee != null) {
+      return false;
+    }
+    readRound = encoder.nextRound();
+    return true;
+  }
+
+  /** Says, once, that the read has been confirmed. */
+  boolean takeConfirmedRead() {
+    if (readRound == NO_READ) {
+      return false;
+    }
+    boolean confirmed = followers.isEmpty();
+    for (Progress follower : followers) {
+      confirmed |= counts(follower) && follower.answeredRound() >= readRound;
+    }
+    if (confirmed) {
+      readRound = NO_READ;
+    }
+    return confirmed;
+  }
+
+  /** Tells everyone at once what is committed. */
+  void broadcastHeartbeat() {
+    all().forEach(Progress::heartbeat);
+  }
+
+  /** Sends what is due. */
+  void flush() {
+    if (followers.size() == 2 && waiting()) {
+      choosePrompt();
+    }
+    // Commits are rare and urgent while a term opens, a group changes or leadership moves.
+    boolean urgent = log.committed() < firstIndex || transferee != null || learner != null;
+    for (int i = 0; i < followers.size(); i++) {
+      Progress follower = followers.get(i);
+      follower.setGathering(i != prompt && !urgent);
+      follower.send();
+      if (i == prompt && readRound != NO_READ) {
+        follower.askSince(readRound);
+      }
+    }
+    if (learner != null) {
+      learner.send();
+    }
+  }
+
+  private boolean waiting() {
+    return readRound != NO_READ || log.committed() < log.last().index();
+  }
+
+  private void choosePrompt() {
+    Progress current = followers.get(prompt);
+    Progress other = followers.get(1 - prompt);
+    if (counts(other)
+        && (!counts(current)
+            || (other.replicating()
+                && (!current.replicating() || other.latency.beats(current.latency))))) {
+      prompt = 1 - prompt;
+    }
+  }
+
+  /** Follows up on an answer or a sync. */
+  void advance() {
+    advanceCommitIndex();
+    takeBackIfHeard();
+    if (transferee != null && !timeoutNowSent && transferee.match() == log.last().index()) {
+      timeoutNowSent = true;
+      context.send(transferee.peer, new TimeoutNow(term, log.last()));
+    }
+  }
+
+  /**
+   * Commits what this leader and a follower have both synced. Two followers are not enough: the
+   * restart guard relies on a leader never losing an entry that it committed.
+   */
+  private void advanceCommitIndex() {
+    long own = log.gate.synced().index();
+    long match = followers.isEmpty() ? own : 0;
+    for (Progress follower : followers) {
+      if (counts(follower)) {
+        match = Math.max(match, follower.match());
+      }
+    }
+    long both = Math.min(match, own);
+    if (both >= firstIndex) {
+      log.commitTo(both);
+    }
+  }
+
+  /** A member that answers is taken back at once, since until then it can stand in for nobody. */
+  private void takeBackIfHeard() {
+    int excluded = log.inSync.excluded();
+    if (context.peers.contains(excluded) && progress(excluded).answering() && mayChangeSet()) {
+      LOG.info("Shard {}: n{} is back, and counts again.", context.spec.id(), excluded + 1);
+      log.append(term, log.inSync.entry(excluded, false));
+    }
+  }
+
+  private void excludeIfSilent(Progress follower, Progress other) {
+    if (log.inSync.excluded() == NOBODY
+        && !follower.heardWithin(Timing.EXCLUSION)
+        && other.answering()
+        && other.electable()
+        && mayChangeSet()) {
+      LOG.info("Shard {}: n{} is silent, and is left out.", context.spec.id(), follower.peer + 1);
+      log.append(term, log.inSync.entry(follower.peer, true));
+      exclusionIndex = log.last().index();
+    }
+  }
+
+  private boolean mayChangeSet() {
+    return !log.inSync.changing()
+        && log.committed() >= firstIndex
+        && transferee == null
+        && !context.ended();
+  }
+
+  void tick() {
+    timeoutNowSent = false;
+    if (followers.size() == 2) {
+      compare(followers.get(0), followers.get(1));
+      compare(followers.get(1), followers.get(0));
+    }
+    if (exclusionIndex == log.last().index() && mayChangeSet()) {
+      // The commit index reaches the disks only with a later entry, and a restart will need it.
+      log.append(term, Bytes.EMPTY);
+    }
+    all().forEach(Progress::tick);
+  }
+
+  private void compare(Progress follower, Progress other) {
+    excludeIfSilent(follower, other);
+    if (lags(follower, other)) {
+      context.send(follower.peer, new Lagging(term));
+    }
+  }
+
+  private static boolean lags(Progress follower, Progress other) {
+    return follower.heardWithin(Timing.LEADER_TIMEOUT)
+        && other.electable()
+        && follower.latency.farAbove(other.latency);
+  }
+
+  /** Why this replica should stop leading, or null if it should go on. */
+  @Nullable String unfit() {
+    if (!followers.isEmpty() && followers.stream().noneMatch(this::inTouch)) {
+      return "it can't hear a majority";
+    }
+    if (followers.stream().anyMatch(Progress::starved)) {
+      return "it can't read an entry that a follower needs";
+    }
+    // When every disk stalls at once, a change of leader would only add to the delay.
+    long synced = log.gate.synced().index();
+    boolean outrun = followers.stream().anyMatch(follower -> follower.match() > synced);
+    if (log.gate.waitedMillis() >= (outrun ? Timing.SLOW_SYNC : Timing.STUCK_SYNC)) {
+      return "its log is not syncing";
+    }
+    return context.log.trouble();
+  }
+
+  private boolean inTouch(Progress follower) {
+    return counts(follower) && follower.heardWithin(Timing.LEADER_TIMEOUT);
+  }
+
+  private boolean counts(Progress follower) {
+    return log.inSync.counts(follower.peer);
+  }
+
+  boolean canTransferTo(int node) {
+    if (!context.peers.contains(node)) {
+      return false;
+    }
+    Progress target = progress(node);
+    return target.electable()
+        && counts(target)
+        && log.last().index() - target.match() <= CLOSE_BEHIND
+        && followers.stream().noneMatch(other -> lags(target, other));
+  }
+
+  void transferTo(int peer) {
+    transferee = progress(peer);
+    flush();
+    advance();
+  }
+
+  /** The index after which some follower that is in touch still needs the log. */
+  long wanted() {
+    return all()
+        .filter(progress -> progress.heardWithin(PIN_MILLIS))
+        .mapToLong(Progress::match)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  void close() {
+    all().forEach(Progress::close);
+  }
+
+  private Stream<Progress> all() {
+    return Stream.concat(followers.stream(), Stream.ofNullable(learner));
+  }
+}

@@ -1,0 +1,322 @@
+package dev.skald.core.replication;
+
+import dev.skald.core.port.Position;
+import dev.skald.core.replication.Message.AppendAccepted;
+import dev.skald.core.replication.Message.AppendRejected;
+import dev.skald.core.replication.Message.Pull;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's view of one follower. It sends the leader's log: from memory, from the disk if it
+ * lags, or as a snapshot if the entries are gone.
+ *
+ * <p>Nothing is resent on a timer, so nothing piles up for a paused peer. A heartbeat names the
+ * last entry sent, and a follower that missed it says where to go back to.
+ */
+final class Progress {
+  /** The most appends that may be unanswered. */
+  private static final int WINDOW = 4;
+
+  /** A follower that was sent something this recently needs no heartbeat. */
+  private static final long RECENT_MILLIS = 10;
+
+  /** A follower that commits need not wait for is sent entries once it lacks this many, */
+  static final int GATHER_ENTRIES = 8;
+
+  /** or this much, */
+  private static final int GATHER_BYTES = 128 << 10;
+
+  /** or has been sent none for this long. */
+  private static final long GATHER_MILLIS = 20;
+
+  /** A message that awaits its answer. A heartbeat's {@code lastIndex} is 0. */
+  private record Sent(long round, long lastIndex, long nanos) {}
+
+  final int peer;
+  final Latency latency;
+  private final ReplicaContext context;
+  private final int term;
+  private final RaftLog log;
+  private final LogCache cache;
+  private final AppendEncoder encoder;
+  private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
+  private @Nullable SnapshotSender snapshot;
+  private long next;
+  private long match;
+  private Position lastSent = Position.NONE;
+  private long lastRound = Message.NO_ROUND;
+
+  /** Replies up to this round predate a rewind, and may come from the peer's earlier run. */
+  private long staleRound = Message.NO_ROUND;
+
+  private long answeredRound = Message.NO_ROUND;
+  private int appendsInFlight;
+  private long entriesSentAt;
+  private boolean gathering;
+  private boolean heard;
+  private long lastHint = -1;
+  private long sentAt;
+  private long heardAt;
+  private boolean full;
+  private boolean electable;
+  private boolean reading;
+  private boolean resting;
+  private boolean closed;
+
+  /** Begins with the last entry, which is the first of the term. */
+  Progress(ReplicaContext context, int peer, int term, RaftLog log, AppendEncoder encoder) {
+    this.context = context;
+    this.peer = peer;
+    this.term = term;
+    this.log = log;
+    this.encoder = encoder;
+    cache = log.cache;
+    latency = new Latency(context.loop);
+    next = cache.last().index();
+    heardAt = context.now();
+    entriesSentAt = heardAt;
+  }
+
+  /** How far the follower has synced this leader's log. Falls if the follower loses its disk. */
+  long match() {
+    return match;
+  }
+
+  boolean heardWithin(long millis) {
+    return context.now() - heardAt < millis;
+  }
+
+  /** Whether it has really been heard from lately, and not just given the benefit of the doubt. */
+  boolean answering() {
+    return heard && heardWithin(Timing.MISSED_BEATS);
+  }
+
+  /** The latest round that it has answered in this term. */
+  long answeredRound() {
+    return answeredRound;
+  }
+
+  /** Whether it takes entries, and needs only those that are in memory. */
+  boolean replicating() {
+    return !full && !resting && snapshot == null && cache.positionAt(next - 1) != null;
+  }
+
+  void setGathering(boolean gathering) {
+    this.gathering = gathering;
+  }
+
+  boolean full() {
+    return full;
+  }
+
+  boolean electable() {
+    return electable && !full && heardWithin(Timing.TRANSFER);
+  }
+
+  /** Whether the follower needs an entry that is neither readable nor in a checkpoint. */
+  boolean starved() {
+    Position offered = snapshot == null ? null : snapshot.position();
+    return offered != null && offered.index() < next;
+  }
+
+  void accepted(AppendAccepted reply) {
+    heard(reply.round());
+    long index = reply.index();
+    if (reply.round() == Message.NO_ROUND && full && !reply.full()) {
+      full = false;
+      send();
+    }
+    if (reply.round() <= staleRound || index > cache.last().index()) {
+      return;
+    }
+    full = reply.full();
+    electable = reply.electable();
+    if (index > match) {
+      match = index;
+      lastHint = -1;
+    }
+    boolean partly = false;
+    while (!unanswered.isEmpty() && unanswered.element().round() <= reply.round()) {
+      long lastIndex = unanswered.remove().lastIndex();
+      appendsInFlight -= lastIndex > 0 ? 1 : 0;
+      partly |= lastIndex > index;
+      latency.answered();
+    }
+    if (!unanswered.isEmpty()) {
+      latency.waitingSince(unanswered.element().nanos());
+    }
+    // A full follower drops entries, and one that has installed a snapshot is past them.
+    if (partly || index >= next) {
+      goOnAfter(index);
+    }
+    send();
+  }
+
+  void rejected(AppendRejected reply) {
+    heard(reply.round());
+    if (reply.round() <= staleRound || snapshot != null) {
+      return;
+    }
+    long hint = Math.min(reply.hint(), next - 1);
+    resting = hint == lastHint;
+    lastHint = hint;
+    match = Math.min(match, hint);
+    full = false;
+    electable = false;
+    goOnAfter(hint);
+    send();
+  }
+
+  private void heard(long round) {
+    heard = true;
+    heardAt = context.now();
+    answeredRound = Math.max(answeredRound, round);
+  }
+
+  void pulled(Pull pull) {
+    if (snapshot != null) {
+      snapshot.serve(pull);
+    }
+  }
+
+  void tick() {
+    resting = false;
+    if (snapshot != null && !snapshot.tick()) {
+      goOnAfter(next - 1);
+    }
+    sendEntries();
+    if (context.now() - sentAt >= RECENT_MILLIS) {
+      heartbeat();
+    }
+  }
+
+  void heartbeat() {
+    AppendEncoder.Frame frame = encoder.heartbeat(expected());
+    if (unanswered.isEmpty()) {
+      await(frame.round(), 0);
+    }
+    transmit(frame);
+  }
+
+  /** Makes sure that it has been sent something in {@code round} or later. */
+  void askSince(long round) {
+    if (lastRound < round) {
+      heartbeat();
+    }
+  }
+
+  /** Sends the entries that it lacks, unless more are being gathered. */
+  void send() {
+    if (next <= cache.last().index() && !(gathering && worthWaiting())) {
+      sendEntries();
+    }
+  }
+
+  private boolean worthWaiting() {
+    long last = cache.last().index();
+    if (last - next + 1 >= GATHER_ENTRIES || context.now() - entriesSentAt >= GATHER_MILLIS) {
+      return false;
+    }
+    long bytes = 0;
+    for (long index = next; index <= last; index++) {
+      bytes += cache.holds(index) ? cache.get(index).payload().length : GATHER_BYTES;
+    }
+    return bytes < GATHER_BYTES;
+  }
+
+  /**
+   * A member that is left out is sent only committed entries. It does not campaign, so if its log
+   * became the best, a restarted peer could wait for ever to catch up with it.
+   */
+  private long lastToSend() {
+    return log.inSync.counts(peer) ? cache.last().index() : log.committed();
+  }
+
+  /** Sends as much as the window allows. */
+  private void sendEntries() {
+    while (next <= lastToSend()
+        && appendsInFlight < WINDOW
+        && !(full || resting || reading)
+        && snapshot == null) {
+      if (cache.holds(next)) {
+        append(encoder.fromCache(next, lastToSend(), lastRound));
+      } else if (heardWithin(Timing.LEADER_TIMEOUT)) {
+        readDisk();
+      } else {
+        return;
+      }
+    }
+  }
+
+  void close() {
+    closed = true;
+    endSnapshot();
+  }
+
+  /** The entry that the follower has if all went well, or else one that every log has. */
+  private Position expected() {
+    Position known = snapshot != null ? snapshot.position() : cache.positionAt(next - 1);
+    if (known != null) {
+      return known;
+    }
+    return lastSent.index() == next - 1 ? lastSent : Position.NONE;
+  }
+
+  private void readDisk() {
+    long from = next;
+    reading = true;
+    context.log.read(
+        from,
+        AppendEncoder.MAX_BYTES,
+        entries -> {
+          reading = false;
+          if (closed) {
+            return;
+          }
+          if (from == next && entries.isEmpty()) {
+            snapshot = new SnapshotSender(context, peer, term, encoder.nextRound());
+            snapshot.start();
+          } else if (from == next && from <= lastToSend()) {
+            append(encoder.fromDisk(entries, lastToSend()));
+          }
+          send();
+        });
+  }
+
+  private void goOnAfter(long index) {
+    next = index + 1;
+    staleRound = lastRound;
+    unanswered.clear();
+    appendsInFlight = 0;
+    latency.answered();
+    endSnapshot();
+  }
+
+  private void endSnapshot() {
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+    }
+  }
+
+  private void append(AppendEncoder.Frame frame) {
+    lastSent = frame.last();
+    next = lastSent.index() + 1;
+    appendsInFlight++;
+    await(frame.round(), lastSent.index());
+    transmit(frame);
+    entriesSentAt = sentAt;
+  }
+
+  private void await(long round, long lastIndex) {
+    unanswered.add(new Sent(round, lastIndex, context.loop.nanos()));
+    latency.waitingSince(unanswered.element().nanos());
+  }
+
+  private void transmit(AppendEncoder.Frame frame) {
+    lastRound = frame.round();
+    sentAt = context.now();
+    context.loop.send(peer, frame.bytes());
+  }
+}
