@@ -11,8 +11,9 @@ public sealed interface Recurrence {
   }
 
   /**
-   * By a five-field Unix cron expression. A local time that daylight saving skips fires later by
-   * the length of the gap; one that it repeats fires the first time only.
+   * By the five time fields of crontab(5), or a nickname such as {@code @daily}. A local time that
+   * daylight saving skips fires later by the length of the gap. One that it repeats fires the first
+   * time only, unless the schedule runs hourly or more than twice an hour.
    */
   static Recurrence cron(String expression, ZoneId zone) {
     return new Cron(expression, zone);

@@ -111,7 +111,12 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   @Override
-  public void schedule(String name, Recurrence recurrence, Event<Object> event) {
+  public void schedule(String name, Recurrence given, Event<Object> event) {
+    Recurrence recurrence =
+        Occurrences.settled(
+            given,
+            (low, high) ->
+                context.user.useShard(() -> context.loop.random().nextInt(low, high + 1)));
     long first = Occurrences.next(recurrence, context.now(), context.now());
     if (first == Occurrences.NEVER) {
       throw new IllegalArgumentException(recurrence + " never occurs");

@@ -23,7 +23,10 @@ record Schedule(String handler, byte[] body, byte[] rule, long occurrence, long 
     implements Row {
   private static final int ONCE = 0;
   private static final int EVERY = 1;
-  private static final int CRON = 2;
+  private static final int CRON = 3;
+
+  /** As format 1 stored it, when any day field but a lone star counted as restricted. */
+  private static final int EITHER_DAY_CRON = 2;
 
   static Schedule of(String handler, byte[] body, @Nullable Recurrence recurrence, long first) {
     Output rule = new Output(16);
@@ -46,7 +49,7 @@ record Schedule(String handler, byte[] body, byte[] rule, long occurrence, long 
     switch (in.u8()) {
       case ONCE -> {}
       case EVERY -> in.varlong();
-      case CRON -> {
+      case CRON, EITHER_DAY_CRON -> {
         in.skip(in.varint());
         in.skip(in.varint());
       }
@@ -55,18 +58,26 @@ record Schedule(String handler, byte[] body, byte[] rule, long occurrence, long 
     return in.since(start);
   }
 
-  /** Null for a one-off schedule. */
+  /** Null for a one-off schedule. One that this node can't follow fails only its own firing. */
   @Nullable Recurrence recurrence() throws Failure {
     Input in = new Input(rule);
     try {
-      return switch (in.u8()) {
+      int kind = in.u8();
+      return switch (kind) {
         case EVERY -> Recurrence.every(Duration.ofMillis(in.varlong()));
-        case CRON -> Recurrence.cron(in.string(), ZoneId.of(in.string()));
+        case CRON, EITHER_DAY_CRON -> {
+          String expression =
+              kind == CRON ? in.string() : CronExpression.withEitherDay(in.string());
+          Occurrences.parse(expression);
+          yield Recurrence.cron(expression, ZoneId.of(in.string()));
+        }
         default -> null;
       };
     } catch (DateTimeException unknownZone) {
       throw new Failure(
           ResultCode.FAILED, "this node's JDK lacks its time zone: " + unknownZone.getMessage());
+    } catch (IllegalArgumentException invalid) {
+      throw new Failure(ResultCode.FAILED, "its recurrence is not valid: " + invalid.getMessage());
     }
   }
 

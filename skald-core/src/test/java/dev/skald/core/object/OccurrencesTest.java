@@ -10,7 +10,12 @@ import dev.skald.core.wire.Output;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OccurrencesTest {
   private static final ZoneId LONDON = ZoneId.of("Europe/London");
@@ -66,5 +71,124 @@ class OccurrencesTest {
     assertThatThrownBy(stored::recurrence)
         .isInstanceOf(Failure.class)
         .hasMessageContaining("Mars/Olympus");
+  }
+
+  private static List<String> firings(String cron, String after, int count) {
+    return Stream.iterate(next(cron, after), time -> next(cron, time))
+        .limit(count)
+        .map(time -> time.substring(5, 16))
+        .toList();
+  }
+
+  @Test
+  void everySkippedTimeFires() {
+    assertThat(firings("0,30 1 * * *", "2027-03-27T12:00:00Z", 3))
+        .containsExactly("03-28T01:00", "03-28T01:30", "03-29T00:00");
+    assertThat(firings("10,40 1,2 * * *", "2027-03-27T12:00:00Z", 3))
+        .containsExactly("03-28T01:10", "03-28T01:40", "03-29T00:10");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"* * * * *|1", "*/5 * * * *|5", "0,30 * * * *|30", "@hourly|60", "0 0-23 * * *|60"})
+  void aFrequentScheduleKeepsItsRhythmInEveryZone(String cron, long minutes) {
+    for (String zone : List.of("Europe/London", "America/Havana", "Antarctica/Troll")) {
+      Recurrence recurrence = Recurrence.cron(cron, ZoneId.of(zone));
+      Instant change = Instant.parse("2027-01-01T00:00:00Z");
+      for (int changes = 0; changes < 2; changes++) {
+        change = ZoneId.of(zone).getRules().nextTransition(change).getInstant();
+        long start = change.toEpochMilli() - 3 * 3_600_000;
+        for (long time = start; time < start + 6 * 3_600_000; time += minutes * 60_000) {
+          assertThat(Occurrences.next(recurrence, time, time)).isEqualTo(time + minutes * 60_000);
+        }
+      }
+    }
+  }
+
+  @Test
+  void timesOfTheDayAreNotRepeatedButARhythmIs() {
+    assertThat(firings("0,30 1 * * *", "2027-10-30T12:00:00Z", 3))
+        .containsExactly("10-31T00:00", "10-31T00:30", "11-01T01:00");
+    assertThat(firings("*/20 1 * * *", "2027-10-31T00:30:00Z", 3))
+        .containsExactly("10-31T00:40", "10-31T01:00", "10-31T01:20");
+  }
+
+  /** 1 January 2027 is a Friday. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "0 9 * * fri|01-01T09:00 01-08T09:00",
+        "0 9 * * Fri-SUN|01-01T09:00 01-02T09:00 01-03T09:00 01-08T09:00",
+        "0 9 * * sun-mon|01-03T09:00 01-04T09:00 01-10T09:00",
+        "0 9 * * 0,7|01-03T09:00 01-10T09:00",
+        "0 9 * * 6-7|01-02T09:00 01-03T09:00 01-09T09:00",
+        "0 9 * * 0-7|01-01T09:00 01-02T09:00 01-03T09:00 01-04T09:00",
+        "0 9 * * */3|01-02T09:00 01-03T09:00 01-06T09:00",
+        "0 9 * * mon-fri/2|01-01T09:00 01-04T09:00 01-06T09:00",
+        "0 0 1 feb,NOV-dec *|02-01T00:00 11-01T00:00 12-01T00:00",
+        "'  05\t09  01 02\t* '|02-01T09:05",
+        "0-4/3,50 1 * * *|01-01T01:00 01-01T01:03 01-01T01:50",
+        "50/5 1 * * *|01-01T01:50 01-01T01:55 01-02T01:50",
+        "*/90 * * * *|01-01T01:00 01-01T02:00",
+        "0 9 2 * mon|01-02T09:00 01-04T09:00",
+        "0 9 */2 * mon|01-11T09:00 01-25T09:00",
+        "0 0 29 2 *|02-29T00:00",
+        "@weekly|01-03T00:00 01-10T00:00",
+        "@MONTHLY|02-01T00:00",
+        "@midnight|01-02T00:00",
+        "@annually|01-01T00:00"
+      })
+  void crontabsSpellingsWorkInAnyLocale(String cron, String expected) {
+    List<String> times = List.of(expected.split(" "));
+    Locale usual = Locale.getDefault();
+    Locale.setDefault(Locale.forLanguageTag("tr"));
+    try {
+      assertThat(firings(cron, "2027-01-01T00:00:00Z", times.size())).isEqualTo(times);
+    } finally {
+      Locale.setDefault(usual);
+    }
+  }
+
+  @Test
+  void aRandomRangeIsSettledOnce() {
+    Recurrence random = Recurrence.cron("~ 2~5 * * ~tue", LONDON);
+
+    assertThat(Occurrences.settled(random, Math::max))
+        .isEqualTo(Recurrence.cron("59 5 * * 2", LONDON));
+    assertThat(Occurrences.settled(random, Math::min))
+        .isEqualTo(Recurrence.cron("0 2 * * 0", LONDON));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "60 * * * *|minute",
+        "*/0 * * * *|minute",
+        "1, * * * *|minute",
+        "0 22-2 * * *|hour",
+        "0 0 0 * *|day of month",
+        "0 0 * fri *|month",
+        "0 0 * * xyz|day of week",
+        "0 0 0 * * *|five fields",
+        "@reboot|five fields"
+      })
+  void aWrongExpressionIsNamedAndFailsOnlyItsOwnSchedule(String cron, String problem) {
+    Schedule stored = Schedule.of("tick", new byte[0], Recurrence.cron(cron, LONDON), 5);
+
+    assertThatThrownBy(stored::recurrence)
+        .isInstanceOf(Failure.class)
+        .hasMessageContaining(problem);
+  }
+
+  @Test
+  void aScheduleStoredInTheFirstFormatKeepsItsDays() throws Failure {
+    Output row = new Output(64).string("tick").bytes(new byte[0]);
+    row.u8(2).string("/30 9 */2 * 2").string("Europe/London").varint(5).varint(5).varint(0);
+
+    assertThat(Schedule.read(new Input(row.toBytes())).recurrence())
+        .isEqualTo(Recurrence.cron("/30 9 1-31/2 * 2", LONDON));
   }
 }
