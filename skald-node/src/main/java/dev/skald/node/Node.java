@@ -23,6 +23,7 @@ import dev.skald.node.peer.Transport;
 import dev.skald.node.security.Tls;
 import dev.skald.node.security.TokenFile;
 import dev.skald.node.storage.NodeStorage;
+import dev.skald.node.storage.StorageLimits;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -194,8 +195,12 @@ final class Node {
         config.clusterIdentity(),
         config.node(),
         alone(config),
-        config.memory().stores(),
-        config.retainedLog(),
+        new StorageLimits(
+            config.memory().stores(),
+            config.retainedLog(),
+            config.retention(),
+            config.eraseWithin(),
+            config.directReads()),
         Node::halt);
   }
 

@@ -401,6 +401,8 @@ final class Shard implements Replica.Owner {
       birth.offer(store, nursery, loop.millis());
     }
     checkpointer.tick();
+    // A learner's clock has no other to check it against.
+    store.expire(spec.isOn(env.node()) ? clock.passed() : state.time());
     succession.tick();
     if (replica.fetching()) {
       env.readiness().mayFetch(spec.id(), loop.millis());

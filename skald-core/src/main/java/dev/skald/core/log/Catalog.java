@@ -38,6 +38,10 @@ final class Catalog {
   /** Never falls, or damage that one start passed over could cut the log at a later one. */
   private long neededFrom;
 
+  // Segments up to the first number take no more writes. Those up to the second must go.
+  private volatile long closedUpTo;
+  private long erasedUpTo;
+
   Catalog(long retained) {
     this.retained = retained;
     this.allowance = retained;
@@ -125,7 +129,25 @@ final class Catalog {
     shard.checkpointed = checkpointed;
     shard.wanted = wanted;
     shard.holdsBackTrimming = shard.holdsBackTrimming && holdsBackTrimming(shard);
-    return weight() > allowance;
+    return weight() > allowance || mustGo(segments.peekFirst());
+  }
+
+  /** Has the stores take all that is in the segments up to this one. */
+  synchronized void close(long sequence) {
+    closedUpTo = sequence;
+  }
+
+  long closedUpTo() {
+    return closedUpTo;
+  }
+
+  /** Has these segments trimmed once the stores hold their entries, whatever peers may lack. */
+  synchronized void erase(long sequence) {
+    erasedUpTo = Math.min(sequence, closedUpTo);
+  }
+
+  private boolean mustGo(@Nullable Segment segment) {
+    return segment != null && segment.sequence <= erasedUpTo;
   }
 
   /** Removes and returns the segments that can go, oldest first. */
@@ -137,8 +159,9 @@ final class Catalog {
     long wantedAllowance = Math.min(allowance * WANTED_FACTOR, room / 2);
     List<Segment> trimmed = new ArrayList<>();
     while (segments.size() > 1
-        && weight > allowance
-        && canGo(segments.getFirst(), weight <= wantedAllowance)) {
+        && (mustGo(segments.getFirst())
+            ? canGo(segments.getFirst(), false)
+            : weight > allowance && canGo(segments.getFirst(), weight <= wantedAllowance))) {
       Segment oldest = segments.removeFirst();
       for (ShardIndex shard : shards.values()) {
         shard.dropBefore(shard.lastIn(oldest) + 1);
@@ -178,6 +201,9 @@ final class Catalog {
     Segment needed = shard.oldestNeeded();
     if (needed == null) {
       return false;
+    }
+    if (needed.sequence <= closedUpTo) {
+      return true;
     }
     long since = 0;
     for (Segment segment : segments) {

@@ -61,6 +61,18 @@ final class LogWriter {
     threads.write(nextFrame);
   }
 
+  /** Moves on from segments that have been closed, even if there is nothing to write. */
+  void leaveClosedSegments() {
+    synchronized (this) {
+      sealDue = true;
+      if (running) {
+        return;
+      }
+      running = true;
+    }
+    threads.write(nextFrame);
+  }
+
   @Nullable String trouble() {
     String failure = trouble;
     return failure != null ? failure : pool.trouble();
@@ -87,7 +99,7 @@ final class LogWriter {
     if (batch.isEmpty() && !takeBatch()) {
       return;
     }
-    if (segment != null && fits(segment)) {
+    if (segment != null && !pool.isClosed(segment) && fits(segment)) {
       encode(segment, batch);
     } else {
       Segment next = pool.take(nextFrame);
@@ -112,8 +124,10 @@ final class LogWriter {
       batch.add(waiting.removeFirst());
       bytes += batch.getLast().size();
     }
+    boolean closed = segment == null || pool.isClosed(segment);
     running = sealDue || !batch.isEmpty();
-    sealDue = false;
+    // A closed segment's successor may be closed too, so the seal stays due until one is not.
+    sealDue &= closed;
     if (!batch.isEmpty()) {
       frames++;
       scheduleSeal();

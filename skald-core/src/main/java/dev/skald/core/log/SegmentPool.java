@@ -27,14 +27,18 @@ final class SegmentPool {
   private final Catalog catalog;
 
   // These belong to the one round of housekeeping that runs at a time.
-  private final ArrayDeque<String> trimmed = new ArrayDeque<>();
+  private final ArrayDeque<Segment> trimmed = new ArrayDeque<>();
   private long nextSequence;
+  private long freeFilesFrom;
 
   private final ArrayDeque<Segment> ready = new ArrayDeque<>();
   private @Nullable Runnable waiter;
   private boolean running;
   private boolean again;
   private volatile @Nullable String trouble;
+  private volatile long closedUpTo;
+  private volatile long goneUpTo;
+  private long lastOffered;
 
   SegmentPool(
       Disk disk, LogLimits limits, LogThreads threads, RandomGenerator random, Catalog catalog) {
@@ -45,6 +49,10 @@ final class SegmentPool {
     this.catalog = catalog;
     Segment newest = catalog.newest();
     this.nextSequence = newest == null ? 1 : newest.sequence + 1;
+    lastOffered = nextSequence - 1;
+    // An earlier process may have closed these.
+    closedUpTo = lastOffered;
+    freeFilesFrom = closedUpTo;
   }
 
   /** Takes a closed segment out of the log, keeping its blocks for another. */
@@ -86,6 +94,26 @@ final class SegmentPool {
     }
     wake();
     return next;
+  }
+
+  /**
+   * Closes the segments so far, and gives the number of the last. A reused file still holds its old
+   * frames, so that includes those that are ready or being made ready, and no file of theirs is
+   * used again.
+   */
+  synchronized long closeAll() {
+    closedUpTo = Math.max(closedUpTo, lastOffered + (running ? 1 : 0));
+    catalog.close(closedUpTo);
+    return closedUpTo;
+  }
+
+  boolean isClosed(Segment segment) {
+    return segment.sequence <= catalog.closedUpTo();
+  }
+
+  /** Whether the files of the segments up to this one have been deleted. */
+  boolean hasDeleted(long sequence) {
+    return sequence <= goneUpTo;
   }
 
   /** Why the writer is waiting for a segment, if that is because of a failure. */
@@ -138,19 +166,32 @@ final class SegmentPool {
   private void trim() throws IOException {
     for (Segment segment : catalog.trim(disk.freeBytes())) {
       segment.file.close();
-      trimmed.add(segment.name());
+      trimmed.add(segment);
     }
     while (!trimmed.isEmpty()) {
-      String name = trimmed.getFirst();
+      String name = trimmed.getFirst().name();
       // An attempt that failed may still have taken effect.
       if (disk.list().contains(name)) {
-        if (free().size() < (disk.freeBytes() > limits.retained() ? MOST_FREE : 1)) {
+        int wanted = disk.freeBytes() > limits.retained() ? MOST_FREE : 1;
+        if (trimmed.getFirst().sequence > closedUpTo && free().size() < wanted) {
           retire(disk, name);
         } else {
           disk.delete(name);
         }
       }
       trimmed.removeFirst();
+    }
+    deleteClosedFreeFiles();
+    goneUpTo = catalog.segments().stream().mapToLong(each -> each.sequence - 1).min().orElse(0);
+  }
+
+  private void deleteClosedFreeFiles() throws IOException {
+    long closed = closedUpTo;
+    if (freeFilesFrom < closed) {
+      for (String name : free()) {
+        disk.delete(name);
+      }
+      freeFilesFrom = closed;
     }
   }
 
@@ -173,6 +214,7 @@ final class SegmentPool {
     Runnable waiting;
     synchronized (this) {
       ready.add(segment);
+      lastOffered = segment.sequence;
       again = true;
       waiting = waiter;
       waiter = null;

@@ -83,6 +83,30 @@ public final class WriteAheadLog {
     return log;
   }
 
+  /**
+   * Ends the segments written so far, asks the stores for checkpoints of what is in them, and gives
+   * a number for {@link #erase}.
+   */
+  public long closeSegments() {
+    long sequence = shared.pool().closeAll();
+    shared.writer().leaveClosedSegments();
+    shared.pool().wake();
+    return sequence;
+  }
+
+  /**
+   * Deletes closed segments as soon as the stores hold their entries, even if a peer lacks them.
+   */
+  public void erase(long closed) {
+    shared.catalog().erase(closed);
+    shared.pool().wake();
+  }
+
+  /** Whether nothing is left on the disk of what was written before those segments were closed. */
+  public boolean hasErased(long closed) {
+    return shared.pool().hasDeleted(closed);
+  }
+
   /** Closes the files, once the threads have stopped. Writes not yet synced may be lost. */
   public void close() {
     shared.writer().close();

@@ -10,11 +10,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A key's first byte names its table. In tables up to {@link #LAST_EXPIRING_TABLE}, a value
  * starts with eight bytes that give its time of expiry, and the store drops it by itself some time
- * after a checkpoint's time has passed that.
+ * after that. A row that is written again must not expire sooner than before, unless that was
+ * {@link #NEVER}. After a crash, these tables may be ahead of the {@link #position}.
  */
 public interface Store {
   /**
-   * Keys: this byte, four bytes of retention, and eight that only grow. Written once, seldom read.
+   * Keys: this byte, four bytes of retention, and eight that only grow. Seldom read or replaced.
    */
   int JOURNAL_TABLE = 1;
 
@@ -22,6 +23,9 @@ public interface Store {
    * The tables between the journal and this have keys that go on with a 30-bit hash in four bytes.
    */
   int LAST_EXPIRING_TABLE = 3;
+
+  /** The expiry of a row that has none yet. */
+  long NEVER = Long.MAX_VALUE;
 
   /** Takes rows in key order until it returns false. */
   interface RowVisitor {
@@ -88,7 +92,25 @@ public interface Store {
     }
   }
 
-  /** Visits the rows from {@code from} up to but not including {@code to}. */
+  /**
+   * Whether recent reads have had to wait for the disk, so that {@link #prefetch} is worthwhile.
+   */
+  default boolean cold() {
+    return false;
+  }
+
+  /**
+   * Reads rows off the loop, so that a {@link #get} of them soon afterwards need not wait. Says
+   * whether any had to be read. Only then does it call {@code done}, in any order with other calls.
+   */
+  default boolean prefetch(List<byte[]> keys, Runnable done) {
+    return false;
+  }
+
+  /**
+   * Visits the rows from {@code from} up to but not including {@code to}. It passes over the tables
+   * whose rows expire, except the journal.
+   */
   void scan(byte[] from, byte[] to, RowVisitor visitor);
 
   /**
@@ -99,6 +121,12 @@ public interface Store {
    * @param time epoch milliseconds that have certainly passed
    */
   void checkpoint(Changes changes, Position position, long time, Runnable done);
+
+  /**
+   * Says that this time has certainly passed. Call it at every tick, so that rows expire on a shard
+   * that commits nothing, because it is idle or its disks are full.
+   */
+  default void expire(long time) {}
 
   /** Gives the latest checkpoint, or null if it can't be had now. */
   void export(Consumer<@Nullable Export> done);

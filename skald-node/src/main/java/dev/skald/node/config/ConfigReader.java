@@ -29,6 +29,8 @@ final class ConfigReader {
           "retention",
           "handlerTimeout",
           "retainedLog",
+          "eraseWithin",
+          "directReads",
           "rebuildAfter",
           "shardsPerNode",
           "traces");
@@ -74,6 +76,7 @@ final class ConfigReader {
     Runtime runtime = Runtime.getRuntime();
     int founders = root.has("founders") ? root.number("founders", 3, nodes.size()) : nodes.size();
     int shards = root.number("shards", 1, 65_536);
+    Duration retention = root.duration("retention", Settings.DEFAULT.retention(), "1s");
     return new NodeConfig(
         root.parsed("cluster", ConfigReader::name),
         node,
@@ -86,15 +89,21 @@ final class ConfigReader {
             : defaultLoops(runtime.availableProcessors()),
         new Memory(
             root.size("memory", Memory.aroundThisHeap().total(), (Memory.LEAST >> 20) + "MiB")),
-        root.duration("retention", Settings.DEFAULT.retention(), "1s"),
+        retention,
         root.duration("handlerTimeout", Duration.ofMillis(500), "100ms"),
         root.size("retainedLog", 2L << 30, "1MiB"),
+        root.duration("eraseWithin", defaultEraseWithin(retention), "4s"),
+        root.flag("directReads"),
         root.duration("rebuildAfter", Growth.DEFAULT_REBUILD_AFTER, "5s"),
         root.has("shardsPerNode") ? root.number("shardsPerNode", 0, 64) : shards / founders,
         peer(root.table("peer"), nodes.get(node)),
         http(root.table("http"), nodes.get(node)),
         root.has("traces") ? root.parsed("traces", ConfigReader::url) : null,
         app(root.table("app")));
+  }
+
+  private static Duration defaultEraseWithin(Duration retention) {
+    return Duration.ofSeconds(Math.clamp(retention.toSeconds(), 60, 24 * 3600));
   }
 
   /** A line added at the end of the file lands in this table, where it would be ignored. */

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param node this node's place in {@code nodes}
  * @param founders how many of {@code nodes} the cluster began with, in {@code shards} shards
  * @param retainedLog the bytes of log kept for replicas that lag
+ * @param eraseWithin how soon deleted data must have left the disk
+ * @param directReads whether the stores bypass the page cache
  * @param shardsPerNode shards split until the cluster has this many for each node
  * @param traces an OTLP/HTTP address for spans
  * @param app the application's own settings
@@ -36,6 +38,8 @@ public record NodeConfig(
     Duration retention,
     Duration handlerTimeout,
     long retainedLog,
+    Duration eraseWithin,
+    boolean directReads,
     Duration rebuildAfter,
     int shardsPerNode,
     Peer peer,
@@ -160,6 +164,8 @@ public record NodeConfig(
         retention,
         handlerTimeout,
         retainedLog,
+        eraseWithin,
+        directReads,
         rebuildAfter,
         shardsPerNode,
         peer,

@@ -1,13 +1,12 @@
 package dev.skald.node.storage;
 
-import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Output;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 
-/** Builds one checkpoint: a file of rows with the position, and a journal file per retention. */
+/** Builds one checkpoint's files, by sending each change to the family that it belongs in. */
 final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
   /** Carries a failure out through {@link Store.Changes}. */
   private static final class Failed extends RuntimeException {
     private static final long serialVersionUID = 1;
+
     final RocksDBException failure;
 
     Failed(RocksDBException failure) {
@@ -31,40 +31,42 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
   private static final long STRETCH_NANOS = 100_000;
   private static final int ROWS_A_LOOK = 16;
 
+  private final Database database;
   private final Path stem;
   private final RocksSettings settings;
   private final TableWriter.Buffers buffers;
-  private final KeyFilter filter;
+  private final long time;
   private final List<TableWriter> writers = new ArrayList<>();
   private final TableWriter rows;
-
-  /** Keys to delete, in order, unless this checkpoint writes them. */
-  private final ArrayDeque<byte[]> expired = new ArrayDeque<>();
+  private final Map<Family, TableWriter> windowFiles = new LinkedHashMap<>();
+  private final List<TableWriter> journalFiles = new ArrayList<>();
 
   /** The store's own rows, which sort after all others. Null deletes. */
   private final Map<byte[], byte @Nullable []> ownRows = new TreeMap<>(Arrays::compareUnsigned);
 
-  private @Nullable TableWriter journal;
   private byte[] lastJournalKey = Bytes.EMPTY;
   private long journalExpiry;
+
+  /** The last key of the stored file whose rows the newest journal file replaces, if it does. */
+  private byte @Nullable [] replacedUpTo;
+
+  private boolean replacesJournalRows;
   private long yieldedAt = System.nanoTime();
   private int visited;
 
-  CheckpointFiles(Path stem, RocksSettings settings, TableWriter.Buffers buffers, KeyFilter filter)
+  /** The files get names that start with {@code stem}. {@code time} has certainly passed. */
+  CheckpointFiles(
+      Database database, Path stem, RocksSettings settings, TableWriter.Buffers buffers, long time)
       throws RocksDBException {
-    this.filter = filter;
+    this.database = database;
     this.stem = stem;
     this.settings = settings;
     this.buffers = buffers;
+    this.time = time;
     rows = newWriter(settings.rowFiles);
   }
 
-  void build(
-      Store.Changes changes, Position position, List<byte[]> expiredRows, List<byte[]> expiredNotes)
-      throws RocksDBException {
-    expired.addAll(expiredRows);
-    expiredNotes.forEach(key -> ownRows.put(key, null));
-    ownRows.put(Database.POSITION_KEY, Database.encode(position));
+  void add(Store.Changes changes) throws RocksDBException {
     try {
       changes.forEachInKeyOrder(this);
     } catch (Failed e) {
@@ -72,12 +74,17 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
     }
   }
 
-  /** Completes and syncs the files. */
-  void finish() throws RocksDBException {
-    finishJournalFile();
-    for (byte[] key : expired) {
-      rows.delete(key);
-    }
+  /** Sets one of the store's own rows. Null deletes it. */
+  void setOwnRow(byte[] key, byte @Nullable [] value) {
+    ownRows.put(key, value);
+  }
+
+  /**
+   * Completes and syncs the files, and gives them by family. The default family's comes last: it
+   * holds the position, so taking it in is the commit.
+   */
+  Map<Family, List<Path>> finish() throws RocksDBException {
+    noteJournalFile();
     for (Map.Entry<byte[], byte @Nullable []> row : ownRows.entrySet()) {
       byte[] value = row.getValue();
       if (value == null) {
@@ -86,15 +93,21 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
         rows.put(row.getKey(), value);
       }
     }
-    rows.finish();
+    for (TableWriter writer : writers) {
+      writer.finish();
+    }
+    Map<Family, List<Path>> files = new LinkedHashMap<>();
+    if (!journalFiles.isEmpty()) {
+      files.put(database.journal, journalFiles.stream().map(file -> file.path).toList());
+    }
+    windowFiles.forEach((family, file) -> files.put(family, List.of(file.path)));
+    files.put(database.rows, List.of(rows.path));
+    return files;
   }
 
-  Path rowFile() {
-    return rows.path;
-  }
-
-  List<Path> journalFiles() {
-    return writers.stream().skip(1).map(writer -> writer.path).toList();
+  /** Whether a journal file overlaps one that is stored. */
+  boolean replacesJournalRows() {
+    return replacesJournalRows;
   }
 
   @Override
@@ -103,23 +116,50 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
       breathe();
     }
     try {
-      if (bytes[keyAt] == Store.JOURNAL_TABLE) {
+      byte table = bytes[keyAt];
+      if (table == Store.JOURNAL_TABLE) {
         byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
         journalFileFor(key).write(bytes, keyAt, keyLength, valueAt, valueLength);
         if (valueLength >= 8) {
           journalExpiry = Math.max(journalExpiry, Bytes.getLong(bytes, valueAt));
         }
-      } else if (bytes[keyAt] == Database.OWN_TABLE) {
+      } else if (table == Database.OWN_TABLE) {
         throw new IllegalArgumentException("table 255 is the store's own");
+      } else if (Database.expires(table)) {
+        visitExpiring(bytes, keyAt, keyLength, valueAt, valueLength);
       } else {
-        deleteExpiredBefore(bytes, keyAt, keyLength);
         rows.write(bytes, keyAt, keyLength, valueAt, valueLength);
         if (valueLength >= 0) {
-          filter.add(bytes, keyAt, keyLength);
+          database.filters.lasting.add(Bytes.hash(bytes, keyAt, keyLength));
         }
       }
     } catch (RocksDBException e) {
       throw new Failed(e);
+    }
+  }
+
+  private void visitExpiring(byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength)
+      throws RocksDBException {
+    long hash = Bytes.hash(bytes, keyAt, keyLength);
+    long expiry = valueLength < 0 ? Long.MIN_VALUE : Bytes.getLong(bytes, valueAt);
+    if (expiry == Store.NEVER) {
+      rows.write(bytes, keyAt, keyLength, valueAt, valueLength);
+      database.filters.undated.add(hash);
+      return;
+    }
+    if (!database.filters.undated.rulesOut(hash)) {
+      rows.write(bytes, keyAt, keyLength, 0, -1);
+    }
+    if (expiry >= time) {
+      Window window = database.windowFor(expiry, time);
+      fileFor(window).write(bytes, keyAt, keyLength, valueAt, valueLength);
+      window.filter().add(hash);
+      return;
+    }
+    for (Window window : database.windows()) {
+      if (!window.filter().rulesOut(hash)) {
+        fileFor(window).write(bytes, keyAt, keyLength, 0, -1);
+      }
     }
   }
 
@@ -142,34 +182,32 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
     }
   }
 
-  private void deleteExpiredBefore(byte[] bytes, int keyAt, int keyLength) throws RocksDBException {
-    while (!expired.isEmpty()) {
-      byte[] key = expired.getFirst();
-      int order = Arrays.compareUnsigned(key, 0, key.length, bytes, keyAt, keyAt + keyLength);
-      if (order > 0) {
-        return;
-      }
-      expired.removeFirst();
-      if (order < 0) {
-        rows.delete(key);
-      }
+  private TableWriter fileFor(Window window) throws RocksDBException {
+    TableWriter file = windowFiles.get(window.family());
+    if (file == null) {
+      file = newWriter(settings.rowFiles);
+      windowFiles.put(window.family(), file);
     }
+    return file;
   }
 
+  /** New rows get a file for each retention, and replaced rows one for each file that held them. */
   private TableWriter journalFileFor(byte[] key) throws RocksDBException {
-    int prefix = JournalFiles.PREFIX;
-    if (journal == null || !Arrays.equals(key, 0, prefix, lastJournalKey, 0, prefix)) {
-      finishJournalFile();
-      journal = newWriter(settings.journalFiles);
+    if (journalFiles.isEmpty()
+        || !JournalFiles.sameRetention(key, lastJournalKey)
+        || (replacedUpTo != null && Arrays.compareUnsigned(key, replacedUpTo) > 0)) {
+      noteJournalFile();
+      journalFiles.add(newWriter(settings.journalFiles));
       journalExpiry = Long.MIN_VALUE;
+      replacedUpTo = JournalFiles.endOfFileHolding(database, key);
+      replacesJournalRows |= replacedUpTo != null;
     }
     lastJournalKey = key;
-    return journal;
+    return journalFiles.getLast();
   }
 
-  private void finishJournalFile() throws RocksDBException {
-    if (journal != null) {
-      journal.finish();
+  private void noteJournalFile() {
+    if (!journalFiles.isEmpty() && replacedUpTo == null) {
       ownRows.put(JournalFiles.noteKey(lastJournalKey), new Output(8).i64(journalExpiry).toBytes());
     }
   }

@@ -22,6 +22,7 @@ final class CompactionPace implements AutoCloseable {
   private int mostRuns;
   private int mostRunsBefore;
   private long periodStart;
+  private long extra;
 
   CompactionPace(long nanos) {
     periodStart = nanos;
@@ -35,9 +36,19 @@ final class CompactionPace implements AutoCloseable {
       mostRuns = 0;
     }
     mostRuns = Math.max(mostRuns, runs);
+    apply();
+  }
+
+  /** Adds this much to the pace, for work that has a deadline. */
+  synchronized void setExtra(long bytesPerSecond) {
+    extra = bytesPerSecond;
+    apply();
+  }
+
+  private void apply() {
     double doublings = (Math.max(mostRuns, mostRunsBefore) - TRIGGER) / RUNS_TO_DOUBLE;
-    limiter.setBytesPerSecond(
-        (long) (GENTLEST * Math.pow(2, Math.clamp(doublings, 0, MOST_DOUBLINGS))));
+    double needed = GENTLEST * Math.pow(2, Math.clamp(doublings, 0, MOST_DOUBLINGS));
+    limiter.setBytesPerSecond((long) needed + extra);
   }
 
   @Override

@@ -64,6 +64,16 @@ final class DataFolder implements AutoCloseable {
     return root.resolve("map");
   }
 
+  /** When the {@link Eraser} last made a pass. */
+  Path erasure() {
+    return root.resolve("erasure");
+  }
+
+  /** The {@link Reserve}. */
+  Path reserve() {
+    return root.resolve("reserve");
+  }
+
   /** Holds work in progress, and is emptied at each start. */
   Path scratch() {
     return root.resolve("scratch");

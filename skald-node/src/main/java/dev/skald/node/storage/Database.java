@@ -9,30 +9,38 @@ import dev.skald.core.wire.Output;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 import org.rocksdb.Status;
 
-/** One open RocksDB, with a column family for the journal and one for all other rows. */
+/**
+ * One open RocksDB. It has a column family for the journal, one for each {@link Window} of expiring
+ * rows, and the default one for all other rows.
+ */
 final class Database implements AutoCloseable {
   /** The table of the store's own rows, which its user can't see. */
   static final byte OWN_TABLE = (byte) 0xFF;
 
   static final byte[] POSITION_KEY = {OWN_TABLE, 0};
+  static final byte[] FIRST_EXPIRING = {Store.JOURNAL_TABLE + 1};
+  static final byte[] AFTER_EXPIRING = {Store.LAST_EXPIRING_TABLE + 1};
 
-  private static final byte[] JOURNAL_START = {Store.JOURNAL_TABLE};
-  private static final byte[] JOURNAL_END = {Store.JOURNAL_TABLE + 1};
-  private static final byte[] END = {OWN_TABLE};
-  private static final int FORMAT = 1;
+  /** Up to this format, the default family may hold rows that expire. */
+  static final int FORMAT_WITHOUT_WINDOWS = 1;
+
+  static final int FORMAT = 2;
+
   private static final int MOST_UNMERGED_FILES = 48;
+  private static final byte[] JOURNAL_NAME = "journal".getBytes(US_ASCII);
+  private static final byte[] FIRST_JOURNAL = {Store.JOURNAL_TABLE};
 
   enum Mode {
     CREATE,
@@ -41,15 +49,31 @@ final class Database implements AutoCloseable {
   }
 
   final RocksDB rocks;
-  final ColumnFamilyHandle rows;
-  final ColumnFamilyHandle journal;
+  final Family rows;
+  final Family journal;
+  final KeyFilters filters;
+  private final RocksSettings settings;
+
+  private volatile boolean changed;
+
+  /** The latest first. Their spans never overlap. */
+  private volatile List<Window> windows;
 
   Database(Path folder, RocksSettings settings, Mode mode) throws RocksDBException {
+    this(folder, settings, mode, KeyFilters.none());
+  }
+
+  Database(Path folder, RocksSettings settings, Mode mode, KeyFilters filters)
+      throws RocksDBException {
+    this.settings = settings;
+    this.filters = filters;
     Manifest.requireReadable(folder);
-    List<ColumnFamilyDescriptor> families =
-        List.of(
-            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, settings.rows),
-            new ColumnFamilyDescriptor("journal".getBytes(US_ASCII), settings.journal));
+    List<byte[]> names = RocksDB.listColumnFamilies(settings.rowFiles, folder.toString());
+    List<Window.Span> spans = spansOf(names);
+    List<ColumnFamilyDescriptor> families = new ArrayList<>();
+    families.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, settings.rows));
+    families.add(new ColumnFamilyDescriptor(JOURNAL_NAME, settings.journal));
+    spans.forEach(span -> families.add(new ColumnFamilyDescriptor(span.name(), settings.window)));
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try (DBOptions options = new DBOptions(settings.database)) {
       options.setCreateIfMissing(mode == Mode.CREATE);
@@ -59,8 +83,26 @@ final class Database implements AutoCloseable {
               ? RocksDB.openReadOnly(options, folder.toString(), families, handles)
               : RocksDB.open(options, folder.toString(), families, handles);
     }
-    rows = handles.get(0);
-    journal = handles.get(1);
+    if (names.isEmpty() && mode != Mode.CREATE) {
+      // Java is not told why a listing failed, and a read-only database opens without its windows.
+      rocks.close();
+      throw new RocksDBException("the column families of " + folder + " can't be listed");
+    }
+    rows = new Family(rocks, handles.get(0));
+    journal = new Family(rocks, handles.get(1));
+    List<Window> found = new ArrayList<>();
+    for (Window.Span span : spans) {
+      found.add(window(span, handles.get(2 + found.size())));
+    }
+    windows = List.copyOf(found);
+  }
+
+  private static List<Window.Span> spansOf(List<byte[]> families) {
+    return families.stream()
+        .map(Window.Span::named)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparingLong(Window.Span::start).reversed())
+        .toList();
   }
 
   /** Whether a failure lies in the files, rather than in something that may pass. */
@@ -81,93 +123,206 @@ final class Database implements AutoCloseable {
             || String.valueOf(rocks.getMessage()).contains("does not exist"));
   }
 
-  static byte[] encode(Position position) {
-    return new Output(16).u8(FORMAT).i32(position.term()).i64(position.index()).toBytes();
+  /** Whether a key's table is one whose rows go into windows once they have an expiry. */
+  static boolean expires(byte table) {
+    return table > Store.JOURNAL_TABLE && table <= Store.LAST_EXPIRING_TABLE;
+  }
+
+  static byte[] encode(int format, Position position) {
+    return new Output(16).u8(format).i32(position.term()).i64(position.index()).toBytes();
+  }
+
+  int format() throws RocksDBException {
+    byte[] value = rows.get(POSITION_KEY);
+    return value == null ? FORMAT : value[0];
   }
 
   Position position() throws RocksDBException {
-    byte[] value = rocks.get(rows, POSITION_KEY);
+    byte[] value = rows.get(POSITION_KEY);
     if (value == null) {
       return Position.NONE;
     }
     Input in = new Input(value);
     int format = in.u8();
-    if (format != FORMAT) {
+    if (format < FORMAT_WITHOUT_WINDOWS || format > FORMAT) {
       throw new StorageException(
-          "The store %s has format %d, and this release reads format %d."
+          "The store %s has format %d, and this release reads formats up to %d."
               .formatted(rocks.getName(), format, FORMAT));
     }
     return new Position(in.i32(), in.i64());
   }
 
-  byte @Nullable [] get(byte[] key) throws RocksDBException {
-    return rocks.get(key[0] == Store.JOURNAL_TABLE ? journal : rows, key);
-  }
-
-  /** Null stands for a row that is absent, but also for one that can't be read. */
-  List<byte[]> getEach(List<byte[]> keys) throws RocksDBException {
-    return rocks.multiGetAsList(keys);
-  }
-
-  /** Visits the user's rows. The journal's table lies between the others. */
-  void scanAll(byte[] from, byte[] to, Store.RowVisitor visitor) throws RocksDBException {
-    byte[] start = from;
-    for (byte[] bound : new byte[][] {JOURNAL_START, JOURNAL_END, END}) {
-      byte[] end = Arrays.compareUnsigned(to, bound) < 0 ? to : bound;
-      if (Arrays.compareUnsigned(start, end) < 0) {
-        if (!scan(Arrays.equals(bound, JOURNAL_END) ? journal : rows, start, end, true, visitor)) {
-          return;
-        }
-        start = end;
+  /** Whether the filters prove that there is no such row. It never waits for the disk. */
+  boolean rulesOut(byte[] key) {
+    if (key[0] == OWN_TABLE || key[0] == Store.JOURNAL_TABLE) {
+      return key[0] == OWN_TABLE;
+    }
+    long hash = KeyFilter.hash(key);
+    if (!expires(key[0])) {
+      return filters.lasting.rulesOut(hash);
+    }
+    for (Window window : windows) {
+      if (!window.filter().rulesOut(hash)) {
+        return false;
       }
     }
+    return filters.undated.rulesOut(hash);
+  }
+
+  byte @Nullable [] get(byte[] key) throws RocksDBException {
+    if (key[0] == OWN_TABLE || key[0] == Store.JOURNAL_TABLE) {
+      return key[0] == OWN_TABLE ? null : journal.get(key);
+    }
+    long hash = KeyFilter.hash(key);
+    if (!expires(key[0])) {
+      return filters.lasting.rulesOut(hash) ? null : rows.get(key);
+    }
+    // A row that gets an expiry enters its window before it leaves the default family.
+    byte[] value = filters.undated.rulesOut(hash) ? null : rows.get(key);
+    for (Window window : windows) {
+      if (value == null && !window.filter().rulesOut(hash)) {
+        value = window.family().get(key);
+      }
+    }
+    return value;
+  }
+
+  /** Visits the user's rows, but for those of the tables that have windows. */
+  void scan(byte[] from, byte[] to, Store.RowVisitor visitor) throws RocksDBException {
+    if (scanPart(rows, from, earlier(to, FIRST_JOURNAL), visitor)
+        && scanPart(journal, later(from, FIRST_JOURNAL), earlier(to, FIRST_EXPIRING), visitor)) {
+      scanPart(rows, later(from, AFTER_EXPIRING), earlier(to, new byte[] {OWN_TABLE}), visitor);
+    }
+  }
+
+  private static boolean scanPart(Family family, byte[] from, byte[] to, Store.RowVisitor visitor)
+      throws RocksDBException {
+    return Arrays.compareUnsigned(from, to) >= 0 || family.scan(from, to, true, visitor);
+  }
+
+  private static byte[] earlier(byte[] a, byte[] b) {
+    return Arrays.compareUnsigned(a, b) < 0 ? a : b;
+  }
+
+  private static byte[] later(byte[] a, byte[] b) {
+    return Arrays.compareUnsigned(a, b) < 0 ? b : a;
+  }
+
+  List<Window> windows() {
+    return windows;
+  }
+
+  /** The families whose sorted runs pile up until they are compacted: all but the journal. */
+  List<Family> compacted() {
+    return Stream.concat(Stream.of(rows), windows.stream().map(Window::family)).toList();
+  }
+
+  /** The window for a row that expires then, which is made if need be. {@code time} is now. */
+  Window windowFor(long expiry, long time) throws RocksDBException {
+    for (Window window : windows) {
+      if (window.span().holds(expiry)) {
+        return window;
+      }
+    }
+    Window.Span span = newSpan(expiry, time);
+    Window made =
+        window(
+            span,
+            rocks.createColumnFamily(new ColumnFamilyDescriptor(span.name(), settings.window)));
+    made.filter().expect(windows.isEmpty() ? 0 : windows.getFirst().filter().keys());
+    made.filter().learnedUpTo(null);
+    windows =
+        Stream.concat(Stream.of(made), windows.stream())
+            .sorted(Comparator.comparingLong((Window each) -> each.span().start()).reversed())
+            .toList();
+    return made;
+  }
+
+  /** Rows kept under an earlier, longer retention get wider windows, so that there are few. */
+  private Window.Span newSpan(long expiry, long time) {
+    long width = settings.windowMillis;
+    while (width < (expiry - time) / 8) {
+      width *= 2;
+    }
+    long start = expiry - expiry % width;
+    long end = start + Math.min(width, Long.MAX_VALUE - start);
+    for (Window window : windows) {
+      if (window.span().end() <= expiry) {
+        start = Math.max(start, window.span().end());
+      } else {
+        end = Math.min(end, window.span().start());
+      }
+    }
+    return new Window.Span(start, end);
+  }
+
+  private Window window(Window.Span span, ColumnFamilyHandle handle) {
+    return new Window(span, new Family(rocks, handle), filters.window(span.start()));
   }
 
   /**
-   * Visits one family's rows up to but not including {@code to}, and says whether it got there.
+   * Deletes the windows that ended by {@code time}, except one that is being compacted.
    *
-   * @param cache whether the blocks read are worth keeping
+   * @param awaitReads returns once every read that has begun is over
    */
-  boolean scan(
-      ColumnFamilyHandle family, byte[] from, byte[] to, boolean cache, Store.RowVisitor visitor)
-      throws RocksDBException {
-    try (Slice bound = new Slice(to);
-        ReadOptions options = new ReadOptions().setIterateUpperBound(bound).setFillCache(cache);
-        RocksIterator iterator = rocks.newIterator(family, options)) {
-      for (iterator.seek(from); iterator.isValid(); iterator.next()) {
-        if (!visitor.visit(iterator.key(), iterator.value())) {
-          return false;
-        }
+  void dropWindows(long time, Runnable awaitReads) throws RocksDBException {
+    for (Window window : windows) {
+      if (window.span().end() <= time) {
+        window.family().useIfFree(() -> drop(window, awaitReads));
       }
-      iterator.status();
-      return true;
     }
   }
 
-  long estimatedRows() throws RocksDBException {
-    return rocks.getLongProperty(rows, "rocksdb.estimate-num-keys");
+  private void drop(Window window, Runnable awaitReads) throws RocksDBException {
+    changed = true;
+    rocks.dropColumnFamily(window.family().handle);
+    windows = windows.stream().filter(other -> !other.equals(window)).toList();
+    window.family().retire();
+    awaitReads.run();
+    filters.dropWindow(window.span().start());
+    // RocksDB deletes the files when the handle goes.
+    rocks.destroyColumnFamilyHandle(window.family().handle);
   }
 
-  /** How many files a read of an old row may have to ask. */
-  int sortedRuns() {
-    return rocks.getColumnFamilyMetaData(rows).levels().stream()
-        .mapToInt(
-            level -> Math.min(level.files().size(), level.level() == 0 ? Integer.MAX_VALUE : 1))
-        .sum();
+  /** When the first window ends. */
+  long nextWindowEnd() {
+    List<Window> all = windows;
+    return all.isEmpty() ? Long.MAX_VALUE : all.getLast().span().end();
+  }
+
+  /** Whether its manifest may name files that it no longer has. */
+  boolean changed() {
+    return changed;
+  }
+
+  void noteChange() {
+    changed = true;
   }
 
   /** Whether so many files wait for compaction that reads would become slow. */
   boolean isFarBehind() throws RocksDBException {
-    int files = Integer.parseInt(rocks.getProperty(rows, "rocksdb.num-files-at-level0"));
-    return files >= MOST_UNMERGED_FILES;
+    for (Family family : compacted()) {
+      if (family.filesAtLevel0() >= MOST_UNMERGED_FILES) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean compactionHasFailed() throws RocksDBException {
     return rocks.getLongProperty("rocksdb.background-errors") > 0;
   }
 
+  /** Ends all compaction for good, and waits for those that were asked for. Reads go on. */
+  void stopCompacting() {
+    rocks.cancelAllBackgroundWork(false);
+    journal.retire();
+    compacted().forEach(Family::retire);
+  }
+
   @Override
   public void close() {
+    stopCompacting();
     rocks.close();
   }
 }

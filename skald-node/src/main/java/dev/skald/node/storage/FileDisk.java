@@ -25,13 +25,19 @@ final class FileDisk implements Disk {
   private static final @Nullable OpenOption DIRECT = findDirectOption();
 
   private final Path folder;
+  private final @Nullable Reserve reserve;
   private final ByteBuffer zeros = allocate(CHUNK);
 
   @SuppressWarnings("ThreadLocalUsage") // The log's threads end with this disk.
   private final ThreadLocal<ByteBuffer> readBuffer = ThreadLocal.withInitial(() -> allocate(CHUNK));
 
   FileDisk(Path folder) {
+    this(folder, null);
+  }
+
+  FileDisk(Path folder, @Nullable Reserve reserve) {
     this.folder = folder;
+    this.reserve = reserve;
   }
 
   @Override
@@ -110,6 +116,9 @@ final class FileDisk implements Disk {
 
     @Override
     public void write(long offset, ByteBuffer bytes) throws IOException {
+      if (reserve != null) {
+        reserve.requireNotLent();
+      }
       for (long at = offset; bytes.hasRemaining(); ) {
         at += channel.write(bytes, at);
       }

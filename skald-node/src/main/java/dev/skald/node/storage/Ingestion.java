@@ -10,7 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import org.rocksdb.ColumnFamilyHandle;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,23 +29,35 @@ final class Ingestion {
 
   private Ingestion() {}
 
-  static void run(
-      Database database, ColumnFamilyHandle family, List<String> tables, RocksSettings settings)
+  /** Takes the families in order. Each is atomic by itself. */
+  static void run(Database database, Map<Family, List<Path>> tables, RocksSettings settings)
       throws IOException, RocksDBException {
     Path folder = Path.of(database.rocks.getName());
-    mark(folder); // RocksDB syncs the folder before it names the tables.
-    database.rocks.ingestExternalFile(family, tables, settings.ingestion);
+    Path mark = mark(folder); // RocksDB syncs the folder before it names the tables.
+    database.noteChange();
+    for (Map.Entry<Family, List<Path>> family : tables.entrySet()) {
+      List<String> names = family.getValue().stream().map(Path::toString).toList();
+      database.rocks.ingestExternalFile(family.getKey().handle, names, settings.ingestion);
+    }
+    if (mark != null) {
+      Files.delete(mark);
+    }
+  }
+
+  /** Deletes the marks of earlier failures, which an open database has got over. */
+  static void clearMarks(Path folder) throws IOException {
     for (String mark : marks(folder, "")) {
       Files.delete(folder.resolve(mark));
     }
   }
 
-  static void mark(Path folder) throws IOException {
+  static @Nullable Path mark(Path folder) throws IOException {
     Path manifest = Manifest.in(folder);
-    if (manifest != null) {
-      String name = MARK + manifest.getFileName() + "-" + Files.size(manifest);
-      Files.write(folder.resolve(name), new byte[0]);
+    if (manifest == null) {
+      return null;
     }
+    String name = MARK + manifest.getFileName() + "-" + Files.size(manifest);
+    return Files.write(folder.resolve(name), new byte[0]);
   }
 
   /**

@@ -21,6 +21,9 @@ import org.rocksdb.RocksDBException;
 
 /** A node's data folder. Whatever can't be used throws {@link StorageException}. */
 public final class NodeStorage implements Storage, AutoCloseable {
+  private static final long FIRST_TOP_UP_MILLIS = 5000;
+  private static final long TOP_UP_MILLIS = 60_000;
+
   private final DataFolder folder;
   private final StorageThreads threads;
   private final WriteAheadLog log;
@@ -28,16 +31,14 @@ public final class NodeStorage implements Storage, AutoCloseable {
   private final boolean onlyCopy;
   private final Map<Integer, RocksStore> stores = new ConcurrentHashMap<>();
   private final MapFile map;
+  final Reserve reserve;
   final Scrubber scrubber;
+  final Eraser eraser;
   private final List<Integer> found;
   private boolean closed;
 
   private NodeStorage(
-      DataFolder folder,
-      boolean onlyCopy,
-      long memoryBytes,
-      long retainedLogBytes,
-      Consumer<Throwable> fatal)
+      DataFolder folder, boolean onlyCopy, StorageLimits limits, Consumer<Throwable> fatal)
       throws IOException {
     this.folder = folder;
     this.onlyCopy = onlyCopy;
@@ -52,16 +53,30 @@ public final class NodeStorage implements Storage, AutoCloseable {
     }
     threads = new StorageThreads(fatal);
     map = new MapFile(folder.map(), threads);
+    reserve = new Reserve(folder.reserve());
     log =
         new WriteAheadLog(
-            new FileDisk(folder.log()),
-            LogLimits.retaining(retainedLogBytes),
+            new FileDisk(folder.log(), reserve),
+            LogLimits.retaining(limits.retainedLogBytes()),
             threads,
             new SecureRandom(),
             onlyCopy);
-    settings = new RocksSettings(memoryBytes);
+    settings = new RocksSettings(limits);
     scrubber = new Scrubber(stores.values(), settings, threads);
     scrubber.start();
+    eraser = new Eraser(folder, log, stores.values(), settings, threads);
+    eraser.start();
+    threads.later(FIRST_TOP_UP_MILLIS, this::topUpReserve);
+  }
+
+  private void topUpReserve() {
+    reserve.topUp();
+    threads.later(TOP_UP_MILLIS, this::topUpReserve);
+  }
+
+  /** Whatever this node had deleted by then has left its disk. 0 until that has been shown. */
+  public long erasedBefore() {
+    return eraser.erasedBefore();
   }
 
   /** Founds the replicas of a new cluster, in a folder that holds no data. */
@@ -82,8 +97,6 @@ public final class NodeStorage implements Storage, AutoCloseable {
    * Locks the folder and recovers its log. An empty folder opens as a lost disk.
    *
    * @param onlyCopy whether there are no peers, so that damage can't be repaired
-   * @param memoryBytes what the stores may take, outside the heap, for their cache and filters
-   * @param retainedLogBytes how much of the log to keep for peers that lag
    * @param fatal takes any failure of a storage thread that nobody expected. A node halts there.
    */
   public static NodeStorage open(
@@ -91,14 +104,13 @@ public final class NodeStorage implements Storage, AutoCloseable {
       String clusterId,
       int node,
       boolean onlyCopy,
-      long memoryBytes,
-      long retainedLogBytes,
+      StorageLimits limits,
       Consumer<Throwable> fatal) {
     try {
       DataFolder folder = DataFolder.lock(dataDir);
       try {
         folder.claim(clusterId, node);
-        return new NodeStorage(folder, onlyCopy, memoryBytes, retainedLogBytes, fatal);
+        return new NodeStorage(folder, onlyCopy, limits, fatal);
       } catch (IOException | RuntimeException e) {
         folder.close();
         throw e;
@@ -152,7 +164,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
       return;
     }
     closed = true;
-    threads.stop();
+    threads.stop(() -> stores.values().forEach(RocksStore::cancelCompactions));
     log.close();
     stores.values().forEach(RocksStore::close);
     settings.close();
@@ -166,7 +178,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
   private RocksStore newStore(int shard, Loop loop) {
     StoreFolder home = new StoreFolder(folder, shard);
     try {
-      return new RocksStore(home, settings, threads, loop::execute, onlyCopy);
+      return new RocksStore(home, settings, threads, reserve, loop::execute, onlyCopy);
     } catch (IOException | RocksDBException e) {
       throw Database.isDamage(e) ? beyondRepair(home.path, e) : unusable(home.path, e);
     }

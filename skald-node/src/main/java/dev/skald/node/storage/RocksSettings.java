@@ -10,6 +10,7 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
@@ -28,7 +29,7 @@ import org.rocksdb.SstFileReader;
  * The options and the cache that a node's stores share. journal/store-layout.md has the reasons.
  */
 final class RocksSettings implements AutoCloseable {
-  private static final int USUAL_STORES = 12;
+  private static final int WINDOWS_A_RETENTION = 4;
 
   /** Large files are deleted in steps, since a disk that discards their blocks holds up syncs. */
   private static final long DELETED_BYTES_A_SECOND = 256 << 20;
@@ -36,8 +37,15 @@ final class RocksSettings implements AutoCloseable {
   private static final long DELETED_BYTES_A_STEP = 4 << 20;
 
   final CompactionPace pace = new CompactionPace(System.nanoTime());
+  final StorageLimits limits;
+  final FilterMemory filterMemory;
+
+  /** The span of a {@link Window}. */
+  final long windowMillis;
+
   final DBOptions database;
   final ColumnFamilyOptions rows;
+  final ColumnFamilyOptions window;
   final ColumnFamilyOptions journal;
   final Options rowFiles;
   final Options journalFiles;
@@ -45,14 +53,14 @@ final class RocksSettings implements AutoCloseable {
   final IngestExternalFileOptions ingestion;
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
-  private long filterMemoryLeft;
-  private final long filterMemory;
 
-  RocksSettings(long memoryBytes) {
-    filterMemoryLeft = memoryBytes / 4;
-    filterMemory = filterMemoryLeft / USUAL_STORES;
-    Cache cache =
-        own(new HyperClockCache(Math.max(memoryBytes - filterMemoryLeft, 8 << 20), 0, -1, false));
+  RocksSettings(StorageLimits limits) {
+    this.limits = limits;
+    windowMillis = Math.max(1, limits.retention().toMillis() / WINDOWS_A_RETENTION);
+    long filterBytes = limits.memoryBytes() / 4;
+    filterMemory = new FilterMemory(filterBytes);
+    long cacheBytes = Math.max(limits.memoryBytes() - filterBytes, 8 << 20);
+    Cache cache = own(new HyperClockCache(cacheBytes, 0, -1, false));
     database =
         own(new DBOptions())
             .setCreateMissingColumnFamilies(false)
@@ -88,6 +96,12 @@ final class RocksSettings implements AutoCloseable {
             .setNumLevels(20)
             .setLevel0FileNumCompactionTrigger(CompactionPace.TRIGGER)
             .setTargetFileSizeBase(256 << 20);
+    // Only a repeated request reads a window's rows, so a merged window is worth compressing.
+    window =
+        own(new ColumnFamilyOptions(rows))
+            .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+            .setBottommostCompressionOptions(
+                own(new CompressionOptions()).setLevel(1).setEnabled(true));
     journal =
         family(table(cache).setBlockSize(32 << 10))
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -98,19 +112,8 @@ final class RocksSettings implements AutoCloseable {
     fileWriting = own(new EnvOptions(database));
     // The files of checkpoints, whose options are made by now, are never held back.
     database.setRateLimiter(pace.limiter).setSstFileManager(own(newFileManager()));
+    database.setUseDirectReads(limits.directReads());
     ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
-  }
-
-  /** Stores beyond the usual number get ever smaller filters, so that the total is bounded. */
-  synchronized KeyFilter newKeyFilter() {
-    int bytes = Math.clamp(Math.min(filterMemory, filterMemoryLeft / 2), 4 << 10, 1 << 30);
-    filterMemoryLeft -= bytes;
-    return new KeyFilter(bytes);
-  }
-
-  /** A dropped store's filter makes room for the next. */
-  synchronized void giveBack(KeyFilter filter) {
-    filterMemoryLeft += filter.bytes();
   }
 
   /** Checks every block of a table's file. */

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -21,9 +23,8 @@ final class RocksStore implements Store {
   private static final long COMPACTION_POLL_MILLIS = 20;
   private static final int MOST_COMPACTION_POLLS = 250;
 
-  private interface Work {
-    void run() throws IOException, RocksDBException;
-  }
+  private static final long UPKEEP_MILLIS = 1000;
+  private static final int MOST_SPENT_NOTES = 1024;
 
   private final StoreFolder folder;
   private final RocksSettings settings;
@@ -31,14 +32,22 @@ final class RocksStore implements Store {
   private final Executor loop;
   private final Executor worker;
   private final boolean onlyCopy;
-  private final KeyFilter filter;
+  private final Reserve reserve;
   private final LiveDatabase live;
-  private final Checkpointer checkpointer;
+  private final Prefetcher reads;
+  private final Expiry expiry;
+  private final Compactor compactor;
+  private final CheckpointWriter writer;
+  private final AtomicBoolean upkeepQueued = new AtomicBoolean();
   private final SnapshotExport.Source exportSource;
 
   /** Checkpoints that met damage. They end when the contents are replaced. */
   private final List<Runnable> parked = new ArrayList<>();
 
+  /** The latest time that has certainly passed. Only the loop sets it. */
+  private volatile long time;
+
+  private long upkeepTime;
   private Position saved;
   private volatile Position reported;
   private volatile @Nullable String trouble;
@@ -47,6 +56,7 @@ final class RocksStore implements Store {
       StoreFolder folder,
       RocksSettings settings,
       StorageThreads threads,
+      Reserve reserve,
       Executor loop,
       boolean onlyCopy)
       throws IOException, RocksDBException {
@@ -56,9 +66,12 @@ final class RocksStore implements Store {
     this.loop = loop;
     this.onlyCopy = onlyCopy;
     worker = threads.pool("store", 1);
-    filter = settings.newKeyFilter();
-    live = new LiveDatabase(folder, settings, filter);
-    checkpointer = new Checkpointer(settings, threads.builders, filter);
+    this.reserve = reserve;
+    live = new LiveDatabase(folder, settings);
+    reads = new Prefetcher(live, threads.rowReaders, loop);
+    expiry = new Expiry(live::awaitReads);
+    compactor = new Compactor(settings, threads, this::compactionFailed);
+    writer = new CheckpointWriter(folder, settings, threads.builders, expiry, compactor);
     exportSource =
         new SnapshotExport.Source(settings, threads.pool("export", 1), loop, this::exportFailed);
     try {
@@ -77,12 +90,22 @@ final class RocksStore implements Store {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return live.get(key);
+    return reads.get(key);
   }
 
   @Override
   public void getEach(List<byte[]> keys, ValueVisitor visitor) {
-    live.getEach(keys, visitor);
+    reads.getEach(keys, visitor);
+  }
+
+  @Override
+  public boolean cold() {
+    return reads.cold();
+  }
+
+  @Override
+  public boolean prefetch(List<byte[]> keys, Runnable done) {
+    return reads.prefetch(keys, done);
   }
 
   @Override
@@ -91,15 +114,29 @@ final class RocksStore implements Store {
   }
 
   @Override
-  public void checkpoint(Changes changes, Position position, long time, Runnable done) {
+  public void checkpoint(Changes changes, Position position, long passed, Runnable done) {
+    time = Math.max(time, passed);
     worker.execute(
         () -> {
-          if (!live.damaged() && persist(() -> save(changes, position, time))) {
+          if (!live.damaged() && persist(() -> save(changes, position))) {
             report(done);
           } else {
             parked.add(done);
           }
         });
+  }
+
+  @Override
+  public void expire(long passed) {
+    time = Math.max(time, passed);
+    if (time - upkeepTime >= UPKEEP_MILLIS && upkeepQueued.compareAndSet(false, true)) {
+      upkeepTime = time;
+      worker.execute(
+          () -> {
+            upkeepQueued.set(false);
+            keepUp();
+          });
+    }
   }
 
   @Override
@@ -141,6 +178,7 @@ final class RocksStore implements Store {
         () -> {
           if (persist(live::discard)) {
             saved = Position.NONE;
+            writer.contentsReplaced();
             releaseParked();
             report(done);
           }
@@ -183,7 +221,6 @@ final class RocksStore implements Store {
     worker.execute(
         () -> {
           live.stop();
-          settings.giveBack(filter);
           try {
             folder.delete();
           } catch (IOException e) {
@@ -193,30 +230,121 @@ final class RocksStore implements Store {
         });
   }
 
+  /** How much {@link #erase} would rewrite. */
+  long bytesToErase() {
+    Database database = live.current();
+    return database == null ? 0 : compactor.bytesWithDeadRows(database);
+  }
+
+  /** Takes every replaced or deleted row out of its files, on this thread. Says if it could. */
+  boolean erase() {
+    Database database = live.current();
+    if (database == null || !live.writable() || !compactor.dropDeadRows(database)) {
+      return false;
+    }
+    CompletableFuture<Boolean> renewed = new CompletableFuture<>();
+    worker.execute(() -> renewed.complete(!database.changed() || attempt(live::renew)));
+    while (!renewed.isDone() && threads.pause(COMPACTION_POLL_MILLIS)) {
+      // A node that is stopping drops the task.
+    }
+    return renewed.getNow(false);
+  }
+
+  void cancelCompactions() {
+    live.cancelCompactions();
+  }
+
   void close() {
     live.stop();
   }
 
-  private void save(Changes changes, Position position, long time)
-      throws IOException, RocksDBException {
+  private void save(Changes changes, Position position) throws IOException, RocksDBException {
     if (saved.index() > position.index()) {
       return;
     }
-    Database database = live.forWriting();
-    // Holding checkpoints back slows the shard, which leaves compaction the CPU that it needs.
-    for (int polls = 0; polls < MOST_COMPACTION_POLLS && database.isFarBehind(); polls++) {
-      if (database.compactionHasFailed()) {
-        live.reopenIfStuck();
-        break;
-      }
-      threads.pause(COMPACTION_POLL_MILLIS);
-    }
-    checkpointer.save(live.forWriting(), folder.newScratchPath(), changes, position, time);
+    // This comes first, because it may free the room that the rest needs.
+    deleteExpired();
+    reserve.requireNotLent();
+    awaitCompaction(live.forWriting());
+    writer.save(live.forWriting(), changes, position, time);
     saved = position;
   }
 
+  /** Holding checkpoints back slows the shard, which leaves compaction the CPU that it needs. */
+  private void awaitCompaction(Database database) throws RocksDBException {
+    for (int polls = 0; polls < MOST_COMPACTION_POLLS && database.isFarBehind(); polls++) {
+      if (database.compactionHasFailed()) {
+        live.reopenIfStuck();
+        return;
+      }
+      threads.pause(COMPACTION_POLL_MILLIS);
+    }
+  }
+
+  private void deleteExpired() throws IOException, RocksDBException {
+    Database database = live.current();
+    long now = time;
+    if (database == null || !expiry.due(database, now)) {
+      return;
+    }
+    if (folder.hasRoom()) {
+      expiry.run(live.forWriting(), now);
+    } else {
+      reserve.lend(
+          () -> {
+            live.reopenIfStuck();
+            expiry.run(live.forWriting(), now);
+          });
+    }
+  }
+
+  /** Does what must go on whether or not there are checkpoints. The next call mends a failure. */
+  private void keepUp() {
+    attempt(
+        () -> {
+          deleteExpired();
+          if (live.current() == null || !folder.hasRoom()) {
+            return;
+          }
+          Database database = live.forWriting();
+          if (!database.filters.settled()) {
+            database.filters.refresh(database);
+          }
+          if (database.format() == Database.FORMAT_WITHOUT_WINDOWS) {
+            writer.moveRowsIntoWindows(database, time);
+          } else if (expiry.spentNotes().size() > MOST_SPENT_NOTES) {
+            writer.save(database, visitor -> {}, saved, time);
+          }
+          compactor.mergeFullWindows(database, time);
+        });
+  }
+
+  /** Tries work that can wait, once, and says whether it succeeded. */
+  private boolean attempt(Reserve.Work work) {
+    if (live.damaged() || live.stopped()) {
+      return false;
+    }
+    try {
+      work.run();
+      return true;
+    } catch (IOException | RocksDBException e) {
+      if (!live.noteDamage(e)) {
+        LOG.warn("{} can't be tidied now: {}", folder.path, e.toString());
+        live.reopenIfStuck();
+      }
+      return false;
+    }
+  }
+
+  /** One that was only cut short leaves nothing to mend. Other failures show at a checkpoint. */
+  private void compactionFailed(RocksDBException failure) {
+    if (!live.noteDamage(failure)) {
+      LOG.debug("A compaction of {} did not finish", folder.path, failure);
+    }
+  }
+
   /** Tries until the work succeeds, and gives up only for damage or at shutdown. */
-  private boolean persist(Work work) {
+  private boolean persist(Reserve.Work work) {
     for (long wait = FIRST_RETRY_MILLIS; ; wait = Math.min(2 * wait, LONGEST_RETRY_MILLIS)) {
       try {
         work.run();
@@ -261,6 +389,7 @@ final class RocksStore implements Store {
 
   private void switchOver() throws IOException, RocksDBException {
     live.replace();
+    writer.contentsReplaced();
     saved = live.position();
   }
 
@@ -273,6 +402,7 @@ final class RocksStore implements Store {
     Position reached = saved;
     loop.execute(
         () -> {
+          reads.invalidate();
           reported = reached;
           done.run();
         });
@@ -289,7 +419,7 @@ final class RocksStore implements Store {
     public void append(int part, byte[] bytes, Consumer<Boolean> done) {
       worker.execute(
           () -> {
-            boolean well = attempt(() -> files.append(part, bytes));
+            boolean well = step(() -> files.append(part, bytes));
             loop.execute(() -> done.accept(well));
           });
     }
@@ -298,7 +428,7 @@ final class RocksStore implements Store {
     public void install(Consumer<Boolean> done) {
       worker.execute(
           () -> {
-            boolean installed = attempt(this::stage) || folder.isStaged();
+            boolean installed = step(this::stage) || folder.isStaged();
             if (installed) {
               // There is no way back now. New contents that prove damaged show up as such.
               persist(RocksStore.this::switchOver);
@@ -319,7 +449,7 @@ final class RocksStore implements Store {
       folder.stage(files.folder);
     }
 
-    private boolean attempt(Work work) {
+    private boolean step(Reserve.Work work) {
       try {
         work.run();
         return true;

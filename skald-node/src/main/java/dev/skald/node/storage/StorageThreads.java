@@ -26,6 +26,15 @@ final class StorageThreads implements LogThreads {
   private final Executor writer = pool("log-writer", 1);
   private final Executor readers = pool("log-reader", 4);
   private final Consumer<Throwable> fatal;
+
+  // Journals are merged often and briefly, and windows seldom and at length.
+  final Executor journalMerger = pool("merge-journal", 1);
+  final Executor windowMerger = pool("merge-window", 1);
+
+  /** They mostly wait for the disk, and their number is how many reads it is given at once. */
+  final Executor rowReaders =
+      pool("row-reader", Math.min(256, 16 * Runtime.getRuntime().availableProcessors()));
+
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(
           1, named("log-timer"), new ThreadPoolExecutor.DiscardPolicy());
@@ -81,9 +90,12 @@ final class StorageThreads implements LogThreads {
     }
   }
 
-  /** Drops the tasks that are waiting, and waits for those that have started. */
-  void stop() {
+  /**
+   * Drops the tasks that are waiting, runs {@code hurry}, and waits for those that have started.
+   */
+  void stop(Runnable hurry) {
     stopped.countDown();
+    hurry.run();
     executors.forEach(ExecutorService::shutdown);
     // ExecutorService.close would pass an interrupt on to the threads.
     boolean interrupted = Thread.interrupted();

@@ -14,6 +14,11 @@ final class TableWriter implements AutoCloseable {
   static final class Buffers {
     private final ByteBuffer key = ByteBuffer.allocateDirect(4 << 10);
     private final ByteBuffer value = ByteBuffer.allocateDirect(128 << 10);
+
+    /** For any use while no row is being written. */
+    ByteBuffer scratch() {
+      return value;
+    }
   }
 
   final Path path;

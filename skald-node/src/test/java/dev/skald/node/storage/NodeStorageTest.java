@@ -110,9 +110,11 @@ class NodeStorageTest {
 
   @Test
   void theWrongFolderIsRefused() throws IOException {
-    assertThatThrownBy(() -> NodeStorage.open(data, "d", 1, false, 0, 0, failure::complete))
+    assertThatThrownBy(
+            () -> NodeStorage.open(data, "d", 1, false, Rows.limits(0, 0), failure::complete))
         .hasMessageContaining("another cluster");
-    assertThatThrownBy(() -> NodeStorage.open(data, "c", 2, false, 0, 0, failure::complete))
+    assertThatThrownBy(
+            () -> NodeStorage.open(data, "c", 2, false, Rows.limits(0, 0), failure::complete))
         .hasMessageContaining("another node");
     assertThatThrownBy(() -> NodeStorage.format(data, "c", 1, List.of(0)))
         .hasMessageContaining("already holds");
@@ -127,7 +129,8 @@ class NodeStorageTest {
   }
 
   private NodeStorage open(boolean onlyCopy) {
-    return NodeStorage.open(data, "c", 1, onlyCopy, 16 << 20, 8 << 20, failure::complete);
+    return NodeStorage.open(
+        data, "c", 1, onlyCopy, Rows.limits(16 << 20, 8 << 20), failure::complete);
   }
 
   private void append(Log log, long index, int size) {

@@ -9,11 +9,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
+import dev.skald.core.wire.Bytes;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +31,8 @@ class RocksStoreTest extends StoreContract {
   Storage start() {
     stop();
     storage =
-        NodeStorage.open(data, "c", 0, onlyCopy, 16 << 20, 16 << 20, Throwable::printStackTrace);
+        NodeStorage.open(
+            data, "c", 0, onlyCopy, Rows.limits(16 << 20, 16 << 20), Throwable::printStackTrace);
     return storage;
   }
 
@@ -245,6 +250,68 @@ class RocksStoreTest extends StoreContract {
       rows.map.putAll(more.map);
       assertThat(rows.map.keySet()).allMatch(key -> store.get(key) != null);
     }
+  }
+
+  @Test
+  void anyNumberOfExpiredKeysGoesAtOnce() throws IOException {
+    for (int round = 0; round < 3; round++) {
+      Rows rows = new Rows();
+      for (int i = 0; i < 150_000; i++) {
+        rows.put(key(2, round * 150_000L + i), value(1000 + round * WINDOW, 16));
+      }
+      save(store, rows, round * WINDOW);
+      assertThat(rows.map.keySet()).allMatch(key -> store.get(key) != null);
+    }
+    save(store, new Rows(), 3 * WINDOW);
+    Path folder = data.resolve("stores/0");
+    ErasureTest.await(
+        () -> Arrays.stream(folder.toFile().listFiles()).mapToLong(File::length).sum() < 1 << 20);
+  }
+
+  @Test
+  void rowsThatTheFirstFormatKeptWithTheOthersMoveIntoWindowsAndExpire() throws Exception {
+    Rows old = new Rows().put(key(3, -1), value(NEVER, 8));
+    for (int i = 0; i < 6000; i++) {
+      old.put(key(2 + i % 2, i), value(i % 3 == 0 ? 500 : 90_000, 1000));
+    }
+    stop();
+    try (RocksSettings settings = new RocksSettings(Rows.limits(0, 0));
+        Database database = new Database(data.resolve("stores/0"), settings, Database.Mode.WRITE)) {
+      database.rocks.put(Database.POSITION_KEY, Database.encode(1, new Position(1, ++index)));
+      for (Map.Entry<byte[], byte[]> row : old.map.entrySet()) {
+        database.rocks.put(row.getKey(), row.getValue());
+      }
+    }
+    restart();
+    for (int second = 1; second <= 3; second++) {
+      store.expire(1000L * second);
+      save(store, new Rows(), 0);
+      old.map.values().removeIf(value -> Bytes.getLong(value, 0) == 500);
+      old.map.forEach((key, value) -> assertThat(store.get(key)).isEqualTo(value));
+    }
+    save(store, new Rows(), 4 * WINDOW);
+    assertThat(store.get(key(3, -1))).isNotNull();
+    for (int i = 0; i < 6000; i++) {
+      assertThat(store.get(key(2 + i % 2, i))).isNull();
+    }
+  }
+
+  @Test
+  void aRowReadAheadIsNotGivenOnceACheckpointHasChangedIt() {
+    fill();
+    List<byte[]> keys = List.of(key(4, 1), key(4, 2), key(2, 1));
+    loop.finish(done -> assertThat(store.prefetch(keys, done)).isTrue());
+    assertThat(store.get(key(2, 1))).isEqualTo(value(5000, 20));
+    save(store, new Rows().put(key(4, 1), null), 0);
+    assertThat(store.get(key(4, 1))).isNull();
+
+    // The read ends before the checkpoint, but the loop hears of it afterwards.
+    store.prefetch(keys, () -> {});
+    ErasureTest.await(() -> !loop.tasks.isEmpty());
+    Runnable late = loop.tasks.remove();
+    save(store, new Rows().put(key(4, 2), value(9, 8)), 0);
+    late.run();
+    assertThat(store.get(key(4, 2))).isEqualTo(value(9, 8));
   }
 
   private List<Path> tables() throws IOException {

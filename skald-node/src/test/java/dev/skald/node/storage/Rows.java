@@ -3,6 +3,7 @@ package dev.skald.node.storage;
 import dev.skald.core.port.Store;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Output;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,6 +11,11 @@ import java.util.TreeMap;
 /** Changes for a checkpoint. A null value deletes. */
 final class Rows implements Store.Changes {
   final NavigableMap<byte[], byte[]> map = new TreeMap<>(Arrays::compareUnsigned);
+
+  static StorageLimits limits(long memoryBytes, long retainedLogBytes) {
+    return new StorageLimits(
+        memoryBytes, retainedLogBytes, Duration.ofSeconds(100), Duration.ofDays(1), false);
+  }
 
   static byte[] key(int table, long number) {
     return new Output(13).u8(table).i32((int) (Bytes.mix(number) >>> 34)).i64(number).toBytes();

@@ -33,8 +33,7 @@ public final class SnapshotFuzz {
             "c",
             0,
             false,
-            16 << 20,
-            16 << 20,
+            Rows.limits(16 << 20, 16 << 20),
             Throwable::printStackTrace);
     sender = storage.openStore(0, LOOP.loop);
     receiver = storage.openStore(1, LOOP.loop);

@@ -150,7 +150,7 @@ final class StorageBench {
 
   private NodeStorage open() {
     return NodeStorage.open(
-        folder, "bench", 0, false, 1L << 30, 2L << 30, Throwable::printStackTrace);
+        folder, "bench", 0, false, Rows.limits(1L << 30, 2L << 30), Throwable::printStackTrace);
   }
 
   private static long timeGet(Store store, byte[] key) {

@@ -22,7 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /** What the real store and the simulated one must both do. */
 abstract class StoreContract {
-  static final long NEVER = Long.MAX_VALUE;
+  static final long NEVER = Store.NEVER;
+  static final long WINDOW = 25_000;
   private static final byte[] START = {0};
   private static final byte[] END = {-1, -1};
 
@@ -52,7 +53,8 @@ abstract class StoreContract {
       Rows rows = new Rows().put(journalKey(round % 2, round), value(NEVER, 300));
       for (int i = 0; i < 30; i++) {
         byte[] key = key(List.of(0, 2, 3, 4, 200).get(random.nextInt(5)), random.nextInt(60));
-        rows.put(key, random.nextInt(4) == 0 ? null : value(NEVER - round, 8 + random.nextInt(99)));
+        long expiry = random.nextInt(3) == 0 ? NEVER : 1000 + round * WINDOW / 8;
+        rows.put(key, random.nextInt(4) == 0 ? null : value(expiry, 8 + random.nextInt(99)));
       }
       rows.put(key(4, 100), round % 2 == 0 ? new byte[0] : value(round, 200_000));
       save(store, rows, round);
@@ -64,9 +66,10 @@ abstract class StoreContract {
       model.map.forEach((key, value) -> assertThat(store.get(key)).isEqualTo(value));
     }
     model.map.values().removeIf(value -> value == null);
+    model.map.subMap(new byte[] {2}, new byte[] {4}).clear();
     assertThat(scan(store, START, END)).isEqualTo(text(model.map));
     byte[] from = journalKey(0, 10);
-    byte[] to = key(3, 7);
+    byte[] to = key(4, 7);
     assertThat(scan(store, from, to)).isEqualTo(text(model.map.subMap(from, to)));
     assertThat(scan(store, to, from)).isEmpty();
     List<byte[]> visited = new ArrayList<>();
@@ -98,7 +101,7 @@ abstract class StoreContract {
     for (int round = 0; round < 6; round++) {
       save(store, new Rows(), 1000);
     }
-    assertThat(scan(store, START, END)).hasSize(lasting.map.size() + expiring.map.size());
+    assertThat(expiring.map.keySet()).allMatch(key -> store.get(key) != null);
 
     Rows renewed = new Rows();
     for (int i = 0; i < 300; i += 3) {
@@ -106,10 +109,12 @@ abstract class StoreContract {
     }
     save(store, renewed, 1001);
     for (int round = 0; round < 20; round++) {
-      save(store, new Rows(), 1001);
+      save(store, new Rows(), 1000 + WINDOW);
     }
     lasting.map.putAll(renewed.map);
-    assertThat(scan(store, START, END)).isEqualTo(text(lasting.map));
+    lasting.map.forEach((key, value) -> assertThat(store.get(key)).isEqualTo(value));
+    expiring.map.keySet().removeAll(renewed.map.keySet());
+    assertThat(expiring.map.keySet()).allMatch(key -> store.get(key) == null);
   }
 
   @Test
@@ -124,6 +129,7 @@ abstract class StoreContract {
     assertThat(transfer(export, bytes -> bytes)).isTrue();
     assertThat(scan(peer, START, END)).isEqualTo(then);
     assertThat(peer.get(key(4, 7))).isEqualTo(value(7, 100));
+    assertThat(peer.get(key(2, 1))).isEqualTo(value(5000, 20));
     restart();
     assertThat(peer.position()).isEqualTo(export.position());
     save(peer, new Rows(), 0);
@@ -189,6 +195,7 @@ abstract class StoreContract {
 
   void fill() {
     Rows rows = new Rows().put(journalKey(1, 1), value(NEVER, 12_000));
+    rows.put(key(2, 1), value(5000, 20));
     for (int i = 0; i < 2000; i++) {
       rows.put(key(4, i), value(i, 100));
     }

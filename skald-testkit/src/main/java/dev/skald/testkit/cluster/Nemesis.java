@@ -179,6 +179,7 @@ public final class Nemesis {
       case FLIPPED_BIT -> flipBit(node);
       case FULL_DISK -> fillDisk(node);
       case SLOW_DISK -> slowDisk(node);
+      case LOG_ERASURE -> eraseLog(node);
       case CLOCK_STEP -> stepClock(node);
       case FALSE_ALARM -> raiseAlarm(node);
       case BAD_SERVICES -> spoilServices();
@@ -417,6 +418,12 @@ public final class Nemesis {
           cluster.trace().note(() -> node + "'s disk has room");
           node.disk().setFull(false);
         });
+  }
+
+  private boolean eraseLog(Node node) {
+    cluster.trace().note(() -> node + " erases its log");
+    node.disk().eraseLog();
+    return forAWhile(node.disk()::eraseLog);
   }
 
   private boolean slowDisk(Node node) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemoryStore implements Store {
   private static final long RETRY_MILLIS = 200;
+  private static final long EXPIRY_MILLIS = 1000;
 
   /** The disk that holds a store. */
   interface Home {
@@ -43,6 +44,7 @@ final class MemoryStore implements Store {
   private final List<Runnable> parked = new ArrayList<>();
 
   private Position position;
+  private long expiredAt;
   private boolean damaged;
   private boolean stalled;
 
@@ -72,6 +74,10 @@ final class MemoryStore implements Store {
       return;
     }
     for (Map.Entry<byte[], byte[]> row : home.contents().rows.subMap(from, to).entrySet()) {
+      int table = row.getKey()[0];
+      if (table > JOURNAL_TABLE && table <= LAST_EXPIRING_TABLE) {
+        continue;
+      }
       check(row.getKey());
       if (!visitor.visit(row.getKey().clone(), row.getValue().clone())) {
         return;
@@ -103,6 +109,14 @@ final class MemoryStore implements Store {
           report(done);
           return true;
         });
+  }
+
+  @Override
+  public void expire(long time) {
+    if (time - expiredAt >= EXPIRY_MILLIS) {
+      expiredAt = time;
+      process.after(3000, () -> home.contents().expire(time, random));
+    }
   }
 
   @Override

@@ -48,6 +48,8 @@ public final class SimStorage {
   private final LogLimits limits;
   private Image disk = new Image(new MemoryDisk());
   private @Nullable SimProcess process;
+  private @Nullable WriteAheadLog log;
+  private long closedSegments;
   private int slowdown = 1;
 
   /** Makes an empty disk, whose log retains from 8 to 128 KiB as the seed has it. */
@@ -80,7 +82,7 @@ public final class SimStorage {
     try {
       // Recovery needs no new room.
       disk.log.full = false;
-      WriteAheadLog log = new WriteAheadLog(disk.log, limits, started, random, onlyCopy);
+      log = new WriteAheadLog(disk.log, limits, started, random, onlyCopy);
       disk.log.forgetFlips();
       return new Running(log, started);
     } catch (IOException e) {
@@ -118,6 +120,18 @@ public final class SimStorage {
   /** Ends the process, if any, and empties the disk. */
   public void wipe() {
     restore(new Image(new MemoryDisk()));
+  }
+
+  /**
+   * Does to the log what a real node does from time to time, so that deleted data leaves it: closes
+   * its segments, and deletes those that the last call closed.
+   */
+  public void eraseLog() {
+    if (process != null && log != null) {
+      long earlier = closedSegments;
+      closedSegments = log.closeSegments();
+      log.erase(earlier);
+    }
   }
 
   /** Flips a bit in the log. Like an old disk, this can lose what the node acknowledged. */

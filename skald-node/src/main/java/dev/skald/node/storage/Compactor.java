@@ -1,0 +1,93 @@
+package dev.skald.node.storage;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Runs the compactions of one store that RocksDB would not start by itself. They can take long, so
+ * none runs on the store's thread. One that fails, or whose database is closed, is left for the
+ * {@link Eraser}'s next pass.
+ */
+final class Compactor {
+  private final RocksSettings settings;
+  private final Executor journalThread;
+  private final Executor windowThread;
+  private final Consumer<RocksDBException> failed;
+  private final AtomicBoolean journalQueued = new AtomicBoolean();
+
+  // These belong to the store's thread.
+  private int smallJournalFiles = JournalFiles.FILES_TO_JOIN;
+  private long mergedUpTo;
+
+  Compactor(RocksSettings settings, StorageThreads threads, Consumer<RocksDBException> failed) {
+    this.settings = settings;
+    this.journalThread = threads.journalMerger;
+    this.windowThread = threads.windowMerger;
+    this.failed = failed;
+  }
+
+  /** Takes note of what a checkpoint has added. */
+  void checkpointed(Database database, int smallFiles, boolean replacedJournalRows) {
+    smallJournalFiles += smallFiles;
+    boolean join = smallJournalFiles >= 2 * JournalFiles.FILES_TO_JOIN;
+    if ((join || replacedJournalRows) && journalQueued.compareAndSet(false, true)) {
+      smallJournalFiles = 0;
+      journalThread.execute(
+          () -> {
+            journalQueued.set(false);
+            run(database.journal, () -> tidyJournal(database));
+          });
+    }
+  }
+
+  /**
+   * Merges each window that takes no more new rows into one compressed run. Every new key is looked
+   * for in it until it expires, and one run has one filter to ask.
+   */
+  void mergeFullWindows(Database database, long time) {
+    long filledUpTo = time + settings.limits.retention().toMillis() - settings.windowMillis / 2;
+    for (Window window : database.windows().reversed()) {
+      if (window.span().end() > mergedUpTo && window.span().end() <= filledUpTo) {
+        mergedUpTo = window.span().end();
+        windowThread.execute(() -> run(window.family(), window.family()::compact));
+      }
+    }
+  }
+
+  /** The bytes that {@link #dropDeadRows} would rewrite. */
+  long bytesWithDeadRows(Database database) {
+    long[] bytes = {0};
+    for (Family family : database.compacted()) {
+      run(family, () -> bytes[0] += family.mayHoldDeadRows() ? family.bytes() : 0);
+    }
+    return bytes[0];
+  }
+
+  /** Rewrites, on this thread, all that may hold a replaced or deleted row. Says if it could. */
+  boolean dropDeadRows(Database database) {
+    if (bytesWithDeadRows(database) > 0) {
+      database.noteChange();
+    }
+    boolean all = run(database.journal, () -> JournalFiles.mergeReplacements(database));
+    for (Window window : database.windows()) {
+      all &= run(window.family(), window.family()::compact) || !database.windows().contains(window);
+    }
+    return run(database.rows, database.rows::compact) && all;
+  }
+
+  private void tidyJournal(Database database) throws RocksDBException {
+    JournalFiles.mergeReplacements(database);
+    JournalFiles.joinSmallFiles(database, settings.limits.erasePeriodMillis());
+  }
+
+  private boolean run(Family family, Family.Work work) {
+    try {
+      return family.use(work);
+    } catch (RocksDBException e) {
+      failed.accept(e);
+      return false;
+    }
+  }
+}

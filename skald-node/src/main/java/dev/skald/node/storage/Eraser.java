@@ -1,0 +1,154 @@
+package dev.skald.node.storage;
+
+import dev.skald.core.log.WriteAheadLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sees that deleted data leaves the disk within {@code eraseWithin}, however idle the node is. It
+ * makes four passes in that time. Each closes the log's current segment, deletes the segments that
+ * the pass before closed, and rewrites whatever in the stores may hold dead rows. So data is gone
+ * when the second pass after its deletion ends. The other half of the time is for slow passes, and
+ * for a snapshot that came from a peer which had not erased the data yet.
+ *
+ * <p>The node's own clock times the passes. A wrong one can only make them early.
+ */
+final class Eraser {
+  private static final Logger LOG = LoggerFactory.getLogger(Eraser.class);
+  private static final long LONGEST_FIRST_WAIT_MILLIS = 60_000;
+  private static final long POLL_MILLIS = 100;
+
+  /**
+   * When a pass began, in epoch milliseconds, and the last of the log's segments that it closed.
+   */
+  private record Pass(long time, long segment) {}
+
+  private final DataFolder folder;
+  private final WriteAheadLog log;
+  private final Collection<RocksStore> stores;
+  private final RocksSettings settings;
+  private final StorageThreads threads;
+  private final long period;
+  private Pass last;
+  private volatile long erasedBefore;
+
+  /** {@code stores} is a live view. */
+  Eraser(
+      DataFolder folder,
+      WriteAheadLog log,
+      Collection<RocksStore> stores,
+      RocksSettings settings,
+      StorageThreads threads) {
+    this.folder = folder;
+    this.log = log;
+    this.stores = stores;
+    this.settings = settings;
+    this.threads = threads;
+    period = settings.limits.erasePeriodMillis();
+    last = load();
+  }
+
+  void start() {
+    threads.pool("erase", 1).execute(this::run);
+  }
+
+  /** Whatever this node had deleted by then has left its disk. 0 until a pass has shown that. */
+  long erasedBefore() {
+    return erasedBefore;
+  }
+
+  private void run() {
+    // The first wait lets the node open its stores and catch up.
+    long wait = Math.min(period, LONGEST_FIRST_WAIT_MILLIS);
+    while (threads.pause(Math.max(wait, untilNextPass()))) {
+      pass();
+      wait = POLL_MILLIS;
+    }
+  }
+
+  private long untilNextPass() {
+    return Math.min(period, last.time() + period - System.currentTimeMillis());
+  }
+
+  void pass() {
+    Pass before = last;
+    long began = System.currentTimeMillis();
+    long deadline = System.nanoTime() + period * 500_000;
+    last = new Pass(began, log.closeSegments());
+    log.erase(before.segment());
+    // That the segments are gone also shows that the stores have what was deleted in them.
+    boolean complete = await(() -> log.hasErased(before.segment()), deadline);
+    complete &= eraseStores();
+    if (!threads.pause(0)) {
+      return;
+    }
+    save();
+    if (complete) {
+      erasedBefore = before.time();
+    }
+    if (!complete || System.currentTimeMillis() - began > period) {
+      LOG.warn("Erasure is behind, so deleted data may stay on the disk beyond \"eraseWithin\".");
+    }
+    warnOfDamagedFiles();
+  }
+
+  private boolean eraseStores() {
+    List<RocksStore> all = List.copyOf(stores);
+    long bytes = all.stream().mapToLong(RocksStore::bytesToErase).sum();
+    settings.pace.setExtra(bytes * 2000 / period);
+    boolean complete = true;
+    for (RocksStore store : all) {
+      boolean erased = store.erase();
+      // A store that was opened again meanwhile gets a second try.
+      complete &= erased || store.erase() || !stores.contains(store);
+    }
+    settings.pace.setExtra(0);
+    return complete;
+  }
+
+  private boolean await(BooleanSupplier condition, long deadline) {
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadline > 0 || !threads.pause(POLL_MILLIS)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** They are never deleted unasked, since they may be all that is left of some data. */
+  private void warnOfDamagedFiles() {
+    for (Path parent : List.of(folder.log(), folder.stores())) {
+      try {
+        if (Folders.names(parent).stream().anyMatch(name -> name.endsWith(".damaged"))) {
+          LOG.warn("{}/*.damaged may hold deleted data, and must be deleted by hand.", parent);
+        }
+      } catch (IOException e) {
+        LOG.debug("{} can't be listed", parent, e);
+      }
+    }
+  }
+
+  /** The record keeps restarts from putting passes off. Without one, the first is due at once. */
+  private Pass load() {
+    try {
+      String[] fields = Files.readString(folder.erasure()).strip().split(" ", 2);
+      return new Pass(Long.parseLong(fields[0]), Long.parseLong(fields[fields.length - 1]));
+    } catch (IOException | NumberFormatException e) {
+      return new Pass(0, 0);
+    }
+  }
+
+  private void save() {
+    try {
+      Files.writeString(folder.erasure(), last.time() + " " + last.segment() + "\n");
+    } catch (IOException e) {
+      LOG.debug("The pass is not recorded, so a restart would repeat it", e);
+    }
+  }
+}

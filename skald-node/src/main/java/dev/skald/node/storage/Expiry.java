@@ -1,0 +1,61 @@
+package dev.skald.node.storage;
+
+import java.util.List;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Deletes a store's expired files, on the store's thread. It needs no checkpoint, and no commit.
+ */
+final class Expiry {
+  private final Runnable awaitReads;
+
+  /** No journal file expires until this has passed. */
+  private long nextJournalExpiry = Long.MIN_VALUE;
+
+  private List<byte[]> spentNotes = List.of();
+
+  /** {@code awaitReads} returns once every read that has begun is over. */
+  Expiry(Runnable awaitReads) {
+    this.awaitReads = awaitReads;
+  }
+
+  /** Whether {@link #run} would delete anything. It writes nothing. */
+  boolean due(Database database, long time) throws RocksDBException {
+    if (time > nextJournalExpiry) {
+      JournalFiles.Expired expired = JournalFiles.findExpired(database, time);
+      if (!expired.notes().isEmpty()) {
+        return true;
+      }
+      nextJournalExpiry = expired.next();
+    }
+    return database.nextWindowEnd() <= time;
+  }
+
+  void run(Database database, long time) throws RocksDBException {
+    database.dropWindows(time, awaitReads);
+    if (time > nextJournalExpiry) {
+      database.journal.useIfFree(() -> deleteJournalFiles(database, time));
+    }
+  }
+
+  private void deleteJournalFiles(Database database, long time) throws RocksDBException {
+    JournalFiles.Expired expired = JournalFiles.findExpired(database, time);
+    JournalFiles.delete(database, expired);
+    // A file at level 0 was passed over, and may need its note once it has been merged.
+    if (database.journal.filesAtLevel0() == 0) {
+      spentNotes = expired.notes().stream().flatMap(List::stream).toList();
+      nextJournalExpiry = expired.next();
+    }
+  }
+
+  /** The notes of deleted files, which the next checkpoint should delete. */
+  List<byte[]> spentNotes() {
+    return spentNotes;
+  }
+
+  /** Must follow each checkpoint, and any replacement of the store's contents. */
+  void contentsChanged() {
+    spentNotes = List.of();
+    nextJournalExpiry = Long.MIN_VALUE;
+  }
+}

@@ -1,0 +1,136 @@
+package dev.skald.node.storage;
+
+import dev.skald.core.port.Store;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.LevelMetaData;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+
+/** One column family of an open RocksDB. */
+final class Family {
+  /** Work on a family that can't be closed meanwhile. */
+  interface Work {
+    void run() throws RocksDBException;
+  }
+
+  final RocksDB rocks;
+  final ColumnFamilyHandle handle;
+
+  /** Held by a thread other than the store's while it uses the family, which may be for hours. */
+  private final ReentrantLock claim = new ReentrantLock();
+
+  private boolean retired;
+
+  Family(RocksDB rocks, ColumnFamilyHandle handle) {
+    this.rocks = rocks;
+    this.handle = handle;
+  }
+
+  byte @Nullable [] get(byte[] key) throws RocksDBException {
+    return rocks.get(handle, key);
+  }
+
+  /**
+   * Visits the rows up to but not including {@code to}, and says whether it got there.
+   *
+   * @param cache whether the blocks read are worth keeping
+   */
+  boolean scan(byte[] from, byte[] to, boolean cache, Store.RowVisitor visitor)
+      throws RocksDBException {
+    try (Slice bound = new Slice(to);
+        ReadOptions options = new ReadOptions().setIterateUpperBound(bound).setFillCache(cache);
+        RocksIterator iterator = rocks.newIterator(handle, options)) {
+      for (iterator.seek(from); iterator.isValid(); iterator.next()) {
+        if (!visitor.visit(iterator.key(), iterator.value())) {
+          return false;
+        }
+      }
+      iterator.status();
+      return true;
+    }
+  }
+
+  long estimatedRows() throws RocksDBException {
+    return rocks.getLongProperty(handle, "rocksdb.estimate-num-keys");
+  }
+
+  long bytes() throws RocksDBException {
+    return rocks.getLongProperty(handle, "rocksdb.live-sst-files-size");
+  }
+
+  /** Its files, newest level first. */
+  List<LevelMetaData> levels() {
+    return rocks.getColumnFamilyMetaData(handle).levels();
+  }
+
+  /** How many files a read of an old row may have to ask. */
+  int sortedRuns() {
+    return levels().stream()
+        .mapToInt(
+            level -> Math.min(level.files().size(), level.level() == 0 ? Integer.MAX_VALUE : 1))
+        .sum();
+  }
+
+  int filesAtLevel0() throws RocksDBException {
+    return Integer.parseInt(rocks.getProperty(handle, "rocksdb.num-files-at-level0"));
+  }
+
+  /** Whether its files may hold a row that has since been replaced or deleted. */
+  boolean mayHoldDeadRows() {
+    return sortedRuns() > 1
+        || levels().stream()
+            .flatMap(level -> level.files().stream())
+            .anyMatch(file -> file.numDeletions() > 0);
+  }
+
+  /** Rewrites it as one sorted run of its live rows, unless it is that already. */
+  void compact() throws RocksDBException {
+    if (mayHoldDeadRows()) {
+      try (CompactRangeOptions options = new CompactRangeOptions().setAllowWriteStall(true)) {
+        rocks.compactRange(handle, null, null, options);
+      }
+    }
+  }
+
+  /** Runs the work, once any other has ended, and says so. A retired family runs none. */
+  boolean use(Work work) throws RocksDBException {
+    claim.lock();
+    try {
+      if (!retired) {
+        work.run();
+      }
+      return !retired;
+    } finally {
+      claim.unlock();
+    }
+  }
+
+  /** As {@link #use}, but it gives up at once if other work is under way. */
+  boolean useIfFree(Work work) throws RocksDBException {
+    if (!claim.tryLock()) {
+      return false;
+    }
+    try {
+      return use(work);
+    } finally {
+      claim.unlock();
+    }
+  }
+
+  /** Waits for work under way, and lets no more begin. Reads go on. */
+  void retire() {
+    claim.lock();
+    try {
+      retired = true;
+    } finally {
+      claim.unlock();
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.skald.node.storage;
+
+import dev.skald.core.port.Store;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.rocksdb.RocksDBException;
+
+/**
+ * One store's key filters. They outlive its {@link Database}, which is opened again from time to
+ * time, since learning the stored keys takes long.
+ */
+final class KeyFilters {
+  private static final int KEYS_LEARNED_AT_ONCE = 64 << 10;
+  private static final byte[] START = {};
+  private static final byte[] END = {Database.OWN_TABLE};
+
+  /** Covers the default family, but for the tables whose rows expire. */
+  final KeyFilter lasting;
+
+  /** Covers the rows of those tables that have no expiry yet, such as running sagas. */
+  final KeyFilter undated;
+
+  private final FilterMemory memory;
+  private final NavigableMap<Long, KeyFilter> windows = new TreeMap<>();
+
+  KeyFilters(FilterMemory memory) {
+    this.memory = memory;
+    lasting = new KeyFilter(memory, () -> switchOffOneBefore(Long.MAX_VALUE));
+    undated = new KeyFilter(memory, () -> switchOffOneBefore(Long.MAX_VALUE));
+  }
+
+  /** Filters that rule nothing out, for a database that is only being checked. */
+  static KeyFilters none() {
+    return new KeyFilters(new FilterMemory(0));
+  }
+
+  /** The filter of the window that starts then. */
+  synchronized KeyFilter window(long start) {
+    return windows.computeIfAbsent(
+        start, unused -> new KeyFilter(memory, () -> switchOffOneBefore(start)));
+  }
+
+  synchronized void dropWindow(long start) {
+    window(start).switchOff();
+    windows.remove(start);
+  }
+
+  /** Must follow any replacement of the store's contents, and gives back all memory. */
+  synchronized void forget() {
+    lasting.forget();
+    undated.forget();
+    windows.values().forEach(KeyFilter::switchOff);
+    windows.clear();
+  }
+
+  /** Learns some more of the stored keys if need be, and starts again once most have gone. */
+  void refresh(Database database) throws RocksDBException {
+    if (undated.keys() > 2 * undated.keysWhenLearned() + KEYS_LEARNED_AT_ONCE) {
+      undated.forget();
+    }
+    learn(undated, database.rows, Database.FIRST_EXPIRING, Database.AFTER_EXPIRING);
+    long rows = database.rows.estimatedRows();
+    if (lasting.keys() > 8 * rows + KEYS_LEARNED_AT_ONCE
+        && lasting.keys() > 2 * lasting.keysWhenLearned()) {
+      lasting.forget();
+    }
+    lasting.expect(rows);
+    boolean busy = learn(lasting, database.rows, START, END);
+    for (Window window : database.windows()) {
+      if (!busy && window.filter().cursor() != null) {
+        window.filter().expect(window.family().estimatedRows());
+        busy = learn(window.filter(), window.family(), START, END);
+      }
+    }
+  }
+
+  /** Whether every filter is complete or switched off. */
+  synchronized boolean settled() {
+    return lasting.cursor() == null
+        && undated.cursor() == null
+        && windows.values().stream().allMatch(filter -> filter.cursor() == null);
+  }
+
+  /** Gives the filter the next page of keys, and says whether there are more. */
+  private static boolean learn(KeyFilter filter, Family family, byte[] from, byte[] to)
+      throws RocksDBException {
+    byte[] cursor = filter.cursor();
+    if (cursor == null) {
+      return false;
+    }
+    byte[][] next = {null};
+    int[] left = {KEYS_LEARNED_AT_ONCE};
+    Store.RowVisitor learner =
+        (key, value) -> {
+          filter.add(KeyFilter.hash(key));
+          next[0] = key;
+          return --left[0] > 0;
+        };
+    boolean all = family.scan(cursor.length == 0 ? from : cursor, to, false, learner);
+    filter.learnedUpTo(all ? null : next[0]);
+    return !all;
+  }
+
+  /** The oldest window needs its filter least: it is one sorted run, and soon to be dropped. */
+  private synchronized void switchOffOneBefore(long start) {
+    for (Map.Entry<Long, KeyFilter> window : windows.headMap(start).entrySet()) {
+      if (window.getValue().holdsMemory() && !window.getKey().equals(windows.lastKey())) {
+        window.getValue().switchOff();
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package dev.skald.node.storage;
+
+import dev.skald.core.port.DamagedException;
+import dev.skald.core.port.Store;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store's reads by key. It notices when they wait for the disk, and can make them ahead of need
+ * on other threads, many at a time. It belongs to the store's loop.
+ */
+final class Prefetcher {
+  /** A read that takes longer than this has missed the caches. */
+  private static final long MISS_NANOS = 80_000;
+
+  /** The share of misses is an average over about this many reads. */
+  private static final int READS_AVERAGED = 128;
+
+  /** Far more than the share of reads whose thread merely loses its core. */
+  private static final double COLD_SHARE = 0.05;
+
+  private static final int KEYS_A_TASK = 4;
+  private static final int MOST_KEPT_BYTES = 2 << 20;
+  private static final int ROW_OVERHEAD = 128;
+
+  /** A larger value is left in RocksDB's cache, so that reads under way hold little memory. */
+  private static final int LARGEST_KEPT = 16 << 10;
+
+  private record Read(byte @Nullable [] value, boolean missed, boolean usable) {}
+
+  private final LiveDatabase live;
+  private final Executor readers;
+  private final Executor loop;
+
+  // Rows that were read ahead. When the newer map is full, it takes the older one's place.
+  private Map<ByteBuffer, Read> newer = new HashMap<>();
+  private Map<ByteBuffer, Read> older = new HashMap<>();
+  private long newerBytes;
+  private long version;
+  private double missShare;
+
+  Prefetcher(LiveDatabase live, Executor readers, Executor loop) {
+    this.live = live;
+    this.readers = readers;
+    this.loop = loop;
+  }
+
+  boolean cold() {
+    return missShare > COLD_SHARE;
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    Read kept = newer.isEmpty() && older.isEmpty() ? null : take(ByteBuffer.wrap(key));
+    if (kept != null) {
+      return kept.value();
+    }
+    long start = System.nanoTime();
+    byte[] value = live.get(key);
+    count(System.nanoTime() - start > MISS_NANOS);
+    return value;
+  }
+
+  /** Reads rows together: in one call to RocksDB or, if they are cold, on many threads at once. */
+  void getEach(List<byte[]> keys, Store.ValueVisitor visitor) {
+    int[] places =
+        IntStream.range(0, keys.size())
+            .filter(i -> !live.rulesOut(keys.get(i)) && !isKept(keys.get(i)))
+            .toArray();
+    List<byte[]> asked = Arrays.stream(places).mapToObj(keys::get).toList();
+    if (asked.isEmpty()) {
+      return;
+    }
+    if (cold()) {
+      keepAll(asked, readAll(asked).join(), version);
+      return;
+    }
+    long start = System.nanoTime();
+    List<byte[]> values = live.getEach(asked);
+    boolean missed = System.nanoTime() - start > MISS_NANOS * asked.size();
+    for (int i = 0; i < places.length; i++) {
+      count(missed);
+      if (values.get(i) != null) {
+        visitor.visit(places[i], values.get(i));
+      }
+    }
+  }
+
+  /** Says whether there was anything to read. Only then does it run {@code done}, later. */
+  boolean prefetch(List<byte[]> wanted, Runnable done) {
+    List<byte[]> keys = wanted.stream().filter(key -> !live.rulesOut(key)).toList();
+    if (keys.isEmpty()) {
+      return false;
+    }
+    long versionThen = version;
+    readAll(
+        keys,
+        reads ->
+            loop.execute(
+                () -> {
+                  keepAll(keys, reads, versionThen);
+                  done.run();
+                }));
+    return true;
+  }
+
+  private CompletableFuture<Read[]> readAll(List<byte[]> keys) {
+    CompletableFuture<Read[]> all = new CompletableFuture<>();
+    readAll(keys, all::complete);
+    return all;
+  }
+
+  private void readAll(List<byte[]> keys, Consumer<Read[]> done) {
+    Read[] reads = new Read[keys.size()];
+    AtomicInteger left = new AtomicInteger(Math.ceilDiv(keys.size(), KEYS_A_TASK));
+    for (int first = 0; first < keys.size(); first += KEYS_A_TASK) {
+      int from = first;
+      readers.execute(
+          () -> {
+            for (int i = from; i < Math.min(keys.size(), from + KEYS_A_TASK); i++) {
+              reads[i] = read(keys.get(i));
+            }
+            if (left.decrementAndGet() == 0) {
+              done.accept(reads);
+            }
+          });
+    }
+  }
+
+  /** Must come before the store's user hears of any change to its contents. */
+  void invalidate() {
+    version++;
+    newer.clear();
+    older.clear();
+    newerBytes = 0;
+  }
+
+  private Read read(byte[] key) {
+    long start = System.nanoTime();
+    try {
+      byte[] value = live.get(key);
+      boolean small = value == null || value.length <= LARGEST_KEPT;
+      return new Read(small ? value : null, System.nanoTime() - start > MISS_NANOS, small);
+    } catch (DamagedException | LiveDatabase.ClosedException e) {
+      // The loop meets the same failure when it reads the row itself.
+      return new Read(null, false, false);
+    }
+  }
+
+  private void keepAll(List<byte[]> keys, Read[] reads, long versionThen) {
+    for (int i = 0; i < reads.length; i++) {
+      count(reads[i].missed());
+      if (reads[i].usable() && version == versionThen) {
+        keep(keys.get(i), reads[i]);
+      }
+    }
+  }
+
+  private void keep(byte[] key, Read read) {
+    if (newerBytes > MOST_KEPT_BYTES / 2) {
+      older = newer;
+      newer = new HashMap<>();
+      newerBytes = 0;
+    }
+    byte[] value = read.value();
+    newer.put(ByteBuffer.wrap(key), read);
+    newerBytes += ROW_OVERHEAD + key.length + (value == null ? 0 : value.length);
+  }
+
+  private boolean isKept(byte[] key) {
+    return newer.containsKey(ByteBuffer.wrap(key)) || older.containsKey(ByteBuffer.wrap(key));
+  }
+
+  private @Nullable Read take(ByteBuffer key) {
+    Read read = newer.remove(key);
+    return read != null ? read : older.remove(key);
+  }
+
+  private void count(boolean missed) {
+    missShare += ((missed ? 1 : 0) - missShare) / READS_AVERAGED;
+  }
+}

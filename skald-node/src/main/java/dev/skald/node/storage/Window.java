@@ -1,0 +1,34 @@
+package dev.skald.node.storage;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The column family of the rows that expire within one span of time. It is dropped whole when that
+ * has passed, so expiry reads and writes no row, however many there are.
+ */
+record Window(Span span, Family family, KeyFilter filter) {
+  /** Epoch milliseconds from {@code start} up to but not including {@code end}. */
+  record Span(long start, long end) {
+    private static final Pattern NAME = Pattern.compile("expiring-([0-9]{1,19})-([0-9]{1,19})");
+
+    /** Gives null for a family that is no window. */
+    static @Nullable Span named(byte[] family) {
+      Matcher name = NAME.matcher(new String(family, US_ASCII));
+      return name.matches()
+          ? new Span(Long.parseLong(name.group(1)), Long.parseLong(name.group(2)))
+          : null;
+    }
+
+    byte[] name() {
+      return ("expiring-" + start + "-" + end).getBytes(US_ASCII);
+    }
+
+    boolean holds(long expiry) {
+      return start <= expiry && expiry < end;
+    }
+  }
+}

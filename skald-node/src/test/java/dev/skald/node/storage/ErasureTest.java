@@ -1,0 +1,209 @@
+package dev.skald.node.storage;
+
+import static dev.skald.node.storage.Rows.journalKey;
+import static dev.skald.node.storage.Rows.key;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
+import dev.skald.core.wire.Output;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What has been deleted, replaced or has expired must leave every file of the data folder. */
+class ErasureTest {
+  /** No part of it repeats, so that compression leaves it as it is. */
+  private static final String SECRET = "12 Qwerty-Lane,Zx9";
+
+  private static final long LATER = 100_000;
+
+  private final TestLoop loop = new TestLoop();
+  @TempDir Path data;
+  private NodeStorage storage;
+  private Store store;
+  private Log log;
+  private long index = 1;
+
+  @BeforeEach
+  void format() {
+    NodeStorage.format(data, "c", 0, List.of(0));
+    start();
+  }
+
+  @AfterEach
+  void stop() {
+    storage.close();
+  }
+
+  @Test
+  void aDeletedRowLeavesTheStoreAndItsKeyLeavesTheManifest() {
+    byte[] named = new Output(32).u8(2).raw(SECRET.getBytes(ISO_8859_1)).toBytes();
+    save(new Rows().put(key(4, 1), secret(0)).put(named, Rows.value(LATER, 8)));
+    save(new Rows().put(key(4, 1), null).put(named, null).put(key(4, 2), Rows.value(2, 8)));
+    assertThat(filesWithSecret()).anyMatch(name -> name.startsWith("MANIFEST"));
+    storage.eraser.pass();
+    await(() -> filesWithSecret().isEmpty());
+    assertThat(store.get(key(4, 2))).isEqualTo(Rows.value(2, 8));
+  }
+
+  @Test
+  void replacedRowsLeaveWindowsAndTheJournal() {
+    save(new Rows().put(key(3, 1), secret(LATER)).put(journalKey(1, 1), secret(LATER)));
+    save(new Rows().put(journalKey(1, 2), Rows.value(LATER, 50)));
+    save(new Rows().put(journalKey(1, 3), secret(LATER)));
+    Rows purged = new Rows().put(key(3, 1), Rows.value(LATER, 8));
+    for (int batch : List.of(1, 3, 4)) {
+      purged.put(journalKey(1, batch), Rows.value(LATER, 8));
+    }
+    save(purged);
+    storage.eraser.pass();
+    await(() -> filesWithSecret().isEmpty());
+    purged.map.forEach((key, value) -> assertThat(store.get(key)).isEqualTo(value));
+    assertThat(store.get(journalKey(1, 2))).isEqualTo(Rows.value(LATER, 50));
+    store.expire(2 * LATER);
+    await(() -> purged.map.keySet().stream().allMatch(key -> store.get(key) == null));
+  }
+
+  @Test
+  void rowsExpireWithoutAnyCheckpoint() {
+    save(new Rows().put(key(2, 1), secret(LATER)).put(journalKey(1, 1), secret(LATER)));
+    store.expire(LATER);
+    loop.finish(done -> store.checkpoint(new Rows(), Position.NONE, 0, done));
+    assertThat(filesWithSecret()).hasSize(2);
+    store.expire(LATER + StoreContract.WINDOW);
+    await(() -> filesWithSecret().isEmpty());
+  }
+
+  @Test
+  void aQuietJournalsOldFilesAreNotKeptByBeingJoinedToNewOnes() {
+    long period = Rows.limits(0, 0).erasePeriodMillis();
+    for (int batch = 0; batch < 70; batch++) {
+      long expiry = batch < 5 ? LATER : LATER + period;
+      save(
+          new Rows().put(journalKey(1, batch), batch < 5 ? secret(expiry) : Rows.value(expiry, 8)));
+    }
+    await(() -> names(data.resolve("stores/0")).size() < 80);
+    store.expire(LATER + 1);
+    await(() -> filesWithSecret().isEmpty());
+  }
+
+  @Test
+  void checkpointedEntriesLeaveTheLogAfterTwoPassesThoughAPeerWantsThem() {
+    // Enough for segments to be reused, which leaves old frames beyond the end of the new ones.
+    for (int i = 0; i < 400; i++) {
+      append(new Output(64).raw(Rows.value(i, 50_000)).raw(secret(0)).toBytes());
+      log.release(log.lastIndex(), log.lastIndex());
+    }
+    append(secret(0));
+    storage.eraser.pass();
+    await(log::wantsCheckpoint);
+    log.release(log.lastIndex(), 0);
+    append(Rows.value(1, 100));
+    restart();
+    assertThat(filesWithSecret()).isNotEmpty();
+    storage.eraser.pass();
+    assertThat(filesWithSecret()).isEmpty();
+    assertThat(storage.erasedBefore()).isPositive();
+    restart();
+    assertThat(List.of(log.firstIndex(), log.lastIndex())).containsExactly(403L, 403L);
+  }
+
+  @Test
+  void readsGoOnWhileTheStoreIsErased() {
+    AtomicBoolean over = new AtomicBoolean();
+    save(new Rows().put(key(4, 0), Rows.value(7, 8)).put(key(2, 0), Rows.value(LATER, 8)));
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!over.get()) {
+                assertThat(store.get(key(4, 0))).isEqualTo(Rows.value(7, 8));
+                assertThat(store.get(key(2, 0))).isEqualTo(Rows.value(LATER, 8));
+              }
+            });
+    try {
+      for (int round = 1; round < 10; round++) {
+        save(new Rows().put(key(4, round), secret(0)).put(key(2, round), secret(LATER)));
+        assertThat(((RocksStore) store).erase()).isTrue();
+      }
+    } finally {
+      over.set(true);
+      reader.join();
+    }
+    assertThat(store.damaged()).isFalse();
+  }
+
+  private void start() {
+    storage =
+        NodeStorage.open(
+            data, "c", 0, false, Rows.limits(16 << 20, 4 << 20), Throwable::printStackTrace);
+    store = storage.openStore(0, loop.loop);
+    log = storage.openLog(0, loop.loop);
+  }
+
+  private void restart() {
+    storage.close();
+    start();
+    log.release(402, 0);
+  }
+
+  private void save(Rows rows) {
+    loop.finish(done -> store.checkpoint(rows, new Position(1, ++index), 0, done));
+  }
+
+  private void append(byte[] payload) {
+    log.append(new Log.Entry(log.lastIndex() + 1, 1, 1, payload), 0);
+    loop.runUntil(() -> log.synced() == log.written());
+  }
+
+  private static byte[] secret(long expiry) {
+    return new Output(32).i64(expiry).raw(SECRET.getBytes(ISO_8859_1)).toBytes();
+  }
+
+  static void await(BooleanSupplier condition) {
+    for (int waits = 0; !condition.getAsBoolean(); waits++) {
+      assertThat(waits).as("waits of 10 ms").isLessThan(3000);
+      LockSupport.parkNanos(10_000_000);
+    }
+  }
+
+  private List<String> filesWithSecret() {
+    List<String> found = new ArrayList<>();
+    for (Path folder : List.of(data.resolve("log"), data.resolve("stores/0"))) {
+      for (String name : names(folder)) {
+        try {
+          if (Files.readString(folder.resolve(name), ISO_8859_1).contains(SECRET)) {
+            found.add(name);
+          }
+        } catch (NoSuchFileException renamedOrDeleted) {
+          return filesWithSecret();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+    return found;
+  }
+
+  private static List<String> names(Path folder) {
+    try {
+      return Folders.names(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
