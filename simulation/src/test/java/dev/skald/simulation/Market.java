@@ -238,13 +238,14 @@ final class Market {
 
   /** Of those who came in that time. Any that has not completed has waited for ever. */
   long p99(long from, long to) {
-    long[] waits =
-        visits.stream()
-            .filter(visit -> visit.at >= from && visit.at < to)
-            .mapToLong(visit -> visit.wait)
-            .sorted()
-            .toArray();
-    return waits.length == 0 ? 0 : waits[waits.length * 99 / 100];
+    return Shop.p99(waits(from, to));
+  }
+
+  private List<Long> waits(long from, long to) {
+    return visits.stream()
+        .filter(visit -> visit.at >= from && visit.at < to)
+        .map(visit -> visit.wait)
+        .toList();
   }
 
   /** Second by second, for a failure's message. */
@@ -252,7 +253,8 @@ final class Market {
   public String toString() {
     StringBuilder text = new StringBuilder("\nsecond: calls/p99\n");
     for (int second : IntStream.range(0, (int) (now() / 1000)).toArray()) {
-      long p99 = p99(second * 1000L, second * 1000L + 1000);
+      List<Long> waits = waits(second * 1000L, second * 1000L + 1000);
+      long p99 = waits.isEmpty() ? 0 : Shop.p99(waits);
       long count = calls.stream().filter(at -> at / 1000 == second).count();
       text.append("%d: %d/%s  ".formatted(second, count, p99 == Long.MAX_VALUE ? "never" : p99));
     }

@@ -3,6 +3,7 @@ package dev.skald.core.channel;
 import dev.skald.core.context.Context;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
+import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayDeque;
@@ -43,6 +44,9 @@ final class Channel {
   private long patience = FIRST_PATIENCE_MILLIS;
   private long rewoundAt;
   private long rewoundTo;
+
+  /** Until when the receiver wants no new work, by its latest receipt. */
+  private long heldUntil = Long.MIN_VALUE;
 
   /** All of {@code backlog} must be committed. */
   Channel(Context context, Backlog backlog) {
@@ -99,7 +103,7 @@ final class Channel {
     filling = parcel;
     fillingBatch = context.rows.batch();
     if (circular) {
-      context.hurry();
+
       return parcel;
     }
     context.afterCommit(
@@ -161,6 +165,7 @@ final class Channel {
   /** {@code siblings} are all the channels of its lane. */
   void receive(Receipt receipt, List<Channel> siblings) {
     long now = context.loop.millis();
+    heldUntil = now + Math.min(receipt.holdMillis(), Congestion.LIMIT_MILLIS);
     if (receipt.handled() > backlog.confirmed() && receipt.handled() <= sendable()) {
       while (backlog.confirmed() < receipt.handled()) {
         Integer size = sent.poll();
@@ -187,6 +192,10 @@ final class Channel {
     if (node == target) {
       patience = Math.min(patience, context.loop.millis() - waitingSince + REWIND_GAP_MILLIS);
     }
+  }
+
+  boolean held(long now) {
+    return now < heldUntil;
   }
 
   /** How long it has been owed a receipt. */

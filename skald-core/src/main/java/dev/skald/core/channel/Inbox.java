@@ -1,6 +1,7 @@
 package dev.skald.core.channel;
 
 import dev.skald.core.context.Context;
+import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
@@ -81,17 +82,28 @@ public final class Inbox {
     }
   }
 
-  private record Arrival(Source source, Input messages, int start, int size) {}
+  private record Arrival(Source source, Input messages, int start, int size, long at) {}
 
-  private static final class Queue {
+  private final class Queue {
+    final Congestion congestion = new Congestion(context.loop.millis());
     final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
     long bytes;
+
+    long delayMillis(long now) {
+      return arrivals.isEmpty() ? 0 : now - arrivals.element().at();
+    }
+
+    long excessMillis() {
+      return congestion.congested()
+          ? congestion.excessMillis(bytes, delayMillis(context.loop.millis()))
+          : 0;
+    }
   }
 
   private final Context context;
   private final Consumer<Receipt> ownReceipts;
   private final Map<Long, Source> sources = new HashMap<>();
-  private final Queue[] queues = {new Queue(), new Queue()};
+  private final Queue[] queues;
   private final SequencedSet<Source> owedReceipts = new LinkedHashSet<>();
   private long ticks;
 
@@ -99,6 +111,7 @@ public final class Inbox {
   public Inbox(Context context, Consumer<Receipt> ownReceipts) {
     this.context = context;
     this.ownReceipts = ownReceipts;
+    queues = new Queue[] {new Queue(), new Queue()};
   }
 
   /** Queues a parcel if it is the next on its channel. */
@@ -121,7 +134,8 @@ public final class Inbox {
     boolean early = first.parcels() > 0 && source(first.source(), lane).expected < first.parcels();
     Queue queue = queues[lane.ordinal()];
     if (number == source.expected && !early && queue.bytes < QUEUE_BYTES) {
-      Arrival arrival = new Arrival(source, frame, frame.position(), frame.remaining());
+      Arrival arrival =
+          new Arrival(source, frame, frame.position(), frame.remaining(), context.loop.millis());
       if (number == source.handled) {
         frame.skip(source.handledBytes);
       }
@@ -140,14 +154,19 @@ public final class Inbox {
     return sources.computeIfAbsent(2L * shard + lane.ordinal(), id -> new Source(shard, lane));
   }
 
-  /** Hands over a lane's messages, while the batch has room. */
+  public boolean hasWork(Lane lane) {
+    return !queues[lane.ordinal()].arrivals.isEmpty();
+  }
+
+  /** Hands over a lane's messages, while there is room. */
   public void drain(Lane lane, Consumer<Envelope> handler) {
     Queue queue = queues[lane.ordinal()];
-    while (!queue.arrivals.isEmpty() && context.hasRoom()) {
+    boolean room = true;
+    while (room && !queue.arrivals.isEmpty()) {
       Arrival arrival = queue.arrivals.element();
       Source source = arrival.source();
       Input messages = arrival.messages();
-      while (messages.remaining() > 0 && context.hasRoom()) {
+      while (room && messages.remaining() > 0) {
         int at = messages.position();
         try {
           Envelope envelope = read(messages);
@@ -159,6 +178,8 @@ public final class Inbox {
           drop(arrival, at, bad);
           return;
         }
+        queue.congestion.served(messages.position() - at);
+        room = context.hasRoom();
       }
       if (messages.remaining() > 0) {
         source.handledBytes = messages.position() - arrival.start();
@@ -228,7 +249,8 @@ public final class Inbox {
             source.lane,
             source.committed,
             source.tooEarly >= source.expected ? source.expected : -1,
-            window);
+            window,
+            (int) excessMillis());
     if (source.isOwn()) {
       ownReceipts.accept(receipt);
     } else {
@@ -238,12 +260,26 @@ public final class Inbox {
     source.unconfirmedBytes = 0;
   }
 
+  /** For how long no new work should come this way, or 0 unless the inbox is congested. */
+  public long excessMillis() {
+    return Math.max(queues[0].excessMillis(), queues[1].excessMillis());
+  }
+
+  /** The longest that any message now queued has waited. */
+  public long delayMillis(long now) {
+    return Math.max(queues[0].delayMillis(now), queues[1].delayMillis(now));
+  }
+
   public long queuedBytes() {
     return queues[0].bytes + queues[1].bytes;
   }
 
   public void tick() {
     ticks++;
+    long now = context.loop.millis();
+    for (Queue queue : queues) {
+      queue.congestion.observe(now, queue.delayMillis(now));
+    }
     for (int sent = 0; !owedReceipts.isEmpty(); sent++) {
       long waited = ticks - owedReceipts.getFirst().owedSinceTick;
       if (sent >= RECEIPTS_PER_TICK && waited < MOST_TICKS_OWED) {

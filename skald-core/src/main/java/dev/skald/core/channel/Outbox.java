@@ -1,6 +1,5 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.context.BatchQuota;
 import dev.skald.core.context.Context;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.ShardSpec;
@@ -22,23 +21,33 @@ public final class Outbox {
   /** Beyond this backlog in all, new sagas are refused whatever they need. */
   private static final long FULL_BYTES = 64 << 20;
 
+  /** A shard that has confirmed nothing for this long is down, and not merely changing leader. */
+  private static final long OUTAGE_MILLIS = 4000;
+
   private static final long CROWDED_OBJECT_MILLIS = 2000;
 
-  /** Bounds the hops within one batch, so that an endless exchange can't keep the loop. */
-  private static final int OWN_PARCELS_PER_BATCH = 64;
+  /** An exchange within the shard waits for a commit after this many hops, so it can't run wild. */
+  private static final int MAX_OWN_HOPS = 64;
 
   private final Context context;
-  private final BatchQuota ownParcels;
+
   private final Sheets sheets;
   private final Routes[] routes = {new Routes(), new Routes()};
   private final Set<Channel> busy = new LinkedHashSet<>();
   private final Map<Address, Long> crowdedUntil = new HashMap<>();
   private long backlogBytes;
   private long silenceMillis;
+  private long heldUntil = Long.MIN_VALUE;
+  private boolean anyHeld;
+
+  /** The hops since the shard last had nothing for itself, or since the batch was opened. */
+  private int ownHops;
+
+  private long ownHopsBatch;
 
   public Outbox(Context context) {
     this.context = context;
-    ownParcels = new BatchQuota(context, OWN_PARCELS_PER_BATCH);
+
     sheets = new Sheets(context);
     Map<Parcel.Id, Sheets.Entry> onSheets = sheets.load();
     context.rows.forEachKey(
@@ -74,17 +83,39 @@ public final class Outbox {
     channel.post(envelope);
   }
 
-  /** Gives the shard's inbox what the shard has sent itself, and says whether there was any. */
-  public boolean handOwnTo(Inbox inbox) {
-    boolean any = false;
-    for (Routes known : routes) {
-      Channel circular = known.to(context.shard.id());
-      while (circular != null && circular.canSend() && ownParcels.take(1)) {
-        circular.handTo(inbox);
-        any = true;
-      }
+  /** Whether the shard has sent itself something that {@link #handOwnTo} would hand over. */
+  public boolean hasOwn(Lane lane) {
+    return ownWaits(lane) && (ownHops < MAX_OWN_HOPS || ownHopsBatch != context.rows.batch());
+  }
+
+  private boolean ownWaits(Lane lane) {
+    Channel circular = routes[lane.ordinal()].to(context.shard.id());
+    return circular != null && circular.canSend();
+  }
+
+  /** Gives the shard's inbox what the shard has sent itself. */
+  public void handOwnTo(Inbox inbox, Lane lane) {
+    Channel circular = routes[lane.ordinal()].to(context.shard.id());
+    if (circular == null || !hasOwn(lane)) {
+      return;
     }
-    return any;
+    ownHops = ownHopsBatch == context.rows.batch() ? ownHops + 1 : 1;
+    ownHopsBatch = context.rows.batch();
+    while (circular.canSend()) {
+      circular.handTo(inbox);
+    }
+  }
+
+  /** Call it once a round's turns are over. */
+  public void endRound() {
+    if (ownHops == 0) {
+      return;
+    }
+    if (ownWaits(Lane.URGENT) || ownWaits(Lane.ORDINARY)) {
+      context.batch.await();
+    } else {
+      ownHops = 0;
+    }
   }
 
   public void receive(Receipt receipt) {
@@ -100,6 +131,10 @@ public final class Outbox {
       busy.add(upper);
     }
     channel.receive(receipt, known.all());
+    if (receipt.holdMillis() > 0) {
+      heldUntil = Math.max(heldUntil, context.loop.millis() + receipt.holdMillis());
+      anyHeld = true;
+    }
   }
 
   /** {@code node} does not lead {@code shard}. */
@@ -116,15 +151,31 @@ public final class Outbox {
     crowdedUntil.put(crowded.object(), context.loop.millis() + CROWDED_OBJECT_MILLIS);
   }
 
-  /** Whether new work for this address should be refused, because it or its shard is far behind. */
-  public boolean crowded(Address to) {
-    return (!crowdedUntil.isEmpty() && crowdedUntil.containsKey(to))
-        || (backlogBytes > CROWDED_BYTES
-            && channel(to.hash(), Lane.ORDINARY).backlog.bytes() > CROWDED_BYTES);
+  /** Whether that object or its shard has more than it can take, so new work should be refused. */
+  public boolean congested(Address to) {
+    if (!crowdedUntil.isEmpty() && crowdedUntil.containsKey(to)) {
+      return true;
+    }
+    if (!anyHeld && backlogBytes <= CROWDED_BYTES) {
+      return false;
+    }
+    Channel channel = routes[Lane.ORDINARY.ordinal()].carrying(to.hash());
+    return channel != null
+        && (channel.backlog.bytes() > CROWDED_BYTES || channel.held(context.loop.millis()));
   }
 
-  public boolean anyCrowded() {
-    return backlogBytes > CROWDED_BYTES || !crowdedUntil.isEmpty();
+  /** Whether that object's shard seems to be down. */
+  public boolean silent(Address to) {
+    Channel channel = routes[Lane.ORDINARY.ordinal()].carrying(to.hash());
+    return channel != null && channel.silenceMillis(context.loop.millis()) > OUTAGE_MILLIS;
+  }
+
+  /** Whether anything at all may be {@link #congested} or {@link #silent}. */
+  public boolean anyBehind() {
+    return anyHeld
+        || silenceMillis > OUTAGE_MILLIS
+        || backlogBytes > CROWDED_BYTES
+        || !crowdedUntil.isEmpty();
   }
 
   public boolean full() {
@@ -144,6 +195,7 @@ public final class Outbox {
   public void tick() {
     long now = context.loop.millis();
     backlogBytes = silenceMillis = 0;
+    anyHeld = now < heldUntil;
     for (Iterator<Channel> each = busy.iterator(); each.hasNext(); ) {
       Channel channel = each.next();
       channel.tick(now);

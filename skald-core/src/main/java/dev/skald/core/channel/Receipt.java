@@ -11,9 +11,16 @@ import dev.skald.core.wire.MalformedException;
  * @param handled every parcel before this one has taken effect, durably
  * @param resendFrom the parcel that it is missing, or -1
  * @param window how many bytes may be on their way
+ * @param holdMillis for how long the sender should refuse new work that needs the receiver
  */
 public record Receipt(
-    int destination, int end, Lane lane, long handled, long resendFrom, int window) {
+    int destination,
+    int end,
+    Lane lane,
+    long handled,
+    long resendFrom,
+    int window,
+    int holdMillis) {
   public Receipt {
     if (end <= destination) {
       throw new MalformedException("a receipt is for no range");
@@ -22,7 +29,13 @@ public record Receipt(
 
   public static Receipt read(Input in) {
     return new Receipt(
-        in.i32(), in.i32(), Lane.read(in), in.varlong(), in.varlong() - 1, in.varint());
+        in.i32(),
+        in.i32(),
+        Lane.read(in),
+        in.varlong(),
+        in.varlong() - 1,
+        in.varint(),
+        in.varint());
   }
 
   byte[] toFrame(int source) {
@@ -33,6 +46,7 @@ public record Receipt(
         .varint(handled)
         .varint(resendFrom + 1)
         .varint(window)
+        .varint(holdMillis)
         .toBytes();
   }
 }

@@ -15,8 +15,6 @@ import java.util.List;
 
 /** One leader's hold on one shard. All of it is thrown away when the leadership ends. */
 public final class Context {
-  /** A batch takes no more work beyond this size. One more turn can add some megabytes. */
-  private static final int BATCH_BYTES = 512 << 10;
 
   private static final long MAX_CLOCK_LEAD_MILLIS = 1000;
 
@@ -28,16 +26,16 @@ public final class Context {
   public final Counters counters;
   public final Troubles troubles;
   public final UserCode user;
-  public final Slices slices;
+  public final TimeSlice slice;
+  public final OpenBatch batch;
 
   private final ShardClock clock;
-  private List<Runnable> gated = new ArrayList<>();
+
   private final List<Runnable> beforeSplit = new ArrayList<>();
-  private boolean awaited;
+
   private final long idleMillis;
   private long now;
   private long passed;
-  private long batchOpenedAt;
 
   public Context(
       Environment env,
@@ -56,10 +54,10 @@ public final class Context {
     passed = state.time();
     readClocks();
     idleMillis = now - state.time();
-    batchOpenedAt = loop.nanos();
+    batch = new OpenBatch(loop, rows);
+    slice = new TimeSlice(loop);
     troubles = new Troubles(rows, () -> now);
-    user = new UserCode(loop, rows, troubles, counters);
-    slices = new Slices(env, loop, user);
+    user = new UserCode(loop, slice, rows, troubles, counters);
   }
 
   /** Called at the start of each round of work. */
@@ -128,18 +126,12 @@ public final class Context {
 
   /** Holds an output until all that has been done so far is committed, and hurries that commit. */
   public void afterCommit(Runnable output) {
-    gated.add(output);
-    awaited = true;
-  }
-
-  /** Asks for the open batch to be committed as soon as it can be. */
-  public void hurry() {
-    awaited = true;
+    batch.afterCommit(output);
   }
 
   /** Holds an output that nobody is waiting for, and lets the commit take its time. */
   public void afterEventualCommit(Runnable output) {
-    gated.add(output);
+    batch.afterEventualCommit(output);
   }
 
   /** Has {@code task} add to the last batch before a split, after the last turn. */
@@ -151,7 +143,7 @@ public final class Context {
   public void prepareSplit() {
     beforeSplit.forEach(Runnable::run);
     sweep.prepare();
-    hurry();
+    batch.await();
   }
 
   /** Records a span of a traced saga, if {@code trace} is not empty. */
@@ -163,35 +155,8 @@ public final class Context {
     }
   }
 
-  /** Whether the open batch should be sealed as soon as it can be. */
-  public boolean pressing() {
-    return awaited || batchIsFull();
-  }
-
-  public boolean batchIsFull() {
-    return rows.weight() >= BATCH_BYTES;
-  }
-
-  public boolean batchIsEmpty() {
-    return gated.isEmpty() && rows.weight() == 0;
-  }
-
-  /** Hands over the outputs of the batch that is being sealed. */
-  public List<Runnable> takeOutputs() {
-    List<Runnable> outputs = gated;
-    gated = new ArrayList<>(outputs.size());
-    awaited = false;
-    batchOpenedAt = loop.nanos();
-    return outputs;
-  }
-
-  /** How long the batch has been open. Under load, that is the wait for the commit before it. */
-  public long batchAgeNanos() {
-    return loop.nanos() - batchOpenedAt;
-  }
-
   /** Whether the batch has room, and the slice has time, for another turn. */
   public boolean hasRoom() {
-    return slices.hasTime() && !batchIsFull();
+    return batch.hasRoomFor(slice.workClass()) && slice.hasTime();
   }
 }

@@ -41,6 +41,7 @@ public final class UserCode {
   }
 
   private final Loop loop;
+  private final TimeSlice slice;
   private final Rows rows;
   private final Troubles troubles;
   private final Counters counters;
@@ -56,8 +57,9 @@ public final class UserCode {
   private long lastReturn;
   private long quietUntil;
 
-  UserCode(Loop loop, Rows rows, Troubles troubles, Counters counters) {
+  UserCode(Loop loop, TimeSlice slice, Rows rows, Troubles troubles, Counters counters) {
     this.loop = loop;
+    this.slice = slice;
     this.rows = rows;
     this.troubles = troubles;
     this.counters = counters;
@@ -92,6 +94,7 @@ public final class UserCode {
       requireSoundShard();
       running = null;
       lastReturn = loop.nanos();
+      slice.note(lastReturn);
       if (lastReturn - began > SLOW_NANOS) {
         noteSlow(owner, lastReturn - began);
       }
@@ -190,10 +193,6 @@ public final class UserCode {
   /** Whose code is running now, if any. */
   public @Nullable Address running() {
     return running;
-  }
-
-  long lastReturn() {
-    return lastReturn;
   }
 
   /** Stops running an owner's code, here and after any failover. */

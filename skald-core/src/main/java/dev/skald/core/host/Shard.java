@@ -19,6 +19,7 @@ import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.scheduler.Scheduler;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
@@ -220,9 +221,15 @@ final class Shard implements Replica.Owner {
     replica.flush();
   }
 
+  void beginRound(Scheduler scheduler) {
+    if (tenure != null) {
+      scheduler.offer(tenure.beginRound(succession.ended()), onDamage);
+    }
+  }
+
   /** Returns whether there is more to do at once. */
-  boolean work() {
-    boolean more = tenure != null && tenure.work(succession.ended());
+  boolean endRound(long roundNanos) {
+    boolean more = tenure != null && tenure.endRound(succession.ended(), roundNanos);
     replica.flush();
     succession.work();
     return more;

@@ -5,7 +5,9 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.Store;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.routing.Callers;
+import dev.skald.core.scheduler.Task;
 import dev.skald.core.state.CommittedState;
+import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ final class Tenure {
 
   /** Null once the tenure is over, and while an entry of the last office is still to commit. */
   private @Nullable Office office;
+
+  /** Whether its leader's tasks are in the present round. */
+  private boolean inRound;
 
   private boolean proposing;
   private long proposedAt;
@@ -83,35 +88,42 @@ final class Tenure {
   }
 
   /**
-   * Returns whether there is more to do at once. Once the group has {@code ended}, it only lets out
-   * what the last batch held back.
+   * Begins a round, and gives the work that may run in it. Once the group has {@code ended}, it
+   * only lets out what the last batch held back.
    */
-  boolean work(boolean ended) {
+  List<Task> beginRound(boolean ended) {
     release();
+    Office current = office;
+    inRound =
+        current != null
+            && !ended
+            && !current.closing()
+            && successor == Replica.NOBODY
+            && !checkpointer.backlogged();
+    return inRound && current != null ? current.leader().beginRound() : List.of();
+  }
+
+  /** Ends a round of that length, and returns whether there is more to do at once. */
+  boolean endRound(boolean ended, long roundNanos) {
     Office current = office;
     if (current == null || ended) {
       return false;
     }
     Leader leader = current.leader();
-    boolean more =
-        !current.closing()
-            && successor == Replica.NOBODY
-            && !checkpointer.backlogged()
-            && leader.runTurns();
+    boolean more = inRound && leader.endRound(roundNanos);
+    inRound = false;
     // A handler may have caught the exception of a damaged read, so its batch must not go out.
     if (proposing || store.damaged()) {
       return more;
     }
-    if (more && leader.wantsMoreTurns()) {
-      return true;
-    }
-    if (leader.wantsCommit() && !leader.hasChanges() && !current.closing()) {
+    boolean due = leader.commitDue(more);
+    if (due && !leader.hasChanges() && !current.closing()) {
       // Reads and refusals need no entry: only proof that no other leader has been elected.
       leader.sealUnchanged();
       await(replica.confirm(term));
       return true;
     }
-    if (leader.wantsCommit()) {
+    if (due) {
       byte[] batch = leader.seal();
       propose(current.mover().closing() ? Succession.mark(batch) : batch);
       // The new batch has room for whatever the last one had to leave.

@@ -15,6 +15,7 @@ import dev.skald.core.routing.News;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.scheduler.Scheduler;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,7 @@ public final class Worker {
   private final int index;
   private final Courier courier;
   private final Replicas replicas;
+  private final Scheduler scheduler;
   private final BooleanSupplier nodeStranded;
   private final Map<Address, Long> pardonedAt = new HashMap<>();
 
@@ -73,6 +76,7 @@ public final class Worker {
     this.index = index;
     this.courier = courier;
     this.replicas = replicas;
+    scheduler = new Scheduler(loop);
     this.nodeStranded = nodeStranded;
   }
 
@@ -191,9 +195,15 @@ public final class Worker {
    * waiting for an event.
    */
   public boolean work() {
-    boolean more = false;
+    scheduler.beginRound();
+    Consumer<Shard> begin = shard -> shard.beginRound(scheduler);
     for (ShardSlot slot : replicas.all()) {
-      more |= slot.test(Shard::work);
+      slot.with(begin);
+    }
+    boolean more = scheduler.run();
+    Predicate<Shard> end = shard -> shard.endRound(scheduler.roundNanos());
+    for (ShardSlot slot : replicas.all()) {
+      more |= slot.test(end);
     }
     courier.flush();
     return more;

@@ -17,6 +17,7 @@ import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ResultCode;
 import dev.skald.core.saga.SagaEngine;
+import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.MalformedException;
@@ -125,7 +126,7 @@ final class Dispatcher implements Calls.Listener {
   private Response retry(Address address) {
     int retried = 0;
     for (Troubles.Trouble trouble : context.troubles.of(address, MAX_PAGE)) {
-      if (context.batchIsFull()) {
+      if (!context.batch.hasRoomFor(WorkClass.CONTROL)) {
         // Each retry rewrites its work's row. The rest come round again by themselves.
         break;
       }

@@ -1,13 +1,12 @@
 package dev.skald.core.leader;
 
 import dev.skald.core.call.Calls;
+import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Inbox;
 import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.Receipt;
 import dev.skald.core.context.Context;
-import dev.skald.core.context.Slices;
-import dev.skald.core.context.Slices.Length;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.object.ObjectEngine;
@@ -15,10 +14,14 @@ import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Request;
 import dev.skald.core.saga.SagaEngine;
+import dev.skald.core.scheduler.Task;
+import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.wire.Input;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,19 +29,6 @@ import org.jspecify.annotations.Nullable;
  * outside until it has committed, and all that has not is dropped along with this object.
  */
 public final class Leader {
-  /**
-   * New work that one batch takes. As a node nears its limit its commits slow down, so these cap
-   * the rate of new work at what it can finish, and the wait for each commit with it.
-   */
-  private static final int STARTS_PER_BATCH = 112;
-
-  private static final int CALLS_PER_BATCH = 2048;
-
-  /** What new work may still take of those, while a crowded shard is behind with accepted work. */
-  private static final double LEAST_SHARE = 0.2;
-
-  /** How long a crowded shard keeps a batch open, at most. */
-  private static final long FILLING_NANOS = 10_000_000;
 
   /** The most rows that are looked at in a tick, to remove those that a split has taken away. */
   private static final int SWEPT_PER_TICK = 512;
@@ -51,14 +41,13 @@ public final class Leader {
   private final SagaEngine sagas;
   private final @Nullable Directory directory;
   private final Dispatcher dispatcher;
-  private final RequestQueue starts;
-  private final RequestQueue others;
+  private final Admission admission;
+  private final List<Task> tasks;
   private final StallWatch stalls;
 
   private List<Runnable> awaitingCommit = List.of();
   private List<Runnable> released = List.of();
-  private boolean filling;
-  private boolean ticked;
+  private boolean mayHaveOutcomes;
   private boolean maySweep = true;
 
   public Leader(Context context) {
@@ -71,16 +60,47 @@ public final class Leader {
     sagas = new SagaEngine(context, journal, outbox, calls);
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
     dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, directory);
-    starts = new RequestQueue(context, STARTS_PER_BATCH, dispatcher);
-    others = new RequestQueue(context, CALLS_PER_BATCH, dispatcher);
+    admission = new Admission(context, dispatcher, inbox);
+    tasks =
+        List.of(
+            messages(WorkClass.URGENT, Lane.URGENT),
+            task(WorkClass.URGENT, () -> mayHaveOutcomes, this::settleCalls),
+            requests(WorkClass.CONTROL, admission.control),
+            task(WorkClass.RUNNING, sagas::anyDue, sagas::runDue),
+            messages(WorkClass.RUNNING, Lane.ORDINARY),
+            requests(WorkClass.NEW, admission.calls),
+            requests(WorkClass.NEW, admission.starts),
+            task(WorkClass.SCHEDULED, objects::anyScheduleDue, objects::fireSchedules),
+            task(WorkClass.BACKGROUND, objects::anyEventDue, objects::runParkedEvents),
+            task(WorkClass.BACKGROUND, objects::anyToPurge, objects::purge),
+            task(WorkClass.BACKGROUND, () -> maySweep && context.sweep.underWay(), this::sweep));
     stalls = new StallWatch(context, calls);
+  }
+
+  private Task task(WorkClass workClass, BooleanSupplier hasWork, Runnable work) {
+    return new LeaderTask(context, workClass, hasWork, work);
+  }
+
+  private Task requests(WorkClass workClass, RequestQueue queue) {
+    return task(workClass, queue::hasWork, queue::drain);
+  }
+
+  private Task messages(WorkClass workClass, Lane lane) {
+    Consumer<Envelope> handler = dispatcher::handle;
+    return task(
+        workClass,
+        () -> inbox.hasWork(lane) || outbox.hasOwn(lane),
+        () -> {
+          outbox.handOwnTo(inbox, lane);
+          inbox.drain(lane, handler);
+        });
   }
 
   public void receiveRequests(Exchange.Caller caller, Input frame) {
     int bytes = frame.remaining();
     List<Request> requests = Exchange.readRequests(frame);
     if (!requests.isEmpty()) {
-      (requests.getFirst() instanceof Request.Start ? starts : others).add(caller, requests, bytes);
+      admission.add(caller, requests, bytes);
     }
   }
 
@@ -120,86 +140,45 @@ public final class Leader {
     outputs.forEach(Runnable::run);
   }
 
-  /**
-   * Fills the open batch, most urgent work first. Returns whether it stopped only to share the
-   * loop.
-   */
-  public boolean runTurns() {
-    Slices slices = context.slices;
+  /** Begins a round of the loop, and gives the queues that the scheduler may run in it. */
+  public List<Task> beginRound() {
     context.readClocks();
-    slices.beginRound(starts.stands() || others.stands());
-    boolean behind = runUrgent();
-    boolean moreDue = runDue();
-    slices.start(Length.SHORT);
-    inbox.drain(Lane.ORDINARY, dispatcher::handle);
-    behind |= slices.takeRanOut();
-    runRequests(behind && slices.crowded() ? LEAST_SHARE : 1);
-    runOwnMessages();
-    slices.start(Length.FULL);
-    stalls.look(outbox.silenceMillis());
-    calls.dispatch(dispatcher);
-    sweep();
-    slices.endRound();
-    boolean moreAwaited = slices.takeRanOut() || behind;
-    filling = moreAwaited && slices.crowded();
-    return moreAwaited || moreDue;
+    mayHaveOutcomes = true;
+    return tasks;
   }
 
-  /** Returns whether time ran out. */
-  private boolean runUrgent() {
-    context.slices.start(Length.FULL);
-    outbox.handOwnTo(inbox);
-    inbox.drain(Lane.URGENT, dispatcher::handle);
-    context.slices.start(Length.FULL);
+  private void settleCalls() {
     calls.settle(dispatcher);
-    return context.slices.takeRanOut();
-  }
-
-  /** Returns whether time ran out. */
-  private boolean runDue() {
-    context.slices.start(Length.FULL);
-    sagas.runDue();
-    objects.runDue();
-    return context.slices.takeRanOut();
-  }
-
-  private void runRequests(double share) {
-    context.slices.start(Length.SHORT);
-    others.drain(share);
-    context.slices.start(Length.SHORT);
-    starts.drain(share);
-  }
-
-  private void runOwnMessages() {
-    context.slices.start(Length.FULL);
-    while (outbox.handOwnTo(inbox)) {
-      inbox.drain(Lane.URGENT, dispatcher::handle);
-      inbox.drain(Lane.ORDINARY, dispatcher::handle);
-    }
+    mayHaveOutcomes = context.slice.ranOut();
   }
 
   private void sweep() {
-    if (maySweep && context.sweep.underWay() && context.hasRoom()) {
-      maySweep = false;
-      context.sweep.advance(Math.min(SWEPT_PER_TICK, 4 * context.env.settings().queueWindow()));
-      // The first such commit also tells the followers that the split has committed.
-      context.hurry();
+    maySweep = false;
+    context.sweep.advance(Math.min(SWEPT_PER_TICK, 4 * context.env.settings().queueWindow()));
+    // The first such commit also tells the followers that the split has committed.
+    context.batch.await();
+  }
+
+  /**
+   * Ends a round with the calls that its turns have asked for, for up to {@code nanos}. Returns
+   * whether work is left that a client is waiting for.
+   */
+  public boolean endRound(long nanos) {
+    outbox.endRound();
+    long now = context.loop.nanos();
+    context.slice.begin(WorkClass.RUNNING, now, now + nanos);
+    stalls.look(outbox.silenceMillis());
+    calls.dispatch(dispatcher);
+    boolean turnsWait = context.slice.ranOut();
+    for (int i = 0; i < tasks.size() && !turnsWait; i++) {
+      turnsWait = !tasks.get(i).workClass().deferrable() && tasks.get(i).ready();
     }
+    return turnsWait;
   }
 
-  /**
-   * Whether the open batch should wait for the turns that the last round left. A crowded shard's
-   * short rounds would otherwise make many small commits, just when it can least afford them.
-   */
-  public boolean wantsMoreTurns() {
-    return filling && context.batchAgeNanos() < FILLING_NANOS;
-  }
-
-  /**
-   * Whether the open batch is worth a commit: at once if anyone waits for it, or else after a tick.
-   */
-  public boolean wantsCommit() {
-    return context.pressing() || (ticked && !context.batchIsEmpty());
+  /** Whether to {@link #seal} the open batch. {@code turnsWait} is what {@link #endRound} gave. */
+  public boolean commitDue(boolean turnsWait) {
+    return context.batch.due(turnsWait);
   }
 
   /** Closes the open batch. The one before it must have committed and been released. */
@@ -220,9 +199,9 @@ public final class Leader {
   }
 
   private void holdOutputs() {
-    ticked = false;
+
     stalls.sealed();
-    awaitingCommit = context.takeOutputs();
+    awaitingCommit = context.batch.takeOutputs();
   }
 
   public void committed() {
@@ -232,7 +211,7 @@ public final class Leader {
   }
 
   public void tick() {
-    ticked = !context.batchIsEmpty();
+    context.batch.tick();
     maySweep = true;
     outbox.tick();
     inbox.tick();
@@ -241,11 +220,7 @@ public final class Leader {
     if (directory != null) {
       directory.tick();
     }
-    starts.shed();
-    if (starts.stands()) {
-      calls.startsWait();
-    }
-    others.shed();
+    admission.tick(context.loop.millis());
   }
 
   /** Whose code the loop's thread is in, if any. */
@@ -256,7 +231,7 @@ public final class Leader {
   public void quarantine(Address owner) {
     if (context.shard.holds(owner.hash())) {
       context.user.quarantine(owner);
-      context.hurry();
+      context.batch.await();
     }
   }
 
@@ -264,7 +239,9 @@ public final class Leader {
     Map<String, Long> gauges = new LinkedHashMap<>();
     gauges.put("outboxBytes", outbox.backlogBytes());
     gauges.put("inboxBytes", inbox.queuedBytes());
-    gauges.put("queuedRequests", (long) starts.size() + others.size());
+    gauges.put("queuedRequests", (long) admission.size());
+    long now = context.loop.millis();
+    gauges.put("queueDelayMillis", Math.max(admission.delayMillis(now), inbox.delayMillis(now)));
     gauges.put("callsInFlight", (long) calls.inFlight());
     gauges.put("callsPaced", calls.pacing() ? 1L : 0L);
     gauges.put("sweeping", context.sweep.underWay() ? 1L : 0L);
@@ -285,7 +262,6 @@ public final class Leader {
    */
   public void close(int nextLeader) {
     context.user.close();
-    starts.close(nextLeader);
-    others.close(nextLeader);
+    admission.close(nextLeader);
   }
 }

@@ -1,14 +1,15 @@
 package dev.skald.core.leader;
 
-import dev.skald.core.context.BatchQuota;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.OpenBatch;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ResultCode;
+import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Rows;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -21,28 +22,14 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Clients' requests of one kind, waiting for their turn. Each batch takes only so many, after the
- * work that is already under way. A queue that stands means overload, and then the excess is
- * refused.
+ * Clients' requests of one kind, waiting for their turn. While the queue is congested it takes only
+ * what it can serve promptly, and refuses the rest on arrival. Such a refusal depends on no state,
+ * so it costs no turn and waits for no commit.
  */
 final class RequestQueue {
-  /** Nothing is refused until the queue has not been empty for this long. */
-  private static final long BURST_MILLIS = 600;
-
-  /**
-   * A request may then wait this long, and a millisecond less for each that passes. Refusing
-   * thousands at once would hold up the loop, and every undo on it.
-   */
-  private static final long FIRST_PATIENCE_MILLIS = 300;
-
-  /** How long a request may wait, however long the queue has stood. */
-  private static final long STANDING_MILLIS = 40;
-
-  /** A queue stands once it has not been empty for this long. */
-  private static final long STANDS_AFTER_MILLIS = 60;
 
   private static final long MAX_BYTES = 32 << 20;
-  private static final int MAX_ANSWER_BYTES = 16 << 20;
+
   private static final Response BUSY =
       Response.problem(ResultCode.BUSY, "the shard has more work than it can take");
   private static final Response BEHIND =
@@ -73,6 +60,7 @@ final class RequestQueue {
     void answer(int position, Response response) {
       responses[position] = response;
       answerBytes += response.body().length;
+      context.batch.addAnswer(response.body().length);
       if (++answered == responses.length) {
         context.afterCommit(this::send);
       }
@@ -85,70 +73,70 @@ final class RequestQueue {
   }
 
   private final Context context;
-  private final BatchQuota quota;
-
-  /** Bounds the bytes of answers that wait for one commit. */
-  private final BatchQuota answers;
+  private final Congestion congestion;
+  private final boolean sheds;
 
   private final Dispatcher dispatcher;
   private final ArrayDeque<Group> waiting = new ArrayDeque<>();
   private final Set<Group> begun = new LinkedHashSet<>();
   private long waitingBytes;
-  private long lastEmpty;
+  private int waitingRequests;
 
-  RequestQueue(Context context, int perBatch, Dispatcher dispatcher) {
+  /** A queue that never {@code sheds} is bounded only by its bytes. */
+  RequestQueue(Context context, Dispatcher dispatcher, boolean sheds) {
     this.context = context;
     this.dispatcher = dispatcher;
-    quota = new BatchQuota(context, perBatch);
-    answers = new BatchQuota(context, MAX_ANSWER_BYTES);
+    this.sheds = sheds;
+    congestion = new Congestion(context.loop.millis());
   }
 
   void add(Exchange.Caller caller, List<Request> requests, int bytes) {
     Group group = new Group(caller, requests, bytes + 128 * requests.size());
-    if (waiting.isEmpty()) {
-      lastEmpty = group.arrivedAt;
-    }
-    if (waitingBytes > MAX_BYTES) {
-      refuse(group);
+    if (waitingBytes > MAX_BYTES
+        || (sheds && congestion.excessMillis(waitingRequests, delayMillis(group.arrivedAt)) > 0)) {
+      refuse(caller, requests);
     } else {
       waiting.add(group);
       waitingBytes += group.bytes;
+      waitingRequests += requests.size();
     }
   }
 
-  /** Refuses what has waited too long. That depends on no state, so it needs no commit. */
-  void shed() {
-    long now = waiting.isEmpty() ? 0 : context.loop.millis();
-    long stood = waiting.isEmpty() ? 0 : now - lastEmpty;
-    if (stood <= BURST_MILLIS) {
-      return;
-    }
-    long patience = Math.max(STANDING_MILLIS, FIRST_PATIENCE_MILLIS - (stood - BURST_MILLIS));
-    for (Iterator<Group> each = waiting.iterator(); each.hasNext(); ) {
+  /** How long the oldest request has waited. */
+  long delayMillis(long now) {
+    return waiting.isEmpty() ? 0 : now - waiting.element().arrivedAt;
+  }
+
+  /** Measures the delay, and refuses what has waited so long that its caller will soon give up. */
+  void tick(long now) {
+    congestion.observe(now, delayMillis(now));
+    for (Iterator<Group> each = waiting.iterator(); sheds && each.hasNext(); ) {
       Group group = each.next();
-      if (now - group.arrivedAt <= patience) {
+      if (now - group.arrivedAt <= Congestion.LIMIT_MILLIS) {
         return;
       }
       if (group.next == 0) {
         each.remove();
         waitingBytes -= group.bytes;
-        refuse(group);
+        waitingRequests -= group.requests.size();
+        refuse(group.caller, group.requests);
       }
     }
   }
 
-  private void refuse(Group group) {
-    context.counters.add(Counters.Count.REFUSED_AS_BUSY, group.requests.size());
-    group.caller.answer(context.loop, Collections.nCopies(group.requests.size(), BUSY));
+  void refuse(Exchange.Caller caller, List<Request> requests) {
+    context.counters.add(Counters.Count.REFUSED_AS_BUSY, requests.size());
+    caller.answer(context.loop, Collections.nCopies(requests.size(), BUSY));
   }
 
-  /** Runs requests until the open batch has taken that share of its quota. */
-  void drain(double share) {
-    while (!waiting.isEmpty()) {
+  boolean hasWork() {
+    return !waiting.isEmpty();
+  }
+
+  /** Runs requests while there is room. */
+  void drain() {
+    while (!waiting.isEmpty() && context.hasRoom()) {
       Group group = waiting.element();
-      if (!answers.take(0) || !quota.take(cost(group.requests.get(group.next)), share)) {
-        return;
-      }
       if (group.next == 0) {
         begun.add(group);
       }
@@ -156,9 +144,10 @@ final class RequestQueue {
         int end = Math.min(group.next + Rows.READ_AHEAD, group.requests.size());
         dispatcher.prepare(group.requests.subList(group.next, end));
       }
-      long answered = group.answerBytes;
+
       run(group, group.next++);
-      answers.charge((int) (group.answerBytes - answered));
+      waitingRequests--;
+      congestion.served(1);
       if (group.next == group.requests.size()) {
         waiting.remove();
         waitingBytes -= group.bytes;
@@ -166,16 +155,12 @@ final class RequestQueue {
     }
   }
 
-  private static int cost(Request request) {
-    return request instanceof Request.Paged page ? 1 + Math.min(page.limit(), 1000) : 1;
-  }
-
   private void run(Group group, int position) {
     Request request = group.requests.get(position);
     Address address = request instanceof Request.Addressed to ? to.address() : null;
-    if (group.answerBytes > MAX_ANSWER_BYTES
+    if (group.answerBytes > OpenBatch.MAX_ANSWER_BYTES
         || (group.blocked != null && group.blocked.contains(address))) {
-      group.answer(position, group.answerBytes > MAX_ANSWER_BYTES ? BUSY : BEHIND);
+      group.answer(position, group.answerBytes > OpenBatch.MAX_ANSWER_BYTES ? BUSY : BEHIND);
       return;
     }
     try {
@@ -192,11 +177,6 @@ final class RequestQueue {
       }
       group.answer(position, failure.toResponse());
     }
-  }
-
-  /** Whether it has not been empty for a while. */
-  boolean stands() {
-    return !waiting.isEmpty() && context.loop.millis() - lastEmpty > STANDS_AFTER_MILLIS;
   }
 
   int size() {

@@ -58,7 +58,7 @@ final class StallWatch {
       leaderChangedAt = now;
     }
     long pause = now - lookedAt;
-    long commit = committing ? context.batchAgeNanos() / 1_000_000 : 0;
+    long commit = committing ? context.batch.ageNanos() / 1_000_000 : 0;
     long wait = Math.max(silenceMillis, Math.max(pause, commit));
     judgeWait(wait);
     if (now - leaderChangedAt < RECENT_MILLIS) {

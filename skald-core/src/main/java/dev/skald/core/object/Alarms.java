@@ -4,11 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Recurrence;
 import dev.skald.api.Refusal;
-import dev.skald.core.context.BatchQuota;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.Slices;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.routing.Address;
@@ -19,19 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Fires schedules. A firing consumes its occurrence in the same batch as its effects. */
 final class Alarms {
-  private static final int FIRINGS_PER_BATCH = 384;
-
-  /** Paces a burst: it takes only this share of them, and leaves the rest to other work. */
-  private static final double USUAL_SHARE = 0.25;
-
-  /** What fell due this long before the leader took over has waited enough, and goes faster. */
-  private static final long OVERDUE_MILLIS = 3000;
 
   private final Context context;
   private final Turns turns;
   private final ScheduleBook schedules;
-  private final BatchQuota quota;
-  private final long overdueBefore;
 
   /** How many more firings have had their objects read. */
   private int readAhead;
@@ -40,15 +29,10 @@ final class Alarms {
     this.context = context;
     this.turns = turns;
     this.schedules = schedules;
-    quota = new BatchQuota(context, FIRINGS_PER_BATCH);
-    overdueBefore = context.now() - OVERDUE_MILLIS;
   }
 
   void run() {
-    boolean catchingUp = schedules.nextDue() < overdueBefore;
-    context.slices.start(catchingUp ? Slices.Length.FULL : Slices.Length.BRIEF);
-    while (schedules.anyDue() && quota.take(1, catchingUp ? 1 : USUAL_SHARE)) {
-      context.hurry();
+    while (schedules.anyDue() && context.hasRoom()) {
       if (readAhead-- <= 0) {
         List<Address> next = schedules.nextObjects(Rows.READ_AHEAD);
         ObjectRow.readAhead(context.rows, next);

@@ -117,7 +117,7 @@ final class ClientCalls {
       Turns.Done done =
           turns.run(
               object, handler, (state, turn) -> invoke(handler, message.value(), state, turn));
-      if (turns.sendsToCrowd(done)) {
+      if (turns.sendsToCongested(done)) {
         throw new Failure(ResultCode.BUSY, "it sends to an object that is too far behind");
       }
       if (!query) {

@@ -7,7 +7,6 @@ import dev.skald.api.Outcome;
 import dev.skald.api.Refusal;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
-import dev.skald.core.context.BatchQuota;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
@@ -31,8 +30,6 @@ final class Events {
   /** Beyond this many parked events, an object refuses steps and its senders are throttled. */
   static final int QUOTA = 10_000;
 
-  private static final int UNPARKED_PER_BATCH = 1024;
-
   /** One sender's parked events at one object, numbered from {@code head} up to {@code tail}. */
   private record Parked(long head, long tail, long due, int failures) implements Row {
     static Parked read(Input in) {
@@ -49,14 +46,12 @@ final class Events {
   private final Turns turns;
   private final Outbox outbox;
   private final DueQueue timers;
-  private final BatchQuota quota;
 
   Events(Context context, Turns turns, Outbox outbox) {
     this.context = context;
     this.turns = turns;
     this.outbox = outbox;
     timers = context.newQueue(Table.PARKED_TIMER.key());
-    quota = new BatchQuota(context, UNPARKED_PER_BATCH);
   }
 
   void deliver(Envelope.Event event) {
@@ -144,11 +139,15 @@ final class Events {
     return new Parked(before.head(), before.tail(), context.retryTime(failures), failures);
   }
 
+  boolean anyDue() {
+    return timers.firstDue(context.passed()) != null;
+  }
+
   /** Tries the parked events whose time has come. */
   void run() {
-    for (Key timer; (timer = timers.firstDue(context.passed())) != null && quota.take(1); ) {
+    for (Key timer; (timer = timers.firstDue(context.passed())) != null && context.hasRoom(); ) {
       Input in = timers.rest(timer);
-      context.hurry();
+
       unpark(Address.read(in), Address.read(in));
     }
   }

@@ -5,7 +5,6 @@ import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.Slices;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.model.ObjectModel;
@@ -78,11 +77,28 @@ public final class ObjectEngine {
     ObjectRow.readAhead(context.rows, objects);
   }
 
-  /** Does a batch's share of the work that has fallen due. */
-  public void runDue() {
+  public boolean anyScheduleDue() {
+    return schedules.anyDue();
+  }
+
+  public void fireSchedules() {
     alarms.run();
-    context.slices.start(Slices.Length.BRIEF);
+  }
+
+  public boolean anyEventDue() {
+    return events.anyDue();
+  }
+
+  public void runParkedEvents() {
     events.run();
+  }
+
+  public boolean anyToPurge() {
+    return purger.hasWork();
+  }
+
+  /** Removes some of the rows of objects that have been deleted. */
+  public void purge() {
     purger.run();
   }
 

@@ -7,16 +7,25 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Removes deleted objects' collections and schedules, a bounded number in each batch. */
+/** Removes deleted objects' collections and schedules, a few at a time. */
 final class Purger {
-  private static final int ROWS_AT_ONCE = 1000;
+  private static final int ROWS_AT_ONCE = 256;
 
   private final Context context;
   private final ScheduleBook schedules;
   private final DueQueue queue;
-  private long lastBatch;
+
+  /** The deletion that is being worked on. */
+  private @Nullable Key current;
+
+  /** Where its next scans begin. Beginning at the top would pass over all that has been removed. */
+  private final Map<Table, Key> cursors = new EnumMap<>(Table.class);
 
   Purger(Context context, ScheduleBook schedules) {
     this.context = context;
@@ -34,22 +43,35 @@ final class Purger {
     return queue.nextDue();
   }
 
+  boolean hasWork() {
+    return queue.firstDue(0) != null;
+  }
+
   void run() {
-    Key next = queue.firstDue(0);
-    if (next == null || lastBatch == context.rows.seals() || !context.hasRoom()) {
-      return;
+    for (Key next; (next = queue.firstDue(0)) != null && context.hasRoom(); ) {
+      if (!next.equals(current)) {
+        current = next;
+        cursors.clear();
+      }
+      Input in = queue.rest(next);
+      Address object = Address.read(in);
+      long life = in.i64();
+      if (removeSome(Table.COLLECTION, object, life, context.rows::delete)
+          && removeSome(Table.SCHEDULE, object, life, schedules::remove)) {
+        queue.remove(next);
+      }
     }
-    lastBatch = context.rows.seals();
-    Input in = queue.rest(next);
-    Address object = Address.read(in);
-    long life = in.i64();
-    List<Key> entries = context.rows.keys(Table.COLLECTION.key(object).i64(life), ROWS_AT_ONCE);
-    List<Key> timed = context.rows.keys(Table.SCHEDULE.key(object).i64(life), ROWS_AT_ONCE);
-    entries.forEach(context.rows::delete);
-    timed.forEach(schedules::remove);
-    if (entries.size() < ROWS_AT_ONCE && timed.size() < ROWS_AT_ONCE) {
-      queue.remove(next);
+  }
+
+  /** Returns whether none of the object's rows is left in that table. */
+  private boolean removeSome(Table table, Address object, long life, Consumer<Key> remove) {
+    Key first = Key.of(table.key(object).i64(life));
+    List<Key> keys =
+        context.rows.keys(cursors.getOrDefault(table, first), first.endOfPrefix(), ROWS_AT_ONCE);
+    keys.forEach(remove);
+    if (!keys.isEmpty()) {
+      cursors.put(table, keys.getLast().next());
     }
-    context.hurry();
+    return keys.size() < ROWS_AT_ONCE;
   }
 }

@@ -129,9 +129,9 @@ final class Turns {
   }
 
   /** Whether the turn sends to an object or a shard that is too far behind. */
-  boolean sendsToCrowd(Done done) {
+  boolean sendsToCongested(Done done) {
     for (Effect effect : done.turn().effects()) {
-      if (effect instanceof Effect.Post post && outbox.crowded(post.to())) {
+      if (effect instanceof Effect.Post post && outbox.congested(post.to())) {
         return true;
       }
     }

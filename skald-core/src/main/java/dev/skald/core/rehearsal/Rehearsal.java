@@ -19,6 +19,7 @@ import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.routing.Topology;
+import dev.skald.core.scheduler.Scheduler;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.wire.Input;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ public final class Rehearsal {
   private record Part(CommittedState state, Leader leader) {}
 
   private final ClosedLoop loop = new ClosedLoop(this::receive);
+  private final Scheduler scheduler = new Scheduler(loop);
   private final Map<Integer, Part> parts = new TreeMap<>();
   private final Gateway gateway;
 
@@ -81,13 +83,17 @@ public final class Rehearsal {
 
   private void round(boolean tick) {
     loop.round();
+    scheduler.beginRound();
     for (Part part : parts.values()) {
       if (tick) {
         part.leader.tick();
       }
       part.leader.release();
-      part.leader.runTurns();
-      if (part.leader.wantsCommit()) {
+      scheduler.offer(part.leader.beginRound(), damage -> {});
+    }
+    scheduler.run();
+    for (Part part : parts.values()) {
+      if (part.leader.commitDue(part.leader.endRound(scheduler.roundNanos()))) {
         part.state.apply(new Position(1, part.state.applied() + 1), part.leader.seal());
         part.leader.committed();
       }

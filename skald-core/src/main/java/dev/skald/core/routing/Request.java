@@ -41,6 +41,18 @@ public sealed interface Request {
     return !writes() || code.succeeded();
   }
 
+  /**
+   * Whether it steers work that has already been accepted, or the cluster itself. Such a request is
+   * not refused along with new work when there is too much of that.
+   */
+  default boolean isControl() {
+    return !(this instanceof Call
+        || this instanceof Start
+        || this instanceof Read
+        || this instanceof Inspect
+        || this instanceof Journal);
+  }
+
   /** How long it may wait for a saga to end. */
   default int waitMillis() {
     return 0;

@@ -10,6 +10,7 @@ import dev.skald.api.Result;
 import dev.skald.api.Work;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.UserCode;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.ActionModel;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a plan's functions to learn a saga's next work, or its result. It changes nothing. */
@@ -126,6 +128,65 @@ final class Planner {
           checkLimits(saga, pieces);
           return pieces;
         });
+  }
+
+  /**
+   * Looks ahead at the objects and services that a new saga will need, up to its first wait for a
+   * signal. {@code unknown} gives a guess, or null, for a step that needs an earlier one's result.
+   * Nothing that goes wrong here counts: it will go wrong again when its step's time comes.
+   */
+  List<Branch> forecast(
+      SagaRow saga, SagaModel model, Object input, IntFunction<@Nullable Branch> unknown) {
+    List<Branch> needs = new ArrayList<>();
+    Progress nothingYet = new NothingDone(saga.address.key());
+    UserCode.Code<List<Branch>> lookAhead =
+        () -> {
+          for (int step = 0; step < model.saga().steps().size(); step++) {
+            Plan.Entry<Object> entry = model.step(step);
+            if (entry.kind() == Plan.Kind.SIGNAL) {
+              break;
+            }
+            try {
+              for (Object work : entry.work().apply(input, nothingYet)) {
+                needs.add(branchFor(step, entry.stage(), work));
+              }
+            } catch (RuntimeException notYetKnown) {
+              Optional.ofNullable(unknown.apply(step)).ifPresent(needs::add);
+            }
+          }
+          return needs;
+        };
+    try {
+      return context.user.run(saga.address, lookAhead);
+    } catch (Refusal | Failure endsHere) {
+      return needs;
+    }
+  }
+
+  private Branch branchFor(int step, int stage, Object work) {
+    if (work instanceof Work.OnObject<?> addressed) {
+      String type = catalog.handlerOf(addressed.step()).owner();
+      return new Branch(step, stage, Branch.Kind.OBJECT, new Address(type, addressed.key()));
+    }
+    String service = catalog.actionOf((Action<?, ?>) work).service();
+    return new Branch(step, stage, Branch.Kind.CALL, new Address(service, ""));
+  }
+
+  /** The progress of a saga that has not begun. */
+  private record NothingDone(String id) implements Progress {
+    @Override
+    public <R> R get(Result<R> result) {
+      throw new NoResultYet();
+    }
+  }
+
+  /** It has no stack trace, since it is thrown for each start while the cluster is overloaded. */
+  private static final class NoResultYet extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    NoResultYet() {
+      super("the saga has not started", null, false, false);
+    }
   }
 
   private static List<?> workOf(Plan.Entry<Object> step, Object input, Progress done)

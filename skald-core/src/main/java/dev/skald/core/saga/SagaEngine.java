@@ -8,7 +8,6 @@ import dev.skald.core.call.Calls;
 import dev.skald.core.channel.BadMessageException;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
-import dev.skald.core.context.BatchQuota;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.UserCode;
@@ -26,7 +25,6 @@ import java.util.function.Consumer;
 
 /** The way in to a shard's sagas, for clients, objects' replies, calls' outcomes and timers. */
 public final class SagaEngine {
-  private static final int WAKES_PER_BATCH = 256;
 
   private static final Response COMPLETED =
       Response.ok(new JsonObject().text("status", SagaRow.Status.COMPLETED.label).toBytes());
@@ -34,23 +32,23 @@ public final class SagaEngine {
   private final Context context;
   private final Journal journal;
   private final Outbox outbox;
-  private final Calls calls;
+
   private final SagaStore store;
   private final Planner planner;
   private final Waiters waiters;
   private final SagaMachine machine;
-  private final BatchQuota wakes;
+  private final SagaAdmission admission;
 
   public SagaEngine(Context context, Journal journal, Outbox outbox, Calls calls) {
     this.context = context;
     this.journal = journal;
     this.outbox = outbox;
-    this.calls = calls;
+
     store = new SagaStore(context, journal);
     planner = new Planner(context, store);
     waiters = new Waiters(context, this::describe);
-    machine = new SagaMachine(context, store, planner, outbox, calls, waiters::ended);
-    wakes = new BatchQuota(context, WAKES_PER_BATCH);
+    admission = new SagaAdmission(planner, outbox, calls);
+    machine = new SagaMachine(context, store, planner, admission, outbox, calls, waiters::ended);
   }
 
   /** Starts a saga for a client, once for each id, and answers now or after the request's wait. */
@@ -71,12 +69,13 @@ public final class SagaEngine {
           context.user.parse(address, model.input(), request.body(), Request.MAX_BODY);
       saga = store.draft(address, model.terms(), fingerprint);
       saga.trace = request.trace();
-      admit(saga, model, input.value());
+      admission.check(saga, model, input.value());
       machine.start(
           saga,
           Entry.client(request.caller()),
           new SagaStore.Origin(input.json(), null),
           input.value());
+
     } else if (saga.fingerprint != fingerprint) {
       throw new Failure(ResultCode.CONFLICT, "a saga with that id was started with another body");
     }
@@ -86,23 +85,6 @@ public final class SagaEngine {
   private static Failure notOpen(Address saga) {
     return new Failure(
         ResultCode.NOT_FOUND, "there is no saga \"" + saga.type() + "\" that is open to clients");
-  }
-
-  /** Refuses a start that would only add to a backlog. */
-  private void admit(SagaRow saga, SagaModel model, Object input) throws Failure {
-    for (String service : machine.servicesUsedBy(saga.address.type())) {
-      if (!calls.admits(service, saga.address, model.saga().deadline().toMillis())) {
-        throw new Failure(
-            ResultCode.BUSY,
-            "calls to " + service + " are too far behind for it to meet its deadline");
-      }
-    }
-    if (outbox.anyCrowded()
-        && (outbox.full()
-            || planner.nextStage(saga, model, input).stream()
-                .anyMatch(piece -> outbox.crowded(piece.branch().target)))) {
-      throw new Failure(ResultCode.BUSY, "an object that it needs is too far behind");
-    }
   }
 
   /** Starts a saga for a handler, unless the id is taken. */
@@ -273,10 +255,14 @@ public final class SagaEngine {
     machine.wake(running(address), true);
   }
 
-  /** Does a batch's share of the deadlines and retries that have fallen due. */
+  public boolean anyDue() {
+    return store.firstDue() != null;
+  }
+
+  /** Acts on the deadlines and retries that have fallen due, while there is room. */
   public void runDue() {
-    for (Address address; (address = store.firstDue()) != null && wakes.take(1); ) {
-      context.hurry();
+    for (Address address; (address = store.firstDue()) != null && context.hasRoom(); ) {
+
       machine.wake(running(address), false);
     }
   }

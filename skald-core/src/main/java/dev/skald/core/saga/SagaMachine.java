@@ -15,11 +15,7 @@ import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.routing.ResultCode;
 import dev.skald.core.wire.Bytes;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,30 +27,26 @@ final class SagaMachine {
   private final Context context;
   private final SagaStore store;
   private final Planner planner;
+  private final SagaAdmission admission;
   private final Outbox outbox;
   private final Calls calls;
   private final Consumer<SagaRow> onEnd;
-
-  /** The services that each type of saga has been seen to call. */
-  private final Map<String, Set<String>> servicesUsed = new HashMap<>();
 
   SagaMachine(
       Context context,
       SagaStore store,
       Planner planner,
+      SagaAdmission admission,
       Outbox outbox,
       Calls calls,
       Consumer<SagaRow> onEnd) {
     this.context = context;
     this.store = store;
     this.planner = planner;
+    this.admission = admission;
     this.outbox = outbox;
     this.calls = calls;
     this.onEnd = onEnd;
-  }
-
-  Set<String> servicesUsedBy(String type) {
-    return servicesUsed.getOrDefault(type, Set.of());
   }
 
   void start(SagaRow saga, String sender, SagaStore.Origin origin, @Nullable Object parsedInput) {
@@ -282,6 +274,7 @@ final class SagaMachine {
       Branch branch = piece.branch();
       int index = saga.branches.size();
       saga.branches.add(branch);
+      admission.launched(model, branch);
       saga.messageBytes += Planner.size(saga, piece);
       switch (branch.kind) {
         case OBJECT -> {
@@ -311,9 +304,6 @@ final class SagaMachine {
                       piece.body(),
                       Bytes.EMPTY,
                       null));
-          servicesUsed
-              .computeIfAbsent(saga.address.type(), type -> new HashSet<>())
-              .add(branch.target.type());
         }
         case SIGNAL -> {
           branch.time = context.now() + model.step(branch.step).timeout().toMillis();

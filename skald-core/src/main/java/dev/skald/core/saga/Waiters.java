@@ -19,9 +19,6 @@ import java.util.function.Function;
 final class Waiters {
   private static final long SWEEP_MILLIS = 100;
 
-  /** Each answer is copied into a frame at its commit, so one batch takes only so much. */
-  private static final int ANSWER_BYTES_PER_BATCH = 16 << 20;
-
   private record Waiter(long until, ResultCode ifRunning, Consumer<Response> answer) {}
 
   private record Owed(Waiter waiter, Response response) {}
@@ -35,8 +32,7 @@ final class Waiters {
   private final Reporter reporter;
   private final Map<Address, List<Waiter>> waiting = new HashMap<>();
   private final ArrayDeque<Owed> owed = new ArrayDeque<>();
-  private long batch;
-  private long answerBytes;
+
   private long nextSweep;
 
   Waiters(Context context, Reporter reporter) {
@@ -66,17 +62,12 @@ final class Waiters {
   }
 
   private boolean hasRoom() {
-    if (batch != context.rows.seals()) {
-      batch = context.rows.seals();
-      answerBytes = 0;
-    }
-    return answerBytes < ANSWER_BYTES_PER_BATCH;
+    return context.batch.hasRoomForAnswers();
   }
 
   private void answer(Waiter waiter, Response response) {
-    answerBytes += response.body().length;
+
     waiter.answer().accept(response);
-    context.hurry();
   }
 
   /** Answers those that earlier batches had no room for, and those whose time is up. */

@@ -55,7 +55,7 @@ public final class Network {
   /** How many cuts each link has, by {@link #link}. */
   private final Map<Long, Integer> cuts = new HashMap<>();
 
-  private final int latencyMicros;
+  private int latencyMicros;
   private final List<Trap> traps = new ArrayList<>();
   private Weather weather = Weather.CALM;
   private Consumer<Frame> watcher = frame -> {};
@@ -64,6 +64,11 @@ public final class Network {
     this.cluster = cluster;
     this.random = random;
     latencyMicros = random.nextInt(50, 1000);
+  }
+
+  /** Makes the round trip between any two nodes that long, on average. */
+  public void setRoundTripMicros(int micros) {
+    latencyMicros = Math.max(1, micros / 3);
   }
 
   public void setWeather(Weather weather) {

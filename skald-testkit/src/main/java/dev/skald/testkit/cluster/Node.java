@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.host.Host;
+import dev.skald.core.host.Worker;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Storage;
 import dev.skald.core.routing.NodeSpec;
@@ -36,6 +37,7 @@ public final class Node {
   private boolean paused;
   private long stoodStillUntilMicros = -1;
   private long clockError;
+  private Costs costs = Costs.NONE;
   private int starts;
 
   Node(Cluster cluster, int index, SplittableRandom random) {
@@ -168,6 +170,15 @@ public final class Node {
     clockError = millis;
   }
 
+  Costs costs() {
+    return costs;
+  }
+
+  /** Makes work take time on this machine from now on. */
+  public void setCosts(Costs costs) {
+    this.costs = costs;
+  }
+
   /** Reports a broken connection to {@code peer}. */
   public void suspect(int peer) {
     if (host != null && peer != index) {
@@ -193,7 +204,7 @@ public final class Node {
         .time()
         .afterMicros(
             random.nextInt(20, 200),
-            () -> chosen.take(() -> current.worker(loop).submit(requests, exchange::answer)));
+            () -> chosen.take(() -> serve(chosen, current.worker(loop), exchange)));
     long wait = 0;
     for (Request request : requests) {
       wait = Math.max(wait, request.waitMillis());
@@ -201,11 +212,26 @@ public final class Node {
     cluster.time().afterMillis(wait + ANSWER_MILLIS, exchange::timeOut);
   }
 
+  private void serve(SimLoop loop, Worker worker, Exchange exchange) {
+    loop.spend(costs.request());
+    worker.submit(
+        exchange.requests,
+        responses -> {
+          loop.spend(costs.request());
+          exchange.answer(responses);
+        });
+  }
+
   void receive(int from, byte[] frame) {
     Host current = host;
     if (current != null) {
-      int loop = current.workerFor(frame);
-      loops.get(loop).take(() -> current.worker(loop).receive(from, frame));
+      int index = current.workerFor(frame);
+      SimLoop loop = loops.get(index);
+      loop.take(
+          () -> {
+            loop.spend(costs.kilobyte() * frame.length / 1000);
+            current.worker(index).receive(from, frame);
+          });
     }
   }
 

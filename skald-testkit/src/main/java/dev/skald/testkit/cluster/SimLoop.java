@@ -4,6 +4,7 @@ import dev.skald.api.Http;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Loop;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -34,7 +35,14 @@ final class SimLoop implements Loop {
   /** The longest that a handler takes. Some loops are slow enough to run out of time in a round. */
   private final int handlerMicros;
 
+  /** The peers that this round has written to. */
+  private final BitSet writtenTo = new BitSet();
+
   private long busyUntilMicros;
+
+  /** What has been spent beyond whole microseconds. */
+  private double spareMicros;
+
   private @Nullable Worker worker;
   private boolean roundDue;
   private boolean hung;
@@ -92,6 +100,7 @@ final class SimLoop implements Loop {
       return;
     }
     roundDue = true;
+    writtenTo.clear();
     for (int waiting = inbox.size(); waiting > 0 && worker != null; waiting--) {
       inbox.remove().run();
     }
@@ -104,7 +113,7 @@ final class SimLoop implements Loop {
 
   private boolean work(Worker current) {
     try {
-      if (handlerMicros > 0) { // As a busy loop does.
+      if (handlerMicros > 0 || node.costs().turn() > 0) { // As a busy loop does.
         current.release();
       }
       return current.work();
@@ -131,7 +140,17 @@ final class SimLoop implements Loop {
     return originNanos + (time.micros() + leadMicros()) * 1000;
   }
 
-  /** How far slow handlers have taken this round beyond the rest of the world. */
+  /** Keeps the loop busy for that long. */
+  void spend(double micros) {
+    if (micros > 0) {
+      spareMicros += micros;
+      busyUntilMicros = Math.max(time.micros(), busyUntilMicros) + (long) spareMicros;
+      spareMicros %= 1;
+      time.runAheadTo(busyUntilMicros);
+    }
+  }
+
+  /** How far its work has taken this round beyond the rest of the world. */
   private long leadMicros() {
     return Math.max(0, busyUntilMicros - time.micros());
   }
@@ -159,6 +178,11 @@ final class SimLoop implements Loop {
 
   @Override
   public void send(int to, byte[] frame) {
+    if (to != node.index()) {
+      Costs costs = node.costs();
+      spend((writtenTo.get(to) ? 0 : costs.write()) + costs.kilobyte() * frame.length / 1000);
+      writtenTo.set(to);
+    }
     if (leadMicros() == 0) {
       cluster.network().send(node.index(), to, frame);
       return;
@@ -185,15 +209,16 @@ final class SimLoop implements Loop {
   public void exitUserCode() {
     inUserCode = false;
     if (handlerMicros > 0 && random.nextInt(4) == 0) {
-      busyUntilMicros = Math.max(time.micros(), busyUntilMicros) + random.nextInt(handlerMicros);
-      time.runAheadTo(busyUntilMicros);
+      spend(random.nextInt(handlerMicros));
     }
+    spend(node.costs().turn() + Delay.takeMicros());
     Hang.throwIfWanted();
   }
 
   @Override
   public CompletionStage<Http.Response> http(Http.Request request, long timeoutMillis) {
     CompletableFuture<Http.Response> answer = limited(timeoutMillis);
+    spend(2 * node.costs().request());
     cluster
         .outside()
         .send(request)

@@ -1,0 +1,108 @@
+package dev.skald.core.context;
+
+import dev.skald.core.port.Loop;
+import dev.skald.core.scheduler.WorkClass;
+import dev.skald.core.state.Rows;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The batch that a leader is filling. It holds back the batch's outputs, says what the batch has
+ * room for, and alone decides when it is to be committed.
+ */
+public final class OpenBatch {
+  /** A batch takes no more work beyond this size. One more turn can add some megabytes. */
+  private static final int MAX_BYTES = 2 << 20;
+
+  /** New work stops here, so that an undo finds room even while commits are slow. */
+  private static final int NEW_WORK_BYTES = MAX_BYTES / 2;
+
+  /** Answers are copied into frames at the commit, so one batch takes only so much of them. */
+  public static final int MAX_ANSWER_BYTES = 16 << 20;
+
+  /**
+   * While turns are waiting for the loop, a batch stays open for up to this long. A busy loop would
+   * otherwise make many small commits, just when it can least afford them.
+   */
+  private static final long FILL_NANOS = 10_000_000;
+
+  private final Loop loop;
+  private final Rows rows;
+  private List<Runnable> outputs = new ArrayList<>();
+  private long answerBytes;
+  private long openedAt;
+  private boolean awaited;
+
+  /** Whether it already had something in it at the last tick. */
+  private boolean stale;
+
+  OpenBatch(Loop loop, Rows rows) {
+    this.loop = loop;
+    this.rows = rows;
+    openedAt = loop.nanos();
+  }
+
+  /** Holds an output that somebody is waiting for, until all that has been done is committed. */
+  public void afterCommit(Runnable output) {
+    outputs.add(output);
+    awaited = true;
+  }
+
+  /** Holds an output that nobody is waiting for, and lets the commit take its time. */
+  public void afterEventualCommit(Runnable output) {
+    outputs.add(output);
+  }
+
+  /** Somebody is waiting for the commit itself, though it lets nothing out. */
+  public void await() {
+    awaited = true;
+  }
+
+  /** Counts an answer that will be sent at the commit. */
+  public void addAnswer(int bytes) {
+    answerBytes += bytes;
+  }
+
+  public boolean hasRoomForAnswers() {
+    return answerBytes < MAX_ANSWER_BYTES;
+  }
+
+  public boolean hasRoomFor(WorkClass work) {
+    return rows.weight() < (work.addsWork() ? NEW_WORK_BYTES : MAX_BYTES) && hasRoomForAnswers();
+  }
+
+  public boolean isEmpty() {
+    return outputs.isEmpty() && rows.weight() == 0;
+  }
+
+  public void tick() {
+    stale = !isEmpty();
+  }
+
+  /**
+   * Whether to commit it, if no other commit is under way. That is at once if it is full or
+   * awaited, and otherwise at the next tick. {@code turnsWait} says that the last round ended with
+   * work left that a client is waiting for.
+   */
+  public boolean due(boolean turnsWait) {
+    if (!hasRoomFor(WorkClass.NEW)) {
+      return true;
+    }
+    return (awaited || (stale && !isEmpty())) && !(turnsWait && ageNanos() < FILL_NANOS);
+  }
+
+  /** How long it has been open. Under load, that is the wait for the commit before it. */
+  public long ageNanos() {
+    return loop.nanos() - openedAt;
+  }
+
+  /** Hands over the outputs of the batch that is being sealed, and begins the next. */
+  public List<Runnable> takeOutputs() {
+    List<Runnable> held = outputs;
+    outputs = new ArrayList<>(held.size());
+    answerBytes = 0;
+    awaited = stale = false;
+    openedAt = loop.nanos();
+    return held;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.skald.core.scheduler;
+
+/**
+ * Judges by its delay whether a queue gets more than it can serve. It is the one signal on which
+ * work is refused for want of time.
+ *
+ * <p>A long queue is not enough. After a pause or a burst the delay is high but falling, and the
+ * queue is best left to drain. A queue is congested once its delay has gone on rising, and from
+ * then on it should take only what it can serve within the target delay.
+ */
+public final class Congestion {
+  /** The delay to which a congested queue is held. */
+  public static final long TARGET_MILLIS = 50;
+
+  /** A delay that is too long even if it is falling. */
+  public static final long LIMIT_MILLIS = 1000;
+
+  /** The delay is sampled this often, and the rate of service is an average over as long. */
+  private static final long SAMPLE_MILLIS = 200;
+
+  /** Congestion begins after this many rises in a row, and ends after as many calm samples. */
+  private static final int SAMPLES = 3;
+
+  private boolean congested;
+  private long sampledAt;
+  private long sampledDelay;
+  private int rises;
+  private long troubledAt;
+
+  private long observedAt;
+  private long served;
+  private double servedPerMilli;
+
+  public Congestion(long now) {
+    sampledAt = observedAt = now;
+  }
+
+  /** The queue has served that much, in any unit that {@link #excessMillis} is also given. */
+  public void served(long amount) {
+    served += amount;
+  }
+
+  /** Call it at each tick, with how long the oldest entry has waited. */
+  public void observe(long now, long delayMillis) {
+    long elapsed = now - observedAt;
+    if (elapsed > 0) {
+      double weight = Math.min(1, (double) elapsed / SAMPLE_MILLIS);
+      servedPerMilli += weight * ((double) served / elapsed - servedPerMilli);
+      served = 0;
+      observedAt = now;
+    }
+    if (delayMillis <= TARGET_MILLIS) {
+      rises = 0;
+      sampledAt = now;
+      sampledDelay = delayMillis;
+      congested &= now - troubledAt < SAMPLES * SAMPLE_MILLIS;
+      return;
+    }
+    troubledAt = now;
+    if (now - sampledAt >= SAMPLE_MILLIS) {
+      rises = delayMillis >= sampledDelay ? rises + 1 : 0;
+      sampledAt = now;
+      sampledDelay = delayMillis;
+    }
+    congested |= rises >= SAMPLES || delayMillis > LIMIT_MILLIS;
+  }
+
+  public boolean congested() {
+    return congested;
+  }
+
+  /**
+   * For how long nothing more should join the queue, or 0 if it has room. {@code queued} is what it
+   * holds, and {@code delayMillis} is how long the oldest of that has waited.
+   */
+  public long excessMillis(long queued, long delayMillis) {
+    // A queue that is served at once has room, however little it was lately asked to serve.
+    if (!congested || delayMillis < TARGET_MILLIS / 2) {
+      return 0;
+    }
+    // The oldest entry's wait tells of the past. What a newcomer would wait follows from the rate.
+    double wait = Math.min(LIMIT_MILLIS, queued / Math.max(servedPerMilli, Double.MIN_NORMAL));
+    if (wait <= TARGET_MILLIS) {
+      return 0;
+    }
+    troubledAt = observedAt;
+    return (long) Math.ceil(wait - TARGET_MILLIS);
+  }
+}

@@ -1,0 +1,166 @@
+package dev.skald.core.scheduler;
+
+import dev.skald.core.port.DamagedException;
+import dev.skald.core.port.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares one loop's time between the tasks of all the shards that it leads, by start-time fair
+ * queueing. Each task is charged the time that it really took, so nothing here depends on what a
+ * turn costs, or on how often a shard commits.
+ *
+ * <p>The loop works in rounds, and reads its sockets between them. A commit takes several rounds,
+ * so a round's turns are cut off after a short time however much is waiting.
+ */
+public final class Scheduler {
+  private static final long ROUND_NANOS = 1_000_000;
+
+  /** A task runs for this part of a round before the scheduler chooses again. */
+  private static final int SLICES_PER_ROUND = 4;
+
+  /**
+   * Turns get at least this part of the time that the loop spent between rounds. Otherwise a loop
+   * that is slow, or flooded through its sockets, would hardly run any.
+   */
+  private static final int PARTS_OF_THE_GAP = 16;
+
+  /** A task in this round, and who must hear if its shard's store proves damaged. */
+  private static final class Entry {
+    @Nullable Task task;
+    Consumer<DamagedException> onDamage = damage -> {};
+    int group;
+    boolean hadSlice;
+  }
+
+  private final Loop loop;
+
+  /** Reused from round to round. The first {@code offered} are this round's. */
+  private final List<Entry> entries = new ArrayList<>();
+
+  private int offered;
+  private long virtualTime;
+  private long roundNanos = ROUND_NANOS;
+  private long endedAt;
+  private boolean workLeft;
+
+  public Scheduler(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Forgets the last round's tasks, even if that round was abandoned half-way. */
+  public void beginRound() {
+    for (int i = 0; i < offered; i++) {
+      entries.get(i).task = null;
+    }
+    offered = 0;
+  }
+
+  /** Adds one shard's tasks to the round. None of them runs after {@code onDamage} is called. */
+  public void offer(List<? extends Task> tasks, Consumer<DamagedException> onDamage) {
+    int group = offered;
+    for (int i = 0; i < tasks.size(); i++) {
+      if (offered == entries.size()) {
+        entries.add(new Entry());
+      }
+      Entry entry = entries.get(offered++);
+      entry.task = tasks.get(i);
+      entry.onDamage = onDamage;
+      entry.group = group;
+      entry.hadSlice = false;
+    }
+  }
+
+  /** How long the turns of the present round may take. */
+  public long roundNanos() {
+    return roundNanos;
+  }
+
+  /** Runs the round, and returns whether any task is still ready. */
+  public boolean run() {
+    if (offered == 0) {
+      workLeft = false;
+      return false;
+    }
+    long now = loop.nanos();
+    // With nothing left the loop may have slept, and that gap is no measure of its speed.
+    roundNanos = Math.max(ROUND_NANOS, workLeft ? (now - endedAt) / PARTS_OF_THE_GAP : 0);
+    long end = now + roundNanos;
+    workLeft = false;
+    for (Entry next; (next = choose()) != null; ) {
+      if (now - end >= 0) {
+        workLeft = true;
+        break;
+      }
+      now = runSlice(next, now);
+    }
+    endedAt = now;
+    return workLeft;
+  }
+
+  /** The ready task that is owed the most time. Of equals, it is the one of the earliest class. */
+  private @Nullable Entry choose() {
+    Entry best = null;
+    Task bestTask = null;
+    for (int i = 0; i < offered; i++) {
+      Entry entry = entries.get(i);
+      Task task = entry.task;
+      if (task == null || !isReady(entry, task)) {
+        continue;
+      }
+      if (entry.hadSlice && task.workClass().deferrable()) {
+        workLeft = true;
+        continue;
+      }
+      // Time that a task had no use for is not saved up.
+      task.virtualTime = Math.max(task.virtualTime, virtualTime);
+      if (bestTask == null || comesFirst(task, bestTask)) {
+        best = entry;
+        bestTask = task;
+      }
+    }
+    return best;
+  }
+
+  private static boolean comesFirst(Task task, Task other) {
+    return task.virtualTime != other.virtualTime
+        ? task.virtualTime < other.virtualTime
+        : task.workClass().compareTo(other.workClass()) < 0;
+  }
+
+  private boolean isReady(Entry entry, Task task) {
+    try {
+      return task.ready();
+    } catch (DamagedException damage) {
+      withdraw(entry, damage);
+      return false;
+    }
+  }
+
+  /** Returns the time at which it ended. */
+  private long runSlice(Entry entry, long began) {
+    Task task = entry.task;
+    if (task == null) {
+      return began; // Its shard was withdrawn after it was chosen.
+    }
+    entry.hadSlice = true;
+    virtualTime = task.virtualTime;
+    try {
+      task.run(began, began + roundNanos / SLICES_PER_ROUND);
+    } catch (DamagedException damage) {
+      withdraw(entry, damage);
+    }
+    long ended = loop.nanos();
+    task.virtualTime += 1 + (ended - began) / task.workClass().weight;
+    return ended;
+  }
+
+  private void withdraw(Entry damaged, DamagedException damage) {
+    for (int i = damaged.group; i < offered && entries.get(i).group == damaged.group; i++) {
+      entries.get(i).task = null;
+    }
+    damaged.onDamage.accept(damage);
+  }
+}

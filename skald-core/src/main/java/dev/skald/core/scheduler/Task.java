@@ -1,0 +1,23 @@
+package dev.skald.core.scheduler;
+
+/** One shard's queue of one kind of work, as its loop's {@link Scheduler} sees it. */
+public abstract class Task {
+  private final WorkClass workClass;
+
+  /** The time that it has used, divided by its weight. The task with the least runs next. */
+  long virtualTime;
+
+  protected Task(WorkClass workClass) {
+    this.workClass = workClass;
+  }
+
+  public final WorkClass workClass() {
+    return workClass;
+  }
+
+  /** Whether {@link #run} would do anything now. It is asked often, so it must be cheap. */
+  public abstract boolean ready();
+
+  /** Works from {@code now} until it has no more, or until {@code end}. Both are in nanoseconds. */
+  public abstract void run(long now, long end);
+}
