@@ -97,6 +97,12 @@
     </dependency>
     <dependency>
       <groupId>dev.skald</groupId>
+      <artifactId>skald-client</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.skald</groupId>
       <artifactId>skald-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

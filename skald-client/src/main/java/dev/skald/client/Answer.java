@@ -8,12 +8,13 @@ import tools.jackson.databind.node.JsonNodeFactory;
  * What came of one attempt.
  *
  * @param unknown whether the attempt may have had an effect that this answer doesn't report
+ * @param local whether the client made it up, for lack of one from a node
  */
-record Answer(int status, JsonNode body, boolean unknown, Duration retryAfter) {
+record Answer(int status, JsonNode body, boolean unknown, Duration retryAfter, boolean local) {
   static final Answer QUEUED_TOO_LONG = local(429, "The request timed out behind others", false);
 
   static Answer of(int status, JsonNode body, Duration retryAfter) {
-    return new Answer(status, body, status > 500, retryAfter);
+    return new Answer(status, body, status > 500, retryAfter, false);
   }
 
   /** An answer that the client gives itself. */
@@ -22,7 +23,12 @@ record Answer(int status, JsonNode body, boolean unknown, Duration retryAfter) {
         status,
         JsonNodeFactory.instance.objectNode().put("detail", detail),
         unknown,
-        Duration.ZERO);
+        Duration.ZERO,
+        true);
+  }
+
+  Answer withUnknown(boolean mayHaveRun) {
+    return new Answer(status, body, mayHaveRun, retryAfter, local);
   }
 
   boolean succeeded() {

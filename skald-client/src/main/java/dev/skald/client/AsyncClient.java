@@ -91,13 +91,11 @@ public final class AsyncClient {
   }
 
   public <I> CompletableFuture<SagaStatus> run(Saga<I, ?> saga, String id, I input, Duration wait) {
-    HttpCall start = HttpCall.saga("PUT", saga.name(), id).withBody(body(input));
-    return requests.await(start, HttpCall.saga("GET", saga.name(), id), wait);
+    return new SagaRun(transport, requests, budget, saga.name(), id, body(input), wait).begin();
   }
 
   public CompletableFuture<SagaStatus> await(Saga<?, ?> saga, String id, Duration wait) {
-    HttpCall read = HttpCall.saga("GET", saga.name(), id);
-    return requests.await(read, read, wait);
+    return new SagaRun(transport, requests, budget, saga.name(), id, null, wait).begin();
   }
 
   public CompletableFuture<Optional<SagaStatus>> inspect(Saga<?, ?> saga, String id) {

@@ -8,11 +8,12 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
-/** Sends the requests that can't be batched, on a bounded number of connections. */
+/**
+ * Sends the requests that can be neither batched nor streamed, on a bounded number of connections.
+ */
 final class Requests {
   private static final int MAX_BRIEF = 128;
   private static final int MAX_HELD = 512;
-  private static final long LONGEST_HOLD_SECONDS = 10;
 
   private final Transport transport;
   private final Budget budget;
@@ -29,54 +30,22 @@ final class Requests {
     return charged(call, () -> sendBrief(call));
   }
 
-  /** Sends {@code first}, then {@code again} until the saga has ended or {@code wait} is over. */
-  CompletableFuture<SagaStatus> await(HttpCall first, HttpCall again, Duration wait) {
-    if (wait.isNegative() || wait.toDays() > 36_500) {
-      throw new IllegalArgumentException("A wait must be from 0 to 100 years, not " + wait);
+  /** One attempt at a saga's start or status, which the node may hold for whole seconds. */
+  CompletableFuture<Answer> attemptHeld(int node, HttpCall call, Duration hold, long deadline) {
+    long seconds = hold.toSeconds();
+    if (seconds > 0 && held.tryAcquire()) {
+      return transport
+          .attempt(node, call.withHold(Duration.ofSeconds(seconds)))
+          .whenComplete((answer, failure) -> held.release());
     }
-    long until = System.nanoTime() + wait.toNanos();
-    CompletableFuture<SagaStatus> result = new CompletableFuture<>();
-    return charged(
-        first,
-        () -> {
-          poll(first, again, until, 0, result);
-          return result;
-        });
-  }
-
-  private void poll(
-      HttpCall call, HttpCall again, long until, int polls, CompletableFuture<SagaStatus> result) {
-    long seconds =
-        Math.min(LONGEST_HOLD_SECONDS, Duration.ofNanos(until - System.nanoTime()).toSeconds());
     // With every held connection taken, a saga is still started now, and is then polled.
-    CompletableFuture<JsonNode> answer =
-        seconds > 0 && held.tryAcquire()
-            ? transport
-                .send(call.withHold(Duration.ofSeconds(seconds)))
-                .whenComplete((body, failure) -> held.release())
-            : sendBrief(call);
-    answer
-        .thenApply(SagaStatus::read)
-        .whenComplete(
-            (status, failure) -> {
-              long left = until - System.nanoTime();
-              if (failure != null) {
-                result.completeExceptionally(polls == 0 ? failure : leftRunning(failure));
-              } else if (status.ended() || left <= 0 || budget.closed()) {
-                result.complete(status);
-              } else {
-                transport
-                    .sleep(Math.min(left, Backoff.nanos(polls, Duration.ZERO)))
-                    .thenRun(() -> poll(again, again, until, polls + 1, result));
-              }
-            });
-  }
-
-  /** A failed poll is a failed read, but the caller must not take it to mean that nothing began. */
-  private static Throwable leftRunning(Throwable failure) {
-    return failure.getCause() instanceof SkaldException e
-        ? new SkaldException("The saga has started. " + e.getMessage(), e.status(), true, "")
-        : failure;
+    return takeSlot()
+        .thenCompose(
+            unused ->
+                System.nanoTime() - deadline > 0
+                    ? CompletableFuture.completedFuture(Answer.QUEUED_TOO_LONG)
+                    : transport.attempt(node, call))
+        .whenComplete((answer, failure) -> passSlot());
   }
 
   private <T> CompletableFuture<T> charged(HttpCall call, Supplier<CompletableFuture<T>> work) {

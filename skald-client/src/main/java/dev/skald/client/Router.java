@@ -1,15 +1,17 @@
 package dev.skald.client;
 
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Picks a node for each request. A wrong pick costs only a hop, since any node forwards. */
@@ -18,18 +20,29 @@ final class Router {
 
   private final ClientOptions options;
   private final IntFunction<CompletableFuture<Answer>> askForRoutes;
-  private final Set<Integer> down = ConcurrentHashMap.newKeySet();
+  private final FailureDetector detector;
   private final Set<Integer> beingAsked = ConcurrentHashMap.newKeySet();
 
   /** Each node under the URL that the user gave, and under the one that it calls itself. */
   private final Map<String, Integer> nodeByUrl = new ConcurrentHashMap<>();
 
   private final AtomicLong nextRefresh = new AtomicLong(System.nanoTime());
-  private final AtomicInteger nextToAsk = new AtomicInteger();
-  private volatile NavigableMap<Integer, String> leaderByFirstHash = new TreeMap<>();
 
-  Router(ClientOptions options, IntFunction<CompletableFuture<Answer>> askForRoutes) {
+  /** It starts anywhere, so that clients that start together ask different nodes. */
+  private final AtomicInteger nextToAsk =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
+
+  private volatile Routes routes = new Routes(new int[0], new String[0]);
+
+  /** Each shard's first hash, in order, and its leader's URL. */
+  private record Routes(int[] starts, String[] leaders) {}
+
+  Router(
+      ClientOptions options,
+      FailureDetector detector,
+      IntFunction<CompletableFuture<Answer>> askForRoutes) {
     this.options = options;
+    this.detector = detector;
     this.askForRoutes = askForRoutes;
     for (int node = 0; node < size(); node++) {
       nodeByUrl.put(options.nodes().get(node).toString(), node);
@@ -40,48 +53,48 @@ final class Router {
     return options.nodes().size();
   }
 
-  /** The leader's node or, after {@code failures}, that many live nodes further on. */
+  /**
+   * The leader's node, unless it is avoided or has failed this request. Then any other in order.
+   */
   int pick(int hash, int failures) {
     int first = preferred(hash);
-    int live = size() - down.size();
-    int skip = failures % Math.max(1, live);
-    for (int i = 0; i < size(); i++) {
-      int node = (first + i) % size();
-      if (!down.contains(node) && skip-- == 0) {
-        return node;
-      }
+    if (failures == 0 && !detector.avoided(first)) {
+      return first;
     }
-    return (first + failures) % size();
+    int[] others =
+        IntStream.range(1, size())
+            .map(i -> (first + i) % size())
+            .filter(node -> !detector.avoided(node))
+            .toArray();
+    if (others.length == 0) {
+      return detector.avoided(first) ? (first + failures) % size() : first;
+    }
+    // By the hash, so that one node's requests spread over all the others.
+    return others[(hash + failures) % others.length];
   }
 
-  /** A node that failed to answer gets no requests until it answers for its routes. */
-  void heardFrom(int node, boolean answered) {
-    if (answered) {
-      down.remove(node);
-    } else {
-      down.add(node);
-    }
-  }
-
-  /**
-   * At most once a second, asks one node in turn for the leaders, and tries those that are down.
-   */
+  /** At most once a second, asks one node in turn for the leaders. */
   void refreshIfDue() {
     long due = nextRefresh.get();
     long now = System.nanoTime();
-    if (size() == 1 || now - due < 0 || !nextRefresh.compareAndSet(due, now + REFRESH_NANOS)) {
-      return;
-    }
-    down.forEach(this::ask);
-    if (options.routeToLeaders()) {
-      ask(Math.floorMod(nextToAsk.getAndIncrement(), size()));
+    if (size() > 1
+        && options.routeToLeaders()
+        && now - due >= 0
+        && nextRefresh.compareAndSet(due, now + REFRESH_NANOS)) {
+      int node = nextToAsk.getAndIncrement();
+      for (int i = 1; i < size() && detector.avoided(Math.floorMod(node, size())); i++) {
+        node = nextToAsk.getAndIncrement();
+      }
+      ask(Math.floorMod(node, size()));
     }
   }
 
   private int preferred(int hash) {
-    Map.Entry<Integer, String> shard = leaderByFirstHash.floorEntry(hash);
-    int any = Math.floorMod(hash, size());
-    return shard == null ? any : nodeByUrl.getOrDefault(shard.getValue(), any);
+    Routes known = routes;
+    int found = Arrays.binarySearch(known.starts, hash);
+    int shard = found >= 0 ? found : -found - 2;
+    Integer leader = shard < 0 ? null : nodeByUrl.get(known.leaders[shard]);
+    return leader != null ? leader : hash % size();
   }
 
   private void ask(int node) {
@@ -94,13 +107,15 @@ final class Router {
   }
 
   private void learn(int node, Answer answer) {
-    if (answer.succeeded() && options.routeToLeaders()) {
+    if (answer.succeeded()) {
       nodeByUrl.putIfAbsent(answer.body().path("self").asString("?"), node);
-      NavigableMap<Integer, String> leaders = new TreeMap<>();
-      for (JsonNode shard : answer.body().path("shards")) {
-        leaders.put(shard.path("start").asInt(), shard.path("leader").asString(""));
-      }
-      leaderByFirstHash = leaders;
+      List<JsonNode> shards = answer.body().path("shards").valueStream().toList();
+      routes =
+          new Routes(
+              shards.stream().mapToInt(shard -> shard.path("start").asInt()).toArray(),
+              shards.stream()
+                  .map(shard -> shard.path("leader").asString(""))
+                  .toArray(String[]::new));
     }
   }
 }

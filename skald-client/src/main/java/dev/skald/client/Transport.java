@@ -10,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
@@ -28,6 +30,11 @@ public final class Transport implements AutoCloseable {
   private final ClientOptions options;
   private final HttpClient http;
   private final Router router;
+  private final FailureDetector detector;
+  private final SagaStreams streams;
+  private final ScheduledExecutorService ticker =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("skald-client-timer").factory());
 
   // Its idle threads end by themselves, so it is never shut down and never rejects a completion.
   private final Executor executor =
@@ -46,7 +53,16 @@ public final class Transport implements AutoCloseable {
       builder.proxy(HttpClient.Builder.NO_PROXY); // The JVM's proxy could read the token.
     }
     http = builder.build();
-    router = new Router(options, node -> attempt(node, HttpCall.of("GET", "v1", "routes")));
+    detector =
+        new FailureDetector(
+            options.nodes().size(),
+            node -> exchange(node, HttpCall.of("GET", "health"), new CompletableFuture<>()));
+    router =
+        new Router(options, detector, node -> attempt(node, HttpCall.of("GET", "v1", "routes")));
+    streams = new SagaStreams(this, options);
+    long tick = FailureDetector.TICK_MILLIS;
+    ticker.scheduleWithFixedDelay(detector::tick, tick, tick, TimeUnit.MILLISECONDS);
+    ticker.scheduleWithFixedDelay(streams::tick, tick, tick, TimeUnit.MILLISECONDS);
   }
 
   /**
@@ -86,6 +102,16 @@ public final class Transport implements AutoCloseable {
 
   /** One attempt on one node. The future never fails. */
   CompletableFuture<Answer> attempt(int node, HttpCall call) {
+    CompletableFuture<Answer> outcome = new CompletableFuture<>();
+    FailureDetector.Pending pending = () -> outcome.completeExceptionally(new TimeoutException());
+    detector.watch(node, pending);
+    return exchange(node, call, outcome)
+        .whenComplete((answer, failure) -> detector.unwatch(node, pending));
+  }
+
+  /** Failing {@code outcome} gives the exchange up. */
+  private CompletableFuture<Answer> exchange(
+      int node, HttpCall call, CompletableFuture<Answer> outcome) {
     URI base = options.nodes().get(node);
     CompletableFuture<HttpResponse<byte[]>> exchange;
     try {
@@ -95,20 +121,38 @@ public final class Transport implements AutoCloseable {
           () -> Answer.local(400, "The request could not be made: " + e.getMessage(), false),
           executor);
     }
+    exchange
+        .thenAccept(response -> outcome.complete(read(node, response)))
+        .whenComplete(
+            (unused, failure) -> {
+              if (failure != null) {
+                outcome.completeExceptionally(failure);
+              }
+            });
     // HttpRequest.timeout would stop counting at the headers, and a node can pause after those.
-    return exchange
-        .thenApply(Transport::read)
+    return outcome
         .orTimeout(options.attemptTimeout().plus(call.hold()).toNanos(), TimeUnit.NANOSECONDS)
         .handleAsync(
             (answer, failure) -> {
-              router.heardFrom(node, failure == null);
               if (failure == null) {
+                detector.heard(node);
                 return answer;
               }
+              detector.avoid(node);
               exchange.cancel(true);
-              return unanswered(base, failure);
+              return unanswered(node, failure);
             },
             executor);
+  }
+
+  /** Throws IllegalArgumentException if the token can't be sent. */
+  CompletableFuture<WebSocket> openStream(int node, String token, WebSocket.Listener listener) {
+    URI base = options.nodes().get(node);
+    String rest = base.toString().substring(base.getScheme().length()) + "/v1/stream";
+    return http.newWebSocketBuilder()
+        .header("Authorization", "Bearer " + ClientOptions.checkToken(token))
+        .connectTimeout(options.attemptTimeout())
+        .buildAsync(URI.create((ClientOptions.isHttps(base) ? "wss" : "ws") + rest), listener);
   }
 
   CompletableFuture<Void> sleep(long nanos) {
@@ -125,6 +169,14 @@ public final class Transport implements AutoCloseable {
     return executor;
   }
 
+  FailureDetector detector() {
+    return detector;
+  }
+
+  SagaStreams streams() {
+    return streams;
+  }
+
   Router router() {
     return router;
   }
@@ -132,6 +184,8 @@ public final class Transport implements AutoCloseable {
   /** Closes the connections at once. */
   @Override
   public void close() {
+    ticker.shutdownNow();
+    streams.close();
     http.shutdownNow();
   }
 
@@ -152,8 +206,7 @@ public final class Transport implements AutoCloseable {
     return request.build();
   }
 
-  private static Answer read(HttpResponse<byte[]> response) {
-    int status = response.statusCode();
+  private Answer read(int node, HttpResponse<byte[]> response) {
     Duration retryAfter =
         response
             .headers()
@@ -161,18 +214,28 @@ public final class Transport implements AutoCloseable {
             .filter(seconds -> seconds.matches("\\d{1,6}"))
             .map(seconds -> Duration.ofSeconds(Long.parseLong(seconds)))
             .orElse(Duration.ZERO);
+    return read(node, response.statusCode(), response.body(), retryAfter);
+  }
+
+  Answer read(int node, int status, byte[] body, Duration retryAfter) {
     try {
-      return Answer.of(status, Json.tree(response.body()), retryAfter);
+      return Answer.of(status, Json.tree(body), retryAfter);
     } catch (BadJsonException e) {
       // Not Skald's own words, so a proxy's 500 or 200 doesn't say what happened behind it.
       boolean refused = status / 100 == 3 || status / 100 == 4;
-      String detail = response.uri().getAuthority() + " answered " + status + " without JSON";
+      String detail =
+          options.nodes().get(node).getAuthority() + " answered " + status + " without JSON";
       Answer answer = Answer.local(refused ? status : 502, detail, !refused);
-      return new Answer(answer.status(), answer.body(), answer.unknown(), retryAfter);
+      return new Answer(answer.status(), answer.body(), answer.unknown(), retryAfter, false);
     }
   }
 
-  private static Answer unanswered(URI node, Throwable failure) {
+  Answer silent(int node) {
+    return unanswered(node, new TimeoutException());
+  }
+
+  Answer unanswered(int index, Throwable failure) {
+    URI node = options.nodes().get(index);
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     return switch (requireNonNull(cause)) {
       case ConnectException unused -> Answer.local(503, "Could not connect to " + node, false);

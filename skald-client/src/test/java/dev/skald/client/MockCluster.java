@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -49,6 +51,11 @@ final class MockCluster implements AutoCloseable {
 
   final List<Seen> seen = new CopyOnWriteArrayList<>();
   final AtomicInteger outOfOrder = new AtomicInteger();
+
+  /** Nodes that take connections but answer nothing, as if they had lost power. */
+  final Set<Integer> silent = ConcurrentHashMap.newKeySet();
+
+  final Set<Integer> unhealthy = ConcurrentHashMap.newKeySet();
   volatile Handler handler = this::batch;
   volatile Supplier<Object> leaders = List::of;
 
@@ -126,7 +133,14 @@ final class MockCluster implements AutoCloseable {
       JsonNode body = Json.tree(exchange.getRequestBody().readAllBytes());
       Seen request = new Seen(node, exchange.getRequestMethod(), path, exchange, body);
       Reply reply;
-      if (path.equals("/v1/routes")) {
+      while (silent.contains(node)) {
+        Thread.sleep(10);
+      }
+      if (path.equals("/health")) {
+        reply = unhealthy.contains(node) ? Reply.problem(503) : new Reply(200, Map.of());
+      } else if (path.equals("/v1/stream")) {
+        reply = Reply.problem(404);
+      } else if (path.equals("/v1/routes")) {
         reply = new Reply(200, Map.of("self", "http://n" + node, "shards", leaders.get()));
       } else {
         seen.add(request);

@@ -15,6 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -117,6 +120,58 @@ class SagasTest {
                 i -> client.async().run(FILING, "s" + i, new Append(i), Duration.ofMinutes(1)))
             .toList();
     assertThat(runs).allMatch(run -> run.join().ended());
+  }
+
+  @Test
+  void aWaitAtANodeThatFallsSilentIsRepeatedElsewhere() throws Exception {
+    CountDownLatch never = new CountDownLatch(1);
+    cluster.handler =
+        request -> {
+          if (cluster.seen.size() == 1) {
+            cluster.silent.add(request.node());
+            never.await();
+          }
+          return new Reply(200, Map.of("status", "completed"));
+        };
+    // No time-out can be what ends the first attempt.
+    ClientOptions patient =
+        ClientOptions.of(cluster.urls(), "secret")
+            .withTimeout(Duration.ofHours(1))
+            .withAttemptTimeout(Duration.ofHours(1));
+    try (SkaldClient other = SkaldClient.connect(Notebook.APP, patient)) {
+      assertThat(other.run(FILING, "a", new Append(1), Duration.ofMinutes(1)).ended()).isTrue();
+    }
+    assertThat(cluster.seen).extracting(Seen::method).containsExactly("PUT", "PUT");
+    assertThat(cluster.seen).extracting(Seen::node).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aLongWaitAtANodeThatIsWellIsLeftAlone() {
+    cluster.handler =
+        request -> {
+          Thread.sleep(1500);
+          return new Reply(200, Map.of("status", "completed"));
+        };
+    client.run(FILING, "a", new Append(1), Duration.ofMinutes(1));
+    assertThat(cluster.seen).hasSize(1);
+  }
+
+  @Test
+  void aNodeThatFailsItsHealthCheckGetsNoRequestsUntilItPasses() {
+    cluster.handler = request -> RUNNING;
+    client.inspect(FILING, "a");
+    int usual = cluster.seen.getLast().node();
+    cluster.unhealthy.add(usual);
+    inspectUntil(node -> node != usual);
+    cluster.unhealthy.clear();
+    inspectUntil(node -> node == usual);
+  }
+
+  private void inspectUntil(IntPredicate servedBy) {
+    do {
+      LockSupport.parkNanos(20_000_000);
+      assertThat(client.inspect(FILING, "a")).isPresent();
+    } while (!servedBy.test(cluster.seen.getLast().node()));
   }
 
   @Test

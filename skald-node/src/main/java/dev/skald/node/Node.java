@@ -232,6 +232,7 @@ final class Node {
             Thread.ofPlatform().name("skald-chores").daemon(false).factory());
     chores.scheduleWithFixedDelay(chore(guard.clients()::reload), 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(chore(guard.admins()::reload), 1, 1, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(chore(() -> FileBudget.apply(server)), 0, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
         () -> {
           if (Duration.between(Instant.now(), certificateEnd).toDays() < 90) {
@@ -269,7 +270,7 @@ final class Node {
       await(NOTICE, () -> System.nanoTime() - noticeEnd >= 0);
     }
     server.drain();
-    await(DRAIN, () -> server.openRequests() == 0);
+    await(DRAIN, () -> server.drained());
     LOG.info("{} is stopping", config.name());
   }
 

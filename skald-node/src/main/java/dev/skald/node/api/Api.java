@@ -24,6 +24,7 @@ import dev.skald.node.console.Console;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.Router;
+import dev.skald.node.http.WebSocket;
 import dev.skald.node.monitor.RequestMeters;
 import dev.skald.node.monitor.RequestMeters.Kind;
 import io.netty.handler.codec.http.HttpMethod;
@@ -86,6 +87,7 @@ public final class Api implements Router {
 
     add(PUT, "v1/sagas/*/*", START, Kind.START, this::start);
     add(POST, "v1/objects/*/*/*", CALL, Kind.CALL, this::call);
+    add(GET, "v1/stream", TOKEN, this::stream);
     add(POST, "v1/batch", BATCH, Kind.BATCH, this::batch);
     add(GET, "v1/objects/*/*", READ, Kind.READ, in -> ask(new Request.Read(in.address(2))));
     add(GET, "v1/sagas/*/*", STATUS, Kind.READ, this::inspect);
@@ -166,7 +168,15 @@ public final class Api implements Router {
     entries.add(new Entry(method, pattern.split("/", -1), access, kind, handler));
   }
 
+  private Action stream(Incoming in) throws Rejection {
+    return WebSocket.Upgrade.of(
+        in.head, socket -> new SagaStream(socket, in.head, guard, core, meters));
+  }
+
   private Action timed(Kind kind, Action action) {
+    if (action instanceof WebSocket.Upgrade) {
+      return action; // Each request on it is timed by itself.
+    }
     return (body, done) -> {
       long start = System.nanoTime();
       action.run(

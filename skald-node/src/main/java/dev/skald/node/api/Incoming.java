@@ -26,6 +26,7 @@ final class Incoming {
   private static final Pattern SAMPLED =
       Pattern.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f][13579bdf]");
 
+  final HttpRequest head;
   final String path;
   final List<String> segments = new ArrayList<>(6);
 
@@ -36,6 +37,7 @@ final class Incoming {
   private final HttpHeaders headers;
 
   Incoming(HttpRequest head) throws Rejection {
+    this.head = head;
     headers = head.headers();
     String target = head.uri();
     if (!target.startsWith("/")) {

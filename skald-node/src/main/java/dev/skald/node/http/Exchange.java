@@ -51,8 +51,8 @@ final class Exchange {
   /** Closing with bytes unread would reset the connection, and could lose the answer. */
   private static final int LINGER_MILLIS = 1000;
 
-  private final Desk desk;
-  private final Desk.Client client;
+  private final Connections connections;
+  private final Connection client;
   private final ChannelHandlerContext context;
   private final boolean stream;
   private final Consumer<Boolean> ended;
@@ -71,13 +71,13 @@ final class Exchange {
   private boolean over;
 
   Exchange(
-      Desk desk,
-      Desk.Client client,
+      Connections connections,
+      Connection client,
       ChannelHandlerContext context,
       HttpRequest head,
       boolean stream,
       Consumer<Boolean> ended) {
-    this.desk = desk;
+    this.connections = connections;
     this.client = client;
     this.context = context;
     this.stream = stream;
@@ -85,16 +85,16 @@ final class Exchange {
     headOnly = head.method().equals(HttpMethod.HEAD);
     oldVersion = !head.protocolVersion().isKeepAliveDefault();
     keepAlive = stream || HttpUtil.isKeepAlive(head);
-    since = desk.seconds;
+    since = connections.seconds;
     client.openRequests++;
-    desk.openRequests.incrementAndGet();
+    connections.openRequests.incrementAndGet();
   }
 
   void begin(HttpRequest request) {
     boolean asksFirst = HttpUtil.is100ContinueExpected(request);
     try {
       checkDecoded(request);
-      Router.Route found = desk.router.route(request);
+      Router.Route found = connections.router.route(request);
       client.authenticated |= found.authenticated();
       checkSize(HttpUtil.getContentLength(request, 0L), found);
       String encoding = request.headers().get(CONTENT_ENCODING);
@@ -137,14 +137,15 @@ final class Exchange {
   }
 
   void checkTime() {
-    if (running || desk.seconds - since <= desk.limits.transferSeconds()) {
+    if (running || connections.seconds - since <= connections.limits.transferSeconds()) {
       return;
     }
     if (answered) {
       context.close();
     } else {
       keepAlive = false;
-      reject(new Rejection(408, "The body took over " + desk.limits.transferSeconds() + " s"));
+      reject(
+          new Rejection(408, "The body took over " + connections.limits.transferSeconds() + " s"));
     }
   }
 
@@ -161,10 +162,10 @@ final class Exchange {
     if (cause != null) {
       keepAlive = false;
       if (cause instanceof TooLongHttpLineException) {
-        throw new Rejection(414, "A line may have " + Protocols.MAX_HEAD + " bytes");
+        throw new Rejection(414, "A line may have " + ProtocolDetector.MAX_HEAD + " bytes");
       }
       if (cause instanceof TooLongHttpHeaderException) {
-        throw new Rejection(431, "The headers may have " + Protocols.MAX_HEAD + " bytes");
+        throw new Rejection(431, "The headers may have " + ProtocolDetector.MAX_HEAD + " bytes");
       }
       throw new Rejection(400, "This is not well-formed HTTP");
     }
@@ -190,7 +191,7 @@ final class Exchange {
   }
 
   private void hold(int bytes) throws Rejection {
-    if (!desk.hasRoom(bytes, held)) {
+    if (!connections.hasRoom(bytes, held)) {
       throw new Rejection(429, "This node has too many requests under way");
     }
     account(bytes);
@@ -198,10 +199,14 @@ final class Exchange {
 
   private void account(long bytes) {
     held += bytes;
-    desk.account(bytes);
+    connections.account(bytes);
   }
 
   private void run(Router.Action action) {
+    if (action instanceof WebSocket.Upgrade upgrade && !stream) {
+      upgrade(upgrade);
+      return;
+    }
     byte[] whole = length == body.length ? body : Arrays.copyOf(body, length);
     body = Bytes.EMPTY;
     running = true;
@@ -214,6 +219,20 @@ final class Exchange {
     }
   }
 
+  /** It waits for the decoder to finish with the request, since the upgrade removes it. */
+  private void upgrade(WebSocket.Upgrade upgrade) {
+    running = true;
+    connections.loop.execute(
+        () -> {
+          running = false;
+          keepAlive = true;
+          end();
+          if (client.channel.isActive()) {
+            WebSocket.accept(connections, client, upgrade);
+          }
+        });
+  }
+
   /** A bug in a route must not let one request stop the node. */
   private static Rejection unexpected(RuntimeException e) {
     LOG.error("A request met a bug in Skald; please report it", e);
@@ -224,25 +243,25 @@ final class Exchange {
     route = null;
     body = Bytes.EMPTY;
     if (!answered && !over) {
-      desk.router.rejected(rejection.answer().status());
+      connections.router.rejected(rejection.answer().status());
       answer(rejection.answer());
     }
   }
 
   private void answer(Answer given) {
     Answer answer =
-        given.body().length > LARGE_ANSWER && desk.swamped(held)
+        given.body().length > LARGE_ANSWER && connections.answersPiledUp(held)
             ? Answer.problem(503, "This node has no room for the answer")
             : given;
     running = false;
     answered = true;
-    since = desk.seconds;
+    since = connections.seconds;
     account(answer.body().length - held);
-    desk.loop.atEndOfRound(() -> write(answer));
+    connections.loop.atEndOfRound(() -> write(answer));
   }
 
   private void write(Answer answer) {
-    keepAlive &= !desk.draining;
+    keepAlive &= !connections.draining;
     HttpHeaders headers = HEADERS.newHeaders();
     headers.add(CONTENT_TYPE, answer.status() >= 400 ? PROBLEM : JSON);
     headers.addInt(CONTENT_LENGTH, answer.body().length);
@@ -275,8 +294,8 @@ final class Exchange {
     over = true;
     account(-held);
     client.openRequests--;
-    client.activeAt = desk.seconds;
-    desk.openRequests.decrementAndGet();
+    client.activeAt = connections.seconds;
+    connections.openRequests.decrementAndGet();
     ended.accept(keepAlive);
     if (keepAlive || !context.channel().isActive()) {
       return;
@@ -284,7 +303,7 @@ final class Exchange {
     if (received || stream) {
       context.close();
     } else {
-      desk.loop.after(LINGER_MILLIS, context::close);
+      connections.loop.after(LINGER_MILLIS, context::close);
     }
   }
 }

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,12 @@ public final class HttpServer {
     }
   }
 
-  private final List<Desk> desks;
-  private @Nullable Channel listener;
+  /** Beyond this many connections that wait for a loop or for room, the rest wait in the kernel. */
+  private static final int MAX_UNDECIDED = 64;
+
+  private final List<Connections> perLoop;
+  private final AtomicInteger undecided = new AtomicInteger();
+  private volatile @Nullable Channel listener;
   private int next;
 
   public HttpServer(
@@ -39,35 +44,73 @@ public final class HttpServer {
       @Nullable SslContext tls,
       Limits limits) {
     Limits each = limits.dividedBy(loops.size());
-    desks = loops.stream().map(loop -> new Desk(loop, routers.apply(loop), tls, each)).toList();
+    perLoop =
+        loops.stream()
+            .map(loop -> new Connections(loop, routers.apply(loop), tls, each, this::decided))
+            .toList();
   }
 
   /** Starts serving, and returns the port. */
   public int listen(InetSocketAddress address) throws IOException {
-    listener = Sockets.listen(desks.getFirst().loop, address, this::deal);
+    listener = Sockets.listen(perLoop.getFirst().loop, address, this::deal);
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
-  /** Takes no more connections, and ends each open one after its next answer. */
+  /**
+   * Takes no more connections. It ends each HTTP/1.1 connection after its next answer, and tells
+   * the clients of the others to leave.
+   */
   public void drain() {
-    desks.forEach(desk -> desk.draining = true);
-    if (listener != null) {
-      listener.close();
+    Channel open = listener;
+    if (open != null) {
+      open.close();
     }
+    perLoop.stream()
+        .map(each -> each.loop.submit(each::drain))
+        .toList()
+        .forEach(told -> told.awaitUninterruptibly(1000));
+  }
+
+  /** Whether, after {@link #drain}, stopping would cut nobody off. */
+  public boolean drained() {
+    return openRequests() == 0 && perLoop.stream().allMatch(each -> each.closing.get() == 0);
+  }
+
+  /** Allows no more than {@code most} connections, even if the limits do. */
+  public void limitConnections(int most) {
+    int share = Math.ceilDiv(most, perLoop.size());
+    perLoop.forEach(each -> each.maxCount = Math.min(share, each.limits.connections()));
   }
 
   public int connections() {
-    return desks.stream().mapToInt(desk -> desk.connections.get()).sum();
+    return perLoop.stream().mapToInt(each -> each.count.get()).sum();
   }
 
   /** The requests that have begun, and whose answers are not yet sent. */
   public int openRequests() {
-    return desks.stream().mapToInt(desk -> desk.openRequests.get()).sum();
+    return perLoop.stream().mapToInt(each -> each.openRequests.get()).sum();
   }
 
   private void deal(Channel channel) {
-    next = (next + 1) % desks.size();
-    Desk desk = desks.get(next);
-    desk.loop.execute(() -> desk.admit(channel));
+    next = (next + 1) % perLoop.size();
+    Connections connections = perLoop.get(next);
+    if (undecided.incrementAndGet() >= MAX_UNDECIDED) {
+      throttle();
+    }
+    connections.loop.execute(() -> connections.offer(channel));
+  }
+
+  private void decided() {
+    if (undecided.decrementAndGet() == MAX_UNDECIDED - 1) {
+      perLoop.getFirst().loop.execute(this::throttle);
+    }
+  }
+
+  /** Runs on the listener's loop. */
+  private void throttle() {
+    Channel open = listener;
+    if (open != null && open.isOpen()) {
+      open.config().setAutoRead(undecided.get() < MAX_UNDECIDED);
+    }
   }
 }

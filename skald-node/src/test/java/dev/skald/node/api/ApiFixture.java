@@ -42,11 +42,12 @@ abstract class ApiFixture {
   /** More lines for the file of client tokens. */
   String namedTokens = "";
 
+  Guard guard;
   HttpServer server;
   int port;
 
   void start(HttpServer.Limits limits, SslContext tls) throws IOException {
-    Guard guard =
+    guard =
         new Guard(
             TokenFile.ofClients(
                 Files.writeString(dir.resolve("client"), CLIENT + "\n" + namedTokens)),

@@ -18,6 +18,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -150,6 +151,41 @@ class ConnectionsTest extends ApiFixture {
         gate.complete(null);
         assertThat(known.read().body() + newcomer.read().body()).isEqualTo("23");
       }
+    }
+  }
+
+  @Test
+  void atTheConnectionLimitNewcomersDoNotEvictEachOther() throws IOException {
+    start(Limits.of(20, 16 << 20), null);
+    List<Wire> wires = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      wires.add(new Wire(port));
+    }
+    for (Wire wire : wires) {
+      wire.send(Wire.request(CALL, CLIENT, "1"));
+    }
+    for (Wire wire : wires) {
+      assertThat(wire.read().body()).isEqualTo("1");
+    }
+    assertThat(server.connections()).isLessThanOrEqualTo(20);
+    for (Wire wire : wires) {
+      wire.close();
+    }
+  }
+
+  @Test
+  void aShortageOfFilesClosesIdleConnections() throws IOException {
+    start(ROOMY, null);
+    try (Wire first = new Wire(port);
+        Wire second = new Wire(port)) {
+      first.send(Wire.request(CALL, CLIENT, "1")).read();
+      gate = new CompletableFuture<>();
+      second.send(Wire.request(CALL, CLIENT, "2"));
+      eventually(() -> assertThat(seen).hasSize(2));
+      server.limitConnections(1);
+      assertThat(first.closedByServer()).isTrue();
+      gate.complete(null);
+      assertThat(second.read().body()).isEqualTo("2");
     }
   }
 

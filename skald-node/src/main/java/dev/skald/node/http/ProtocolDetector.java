@@ -17,18 +17,18 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 
 /** Picks HTTP/1.1 or HTTP/2 by a connection's first bytes, with or without TLS. */
-final class Protocols extends ByteToMessageDecoder {
+final class ProtocolDetector extends ByteToMessageDecoder {
   static final int MAX_HEAD = 8 << 10;
 
   private static final int MAX_STREAMS = 1024;
   private static final int HTTP2_START = 'P' << 24 | 'R' << 16 | 'I' << 8 | ' ';
   private static final int TLS_START = 0x1603;
 
-  private final Desk desk;
-  private final Desk.Client client;
+  private final Connections connections;
+  private final Connection client;
 
-  Protocols(Desk desk, Desk.Client client) {
-    this.desk = desk;
+  ProtocolDetector(Connections connections, Connection client) {
+    this.connections = connections;
     this.client = client;
   }
 
@@ -55,7 +55,7 @@ final class Protocols extends ByteToMessageDecoder {
           .addLast(
               new HttpRequestDecoder(sizes),
               new HttpResponseEncoder(),
-              new Exchanges(desk, client, false));
+              new RequestPipeline(connections, client, false));
     }
     context.pipeline().remove(this);
   }
@@ -70,7 +70,8 @@ final class Protocols extends ByteToMessageDecoder {
             stream
                 .pipeline()
                 .addLast(
-                    new Http2StreamFrameToHttpObjectCodec(true), new Exchanges(desk, client, true));
+                    new Http2StreamFrameToHttpObjectCodec(true),
+                    new RequestPipeline(connections, client, true));
           }
         };
     context
@@ -79,7 +80,9 @@ final class Protocols extends ByteToMessageDecoder {
             Http2FrameCodecBuilder.forServer()
                 .initialSettings(settings.initialWindowSize(1 << 20))
                 .gracefulShutdownTimeoutMillis(0)
+                .decoderEnforceMaxRstFramesPerWindow(0, 0) // Http2Control has that limit.
                 .build(),
+            new Http2Control(connections, client),
             new Http2MultiplexHandler(streams),
             new ChannelInboundHandlerAdapter() {
               @Override

@@ -17,36 +17,37 @@ import org.slf4j.LoggerFactory;
  * The requests of an HTTP/1.1 connection, or the one of an HTTP/2 stream. A pipelined request
  * begins once the answer before it has been written, and reading stops until then.
  */
-final class Exchanges extends ChannelInboundHandlerAdapter {
-  private static final Logger LOG = LoggerFactory.getLogger(Exchanges.class);
+final class RequestPipeline extends ChannelInboundHandlerAdapter implements Connection.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(RequestPipeline.class);
 
   /** How many requests, or parts of one, may wait for a client that has shown no token. */
-  private static final int STRANGER_LIMIT = 64;
+  private static final int UNAUTHENTICATED_LIMIT = 64;
 
-  private final Desk desk;
-  private final Desk.Client client;
+  private final Connections connections;
+  private final Connection client;
   private final boolean stream;
   private final Queue<HttpObject> pipelined = new ArrayDeque<>(0);
   private @Nullable Exchange current;
   private long pipelinedBytes;
   private boolean closing;
 
-  Exchanges(Desk desk, Desk.Client client, boolean stream) {
-    this.desk = desk;
+  RequestPipeline(Connections connections, Connection client, boolean stream) {
+    this.connections = connections;
     this.client = client;
     this.stream = stream;
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    client.streams.add(this);
+    client.handlers.add(this);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (closing || !(message instanceof HttpObject part)) {
       ReferenceCountUtil.release(message);
-    } else if (!client.authenticated && pipelined.size() + client.openRequests > STRANGER_LIMIT) {
+    } else if (!client.authenticated
+        && pipelined.size() + client.openRequests > UNAUTHENTICATED_LIMIT) {
       ReferenceCountUtil.release(message);
       closing = true;
       client.channel.close();
@@ -56,7 +57,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
       pipelined.add(part);
       context.channel().config().setAutoRead(false);
       account(size(part));
-      if (desk.swamped(0) && pipelinedBytes > desk.limits.memory() / 64) {
+      if (connections.answersPiledUp(0) && pipelinedBytes > connections.limits.memory() / 64) {
         closing = true;
         context.close();
       }
@@ -70,7 +71,8 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
   private void take(ChannelHandlerContext context, HttpObject part) {
     try {
       if (part instanceof HttpRequest head) {
-        current = new Exchange(desk, client, context, head, stream, keep -> ended(context, keep));
+        current =
+            new Exchange(connections, client, context, head, stream, keep -> ended(context, keep));
         current.begin(head);
       }
       if (part instanceof HttpContent content && current != null) {
@@ -85,7 +87,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
     current = null;
     closing |= !keepAlive;
     if (!pipelined.isEmpty()) {
-      desk.loop.execute(() -> resume(context));
+      connections.loop.execute(() -> resume(context));
     }
   }
 
@@ -99,7 +101,8 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
     }
   }
 
-  void checkTime() {
+  @Override
+  public void checkTime() {
     if (current != null) {
       current.checkTime();
     }
@@ -107,8 +110,17 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    stop();
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    stop();
+  }
+
+  private void stop() {
     closing = true;
-    client.streams.remove(this);
+    client.handlers.remove(this);
     account(-pipelinedBytes);
     pipelined.forEach(ReferenceCountUtil::release);
     pipelined.clear();
@@ -127,7 +139,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
 
   private void account(long bytes) {
     pipelinedBytes += bytes;
-    desk.account(bytes);
+    connections.account(bytes);
   }
 
   private static int size(HttpObject part) {

@@ -1,0 +1,139 @@
+package dev.skald.client;
+
+import dev.skald.core.routing.Address;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts one saga if it is given an input, and then asks after it until it has ended or the wait is
+ * over. It has one attempt open at a time.
+ */
+final class SagaRun implements SagaStream.Receiver {
+  /** The longest that a node is asked to hold an answer. A longer wait takes several requests. */
+  private static final long LONGEST_HOLD_NANOS = Duration.ofSeconds(10).toNanos();
+
+  final CompletableFuture<SagaStatus> result = new CompletableFuture<>();
+
+  private final Transport transport;
+  private final Requests requests;
+  private final Budget budget;
+  private final String type;
+  private final String id;
+  private final int hash;
+  private final int bytes;
+  private final long waitUntil;
+
+  /** Null once the start has been acknowledged: to repeat it then could start a new saga. */
+  private byte @Nullable [] input;
+
+  private long deadline;
+  private int node;
+  private int failures;
+  private int polls;
+  private boolean earlierUnknown;
+
+  SagaRun(
+      Transport transport,
+      Requests requests,
+      Budget budget,
+      String type,
+      String id,
+      byte @Nullable [] input,
+      Duration wait) {
+    if (wait.isNegative() || wait.toDays() > 36_500) {
+      throw new IllegalArgumentException("A wait must be from 0 to 100 years, not " + wait);
+    }
+    Address.checkKey("A saga's id", id);
+    this.transport = transport;
+    this.requests = requests;
+    this.budget = budget;
+    this.type = type;
+    this.id = id;
+    this.input = input;
+    hash = new Address(type, id).hash();
+    bytes = input == null ? 0 : input.length;
+    waitUntil = System.nanoTime() + wait.toNanos();
+  }
+
+  /** Sends the first attempt, first waiting for room if there is none. */
+  CompletableFuture<SagaStatus> begin() {
+    budget.take(bytes);
+    ask();
+    return result;
+  }
+
+  private void ask() {
+    failures = 0;
+    deadline = transport.deadline() + holdNanos();
+    attempt();
+  }
+
+  private long holdNanos() {
+    return Math.clamp(waitUntil - System.nanoTime(), 0, LONGEST_HOLD_NANOS);
+  }
+
+  private void attempt() {
+    transport.router().refreshIfDue();
+    node = transport.router().pick(hash, failures);
+    int holdMillis = (int) Math.ceilDiv(holdNanos(), 1_000_000);
+    if (!transport.streams().send(node, type, id, input, holdMillis, this)) {
+      unsupported();
+    }
+  }
+
+  @Override
+  public void unsupported() {
+    byte[] body = input;
+    HttpCall call =
+        body == null
+            ? HttpCall.saga("GET", type, id)
+            : HttpCall.saga("PUT", type, id).withBody(body);
+    requests
+        .attemptHeld(node, call, Duration.ofNanos(holdNanos()), deadline)
+        .thenAccept(this::answered);
+  }
+
+  @Override
+  public void answered(Answer answer) {
+    if (answer.succeeded()) {
+      acknowledged(answer);
+      return;
+    }
+    long rest = Backoff.nanos(failures++, answer.retryAfter());
+    if (answer.worthRetrying() && System.nanoTime() + rest - deadline <= 0) {
+      earlierUnknown |= answer.unknown();
+      transport.sleep(rest).thenRun(this::attempt);
+    } else if (input != null) {
+      fail(answer.failure(earlierUnknown, ""));
+    } else if (polls == 0) {
+      fail(new SkaldException(answer.detail(), answer.status(), false, ""));
+    } else {
+      // A failed poll is a failed read, but the caller must not take it to mean that nothing began.
+      fail(
+          new SkaldException(
+              "The saga has started. " + answer.detail(), answer.status(), true, ""));
+    }
+  }
+
+  private void acknowledged(Answer answer) {
+    SagaStatus status;
+    try {
+      status = SagaStatus.read(answer.body());
+    } catch (RuntimeException notAStatus) {
+      fail(new SkaldException("The answer is no saga's status", 502, true, ""));
+      return;
+    }
+    input = null;
+    long left = waitUntil - System.nanoTime();
+    if (status.ended() || left <= 0 || budget.closed()) {
+      budget.finish(1, bytes, () -> result.complete(status));
+    } else {
+      transport.sleep(Math.min(left, Backoff.nanos(polls++, Duration.ZERO))).thenRun(this::ask);
+    }
+  }
+
+  private void fail(SkaldException failure) {
+    budget.finish(1, bytes, () -> result.completeExceptionally(failure));
+  }
+}
