@@ -61,6 +61,23 @@ public final class Simulate implements Callable<Integer> {
   @Nullable Path plot;
 
   @Option(
+      names = "--peak",
+      paramLabel = "NODES",
+      split = ",",
+      description =
+          "Instead of seeds, measure checkouts' waits on so many nodes whose work takes time.")
+  List<Integer> peak = new ArrayList<>();
+
+  @Option(names = "--loops", paramLabel = "N", description = "With --peak, each node's loops.")
+  int loops = 1;
+
+  @Option(names = "--checkouts", paramLabel = "N", description = "With --peak, how many a second.")
+  int checkouts = 25_000;
+
+  @Option(names = "--events", paramLabel = "N", description = "With --peak, how many a second.")
+  int events = 200_000;
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Show this help.")
@@ -85,6 +102,9 @@ public final class Simulate implements Callable<Integer> {
     if (!scale.isEmpty()) {
       return measureScale();
     }
+    if (!peak.isEmpty()) {
+      return measurePeak();
+    }
     if (seeds < 1 || threads < 1) {
       System.err.println("--seeds and --threads must be at least 1");
       return CommandLine.ExitCode.USAGE;
@@ -98,6 +118,16 @@ public final class Simulate implements Callable<Integer> {
       worker.join();
     }
     return report((System.nanoTime() - start) / 1e9);
+  }
+
+  private int measurePeak() {
+    if (peak.stream().anyMatch(size -> size < 3) || loops < 1 || checkouts < 100 || events < 0) {
+      System.err.println("--peak needs at least 3 nodes, a loop and 100 checkouts a second");
+      return CommandLine.ExitCode.USAGE;
+    }
+    System.out.println(Peak.HEADING);
+    peak.forEach(size -> System.out.println(new Peak(size, loops).run(checkouts, events)));
+    return 0;
   }
 
   private int measureScale() throws IOException {
