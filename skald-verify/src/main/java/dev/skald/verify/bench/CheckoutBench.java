@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
 @Command(name = "checkout", description = "Checkouts at a fixed rate, or a sweep of rates.")
 public final class CheckoutBench extends Scenario {
   private static final int REQUIRED_RATE = 25_000;
+  private static final int REQUIRED_RATE_WITH_JAVA_CLIENT = 70_000;
   private static final int SETTLE_SECONDS = 2;
 
   @Option(names = "--rate", description = "Checkouts a second (default: 25000).")
@@ -33,7 +34,8 @@ public final class CheckoutBench extends Scenario {
       names = "--sweep",
       split = ",",
       arity = "0..1",
-      fallbackValue = "500,2500,5000,10000,15000,20000,25000,30000,40000,50000,60000",
+      fallbackValue =
+          "500,2500,5000,10000,15000,20000,25000,30000,40000,50000,60000,70000,80000,100000",
       paramLabel = "RATE",
       description = "Tries rising rates until two miss, and plots wait against load.")
   private List<Integer> sweep = new ArrayList<>();
@@ -52,6 +54,11 @@ public final class CheckoutBench extends Scenario {
 
   @Option(names = "--provider-ms", description = "Its median; p99 is 5 times it (default: 50).")
   private int providerMillis = 50;
+
+  @Option(
+      names = "--java-client",
+      description = "Starts checkouts through the Java client, in place of plain HTTP/1.1.")
+  private boolean javaClient;
 
   private final List<Span> steps = new ArrayList<>();
 
@@ -72,6 +79,9 @@ public final class CheckoutBench extends Scenario {
         .set(Map.of("latencyMedianMs", providerMillis, "latencyP99Ms", 5 * providerMillis));
     say(trial, "storing %,d wallets and %,d items".formatted(scaled(customers), scaled(items)));
     Jobs.supply(trial.engine(), scaled(customers), scaled(items));
+    if (javaClient) {
+      trial.engine().useJavaClient(trial.cluster().target());
+    }
     Checkouts mix =
         even
             ? new Checkouts(Keys.even(0, scaled(customers)), Keys.even(0, scaled(items)))
@@ -149,7 +159,11 @@ public final class CheckoutBench extends Scenario {
       card.atMost("wait at 500 a second, p50", series.waitMillis(steps.getFirst(), 50), "ms", 8);
       card.atMost("wait at 500 a second, p99", series.waitMillis(steps.getFirst(), 99), "ms", 25);
     }
-    card.atLeast("highest rate with p99 within 100 ms", best, "/s", scaled(REQUIRED_RATE));
+    card.atLeast(
+        "highest rate with p99 within 100 ms",
+        best,
+        "/s",
+        scaled(javaClient ? REQUIRED_RATE_WITH_JAVA_CLIENT : REQUIRED_RATE));
   }
 
   @Override

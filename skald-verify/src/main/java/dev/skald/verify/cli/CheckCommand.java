@@ -45,6 +45,11 @@ final class CheckCommand extends Checking {
   @Option(names = "--audit-one-in", description = "Reads back only a sample (default: 1, all).")
   private int oneIn = 1;
 
+  @Option(
+      names = "--finished-percent",
+      description = "A target for the share of all checkouts that finish (default: none).")
+  private double finishedPercent;
+
   @Parameters(arity = "1..*", paramLabel = "DIR", description = "Folders that hold the histories.")
   private List<Path> folders = new ArrayList<>();
 
@@ -62,6 +67,10 @@ final class CheckCommand extends Checking {
     Scorecard card = new Scorecard();
     MixedLoad.describe(timeline, card);
     listWaits("Checkouts", timeline.series("checkout"), card);
+    if (finishedPercent > 0) {
+      Series checkouts = timeline.series("checkout");
+      card.atLeast("finished", checkouts.finishedPercent(checkouts.span()), "%", finishedPercent);
+    }
     listWaits("Events", timeline.series("events"), card);
     timeline.gaps().forEach((client, writes) -> listGaps(client, writes, card));
     return Verdict.announce(findings, card, out);
@@ -72,10 +81,11 @@ final class CheckCommand extends Checking {
     for (int from = 0; from < series.span().to(); from += 10) {
       Span span = new Span(from, from + 10);
       card.note(
-          "from %4d s: %8s a second finished, p50 %s ms, p99 %s ms"
+          "from %4d s: %8s a second finished (%s%% of those sent), p50 %s ms, p99 %s ms"
               .formatted(
                   from,
                   Scorecard.number(series.finishedRate(span)),
+                  Scorecard.number(series.finishedPercent(span)),
                   Scorecard.number(series.waitMillis(span, 50)),
                   Scorecard.number(series.waitMillis(span, 99))));
     }

@@ -2,6 +2,7 @@ package dev.skald.verify.cli;
 
 import dev.skald.verify.history.Names;
 import dev.skald.verify.http.Pause;
+import dev.skald.verify.http.Target;
 import dev.skald.verify.load.Engine;
 import dev.skald.verify.load.Progress;
 import dev.skald.verify.trial.Checking;
@@ -45,6 +46,11 @@ final class DriveCommand extends Checking {
       description = "Sends the standard benchmark's checkouts, in place of the mixed load.")
   private boolean checkoutsOnly;
 
+  @Option(
+      names = "--java-client",
+      description = "Starts checkouts through the Java client, in place of plain HTTP/1.1.")
+  private boolean javaClient;
+
   @Mixin private PeakOptions peak = new PeakOptions();
 
   @Option(
@@ -62,7 +68,11 @@ final class DriveCommand extends Checking {
     require(seconds > 0, "--seconds must be above 0");
     peak.check(checkoutsOnly);
     Names names = new Names(run, client);
-    try (Engine engine = new Engine(remote.target(), names, seed, Trial.threads(), history)) {
+    Target target = remote.target();
+    try (Engine engine = new Engine(target, names, seed, Trial.threads(), history)) {
+      if (javaClient) {
+        engine.useJavaClient(target);
+      }
       if (checkoutsOnly) {
         peak.start(engine, rate);
       } else {

@@ -20,6 +20,9 @@ import io.netty.util.concurrent.ScheduledFuture;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,7 @@ public final class Pool {
   private final int limit;
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
+  private final Set<Connection> busy = new HashSet<>();
   private int open;
   private int connecting;
 
@@ -81,6 +85,14 @@ public final class Pool {
   public void send(Call call, Consumer<Answer> then) {
     waiting.add(new Exchange(call, then));
     dispatch();
+  }
+
+  /** Gives up every request that is open or waiting, as if its time had run out. */
+  public void abandon() {
+    while (!waiting.isEmpty()) {
+      waiting.remove().finish(Answer.NOT_SENT);
+    }
+    List.copyOf(busy).forEach(connection -> connection.channel.close());
   }
 
   /** Whether three quarters of the connections allowed are spoken for. */
@@ -158,6 +170,7 @@ public final class Pool {
     }
 
     void write(Exchange exchange) {
+      busy.add(this);
       current = exchange;
       exchange.channel = channel;
       Call call = exchange.call;
@@ -176,6 +189,7 @@ public final class Pool {
         context.close();
         return;
       }
+      busy.remove(this);
       current = null;
       exchange.finish(
           new Answer(
@@ -197,6 +211,7 @@ public final class Pool {
 
     void closed() {
       open--;
+      busy.remove(this);
       if (current == null) {
         idle.remove(this);
       } else {

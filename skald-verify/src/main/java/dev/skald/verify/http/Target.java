@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * A cluster as its clients know it.
  *
  * @param tls how to trust the nodes, if their addresses are https
+ * @param authority the PEM file that {@code tls} trusts
  */
-public record Target(List<URI> nodes, String token, @Nullable SslContext tls) {
+public record Target(
+    List<URI> nodes, String token, @Nullable SslContext tls, @Nullable Path authority) {
   public Target {
     nodes = List.copyOf(nodes);
     for (URI node : nodes) {
@@ -29,14 +31,15 @@ public record Target(List<URI> nodes, String token, @Nullable SslContext tls) {
   }
 
   public Target(List<URI> nodes, String token) {
-    this(nodes, token, null);
+    this(nodes, token, null, null);
   }
 
   /** Nodes whose certificates come from the authority in a PEM file, and name their hosts. */
   public static Target secure(List<URI> nodes, String token, Path authority) {
     try {
       SslContextBuilder tls = SslContextBuilder.forClient().trustManager(authority.toFile());
-      return new Target(nodes, token, tls.endpointIdentificationAlgorithm("HTTPS").build());
+      return new Target(
+          nodes, token, tls.endpointIdentificationAlgorithm("HTTPS").build(), authority);
     } catch (IOException e) {
       throw new UncheckedIOException("Can't trust " + authority, e);
     }

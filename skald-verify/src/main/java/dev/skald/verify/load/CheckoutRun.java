@@ -5,6 +5,7 @@ import dev.skald.verify.history.Entry.Checkout;
 import dev.skald.verify.history.Status;
 import dev.skald.verify.http.Answer;
 import dev.skald.verify.http.Call;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,6 +18,8 @@ final class CheckoutRun {
   /** When connections run short, one checkout in this many is waited for, and stands for all. */
   private static final int SAMPLE = 100;
 
+  private static final Duration WAIT = Duration.ofSeconds(30);
+
   private final Lane lane;
   private final Checkouts mix;
   private final int number;
@@ -25,9 +28,11 @@ final class CheckoutRun {
   private final Runnable done;
   private final String path;
   private final int weight;
-  private final Call start;
+  private final boolean waits;
+  private final @Nullable CheckoutClient client;
   private final List<Status> seen = new ArrayList<>(2);
   private final List<Status> echoes = new ArrayList<>(0);
+  private @Nullable Call start;
   private boolean uncertain;
   private @Nullable String shipment;
   private int failures;
@@ -42,21 +47,46 @@ final class CheckoutRun {
     this.intended = intended;
     this.done = done;
     path = lane.names.sagaPath(number);
-    boolean sampled = mix.detached || (!mix.alwaysAwaited && lane.crowded());
+    client = lane.engine.checkoutClient;
+    boolean sampled = mix.detached || (!mix.alwaysAwaited && client == null && lane.crowded());
     weight = !sampled ? 1 : lane.chance(1.0 / SAMPLE) ? SAMPLE : 0;
-    Call put = Call.put(path, body(cart.walletAmount()));
-    boolean waits = weight > 0 && !lane.chance(mix.polledShare);
-    start = waits ? put.header("Prefer", "wait=30").timeout(35_000) : put;
+    waits = weight > 0 && !lane.chance(mix.polledShare);
+  }
+
+  private Call startCall() {
+    if (start == null) {
+      Call put = Call.put(path, body(cart.walletAmount()));
+      start = waits ? put.header("Prefer", "wait=" + WAIT.toSeconds()).timeout(35_000) : put;
+    }
+    return start;
+  }
+
+  private void sendStart(Consumer<Answer> then) {
+    sendStart(lane.engine.balancer.pick(lane.random), then);
+  }
+
+  /** A client library chooses the node itself. */
+  private void sendStart(int node, Consumer<Answer> then) {
+    if (client == null) {
+      lane.send(node, startCall(), then);
+    } else {
+      client.start(
+          lane.names,
+          number,
+          cart,
+          waits ? WAIT : Duration.ZERO,
+          answer -> lane.execute(() -> then.accept(answer)));
+    }
   }
 
   void start() {
     lane.engine.progress().started.increment();
     int node = lane.engine.balancer.pick(lane.random);
-    lane.send(node == mix.avoided ? (node + 1) % lane.nodes() : node, start, this::started);
+    sendStart(node == mix.avoided ? (node + 1) % lane.nodes() : node, this::started);
     if (lane.chance(mix.duplicateShare)) {
       strands += mix.duplicates;
       for (int i = 0; i < mix.duplicates; i++) {
-        lane.send(start, this::echoed);
+        sendStart(this::echoed);
       }
     }
   }
@@ -69,7 +99,7 @@ final class CheckoutRun {
       ended = lane.now();
       endStrand();
     } else {
-      lane.retry(failures++, answer.retryAfterSeconds(), () -> lane.send(start, this::started));
+      lane.retry(failures++, answer.retryAfterSeconds(), () -> sendStart(this::started));
     }
   }
 
@@ -94,7 +124,7 @@ final class CheckoutRun {
     }
     Status status = Status.of(answer.json());
     if (status == null || answer.status() != (status.ended() ? 200 : 202)) {
-      lane.surprise(start, answer);
+      lane.surprise(startCall(), answer);
       uncertain = true;
     }
     return status;

@@ -31,7 +31,7 @@ public final class Engine implements AutoCloseable {
   /** Arrivals closer together than this share a wake-up. The delay counts as wait. */
   private static final long TICK_MICROS = 500;
 
-  final Balancer balancer = new Balancer();
+  final Balancer balancer = new Balancer(this::abandon);
   final AtomicLong callIds = new AtomicLong();
   private final Progress progress = new Progress();
   private final Names names;
@@ -46,6 +46,7 @@ public final class Engine implements AutoCloseable {
   private final List<Flow> flows = new ArrayList<>();
   private final AtomicInteger checkouts = new AtomicInteger();
   private final AtomicLong underWay = new AtomicLong();
+  volatile @Nullable CheckoutClient checkoutClient;
   private volatile boolean givingUp;
   private volatile @Nullable RuntimeException failure;
 
@@ -71,6 +72,15 @@ public final class Engine implements AutoCloseable {
       probeLane.reach(target, node, Math.ceilDiv(PROBE_CONNECTIONS, nodes));
       balancer.add(probeLane);
     }
+  }
+
+  /** From now on, checkouts are started through the Java client. */
+  public void useJavaClient(Target target) {
+    checkoutClient = CheckoutClient.connect(target);
+  }
+
+  private void abandon(int node) {
+    lanes.forEach(lane -> lane.abandon(node));
   }
 
   /** Counts a request that got no proper answer, unless it was a probe's, sent to any node. */
@@ -260,6 +270,10 @@ public final class Engine implements AutoCloseable {
 
   @Override
   public void close() {
+    CheckoutClient client = checkoutClient;
+    if (client != null) {
+      client.close();
+    }
     loops.close();
   }
 }

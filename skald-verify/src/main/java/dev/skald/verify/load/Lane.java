@@ -53,11 +53,18 @@ public final class Lane {
               }
               if (answer.status() <= 0) {
                 engine.balancer.suspect(node);
-              } else if (answer.status() == 429 && answer.retryAfterSeconds() <= 0) {
+              } else {
+                engine.balancer.heard(node);
+              }
+              if (answer.status() == 429 && answer.retryAfterSeconds() <= 0) {
                 surprise(call, "429 without Retry-After");
               }
               guarded(() -> then.accept(answer));
             });
+  }
+
+  void abandon(int node) {
+    execute(() -> pools.get(node).abandon());
   }
 
   int nodes() {
