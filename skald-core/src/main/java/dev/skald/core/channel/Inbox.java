@@ -3,6 +3,7 @@ package dev.skald.core.channel;
 import dev.skald.core.context.Context;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.Prefetch;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
@@ -82,12 +83,17 @@ public final class Inbox {
     }
   }
 
-  private record Arrival(Source source, Input messages, int start, int size, long at) {}
+  private record Arrival(
+      Source source, Input messages, int start, int size, long at, Prefetch rows) {}
 
   private final class Queue {
     final Congestion congestion = new Congestion(context.loop.millis());
     final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
     long bytes;
+
+    boolean ready() {
+      return !arrivals.isEmpty() && arrivals.element().rows().done();
+    }
 
     long delayMillis(long now) {
       return arrivals.isEmpty() ? 0 : now - arrivals.element().at();
@@ -134,8 +140,10 @@ public final class Inbox {
     boolean early = first.parcels() > 0 && source(first.source(), lane).expected < first.parcels();
     Queue queue = queues[lane.ordinal()];
     if (number == source.expected && !early && queue.bytes < QUEUE_BYTES) {
+      Prefetch rows = context.prefetch(frame, Inbox::listRows);
       Arrival arrival =
-          new Arrival(source, frame, frame.position(), frame.remaining(), context.loop.millis());
+          new Arrival(
+              source, frame, frame.position(), frame.remaining(), context.loop.millis(), rows);
       if (number == source.handled) {
         frame.skip(source.handledBytes);
       }
@@ -150,19 +158,38 @@ public final class Inbox {
     }
   }
 
+  /** Names the row of each object and saga that a parcel's messages are for. */
+  private static void listRows(Input parcel, Consumer<Key> needed) {
+    Input messages = parcel.duplicate();
+    try {
+      while (messages.remaining() > 0) {
+        switch (Envelope.read(messages)) {
+          case Envelope.Event event -> needed.accept(Key.of(Table.OBJECT.key(event.to())));
+          case Envelope.Step step -> needed.accept(Key.of(Table.OBJECT.key(step.to())));
+          case Envelope.Undo undo -> needed.accept(Key.of(Table.OBJECT.key(undo.to())));
+          case Envelope.Start start -> needed.accept(Key.of(Table.SAGA.key(start.saga())));
+          case Envelope.StepReply reply -> needed.accept(Key.of(Table.SAGA.key(reply.saga())));
+          default -> {}
+        }
+      }
+    } catch (MalformedException bad) {
+      // It is reported when its turn comes.
+    }
+  }
+
   private Source source(int shard, Lane lane) {
     return sources.computeIfAbsent(2L * shard + lane.ordinal(), id -> new Source(shard, lane));
   }
 
   public boolean hasWork(Lane lane) {
-    return !queues[lane.ordinal()].arrivals.isEmpty();
+    return queues[lane.ordinal()].ready();
   }
 
   /** Hands over a lane's messages, while there is room. */
   public void drain(Lane lane, Consumer<Envelope> handler) {
     Queue queue = queues[lane.ordinal()];
     boolean room = true;
-    while (room && !queue.arrivals.isEmpty()) {
+    while (room && queue.ready()) {
       Arrival arrival = queue.arrivals.element();
       Source source = arrival.source();
       Input messages = arrival.messages();

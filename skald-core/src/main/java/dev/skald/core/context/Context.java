@@ -7,6 +7,7 @@ import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Placement;
+import dev.skald.core.state.Prefetch;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Sweep;
 import dev.skald.core.wire.Output;
@@ -30,6 +31,7 @@ public final class Context {
   public final OpenBatch batch;
 
   private final ShardClock clock;
+  private final CommittedState state;
 
   private final List<Runnable> beforeSplit = new ArrayList<>();
 
@@ -47,6 +49,7 @@ public final class Context {
     this.env = env;
     this.loop = loop;
     this.clock = clock;
+    this.state = state;
     this.counters = counters;
     rows = new Rows(state);
     this.shard = Placement.get(rows, shard);
@@ -118,6 +121,11 @@ public final class Context {
   /** When a client's key or a saga that ends now may be forgotten. */
   public long expiry() {
     return now + env.settings().retention().toMillis();
+  }
+
+  /** Starts reading the rows that some work will need, if they may have to come from the disk. */
+  public <T> Prefetch prefetch(T work, Prefetch.Needs<T> needs) {
+    return Prefetch.start(state, work, needs);
   }
 
   public DueQueue newQueue(Output prefix) {

@@ -4,13 +4,17 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.OpenBatch;
+import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ResultCode;
 import dev.skald.core.scheduler.Congestion;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Prefetch;
 import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
@@ -19,6 +23,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +48,7 @@ final class RequestQueue {
     final Response[] responses;
     final int bytes;
     final long arrivedAt = context.loop.millis();
+    Prefetch rows = Prefetch.NONE;
     int next;
     int answered;
     long answerBytes;
@@ -96,9 +102,23 @@ final class RequestQueue {
         || (sheds && congestion.excessMillis(waitingRequests, delayMillis(group.arrivedAt)) > 0)) {
       refuse(caller, requests);
     } else {
+      group.rows = context.prefetch(requests, RequestQueue::listRows);
       waiting.add(group);
       waitingBytes += group.bytes;
       waitingRequests += requests.size();
+    }
+  }
+
+  private static void listRows(List<Request> requests, Consumer<Key> needed) {
+    for (Request request : requests) {
+      switch (request) {
+        case Request.Call call -> ObjectEngine.listRows(call, needed);
+        case Request.Read read -> needed.accept(Key.of(Table.OBJECT.key(read.address())));
+        case Request.Start start -> needed.accept(Key.of(Table.SAGA.key(start.address())));
+        case Request.Inspect inspect -> needed.accept(Key.of(Table.SAGA.key(inspect.address())));
+        case Request.Signal signal -> needed.accept(Key.of(Table.SAGA.key(signal.address())));
+        default -> {}
+      }
     }
   }
 
@@ -130,12 +150,31 @@ final class RequestQueue {
   }
 
   boolean hasWork() {
-    return !waiting.isEmpty();
+    return !waiting.isEmpty() && (waiting.element().rows.done() || promoteReadyGroup());
+  }
+
+  /**
+   * Lets a group pass those whose rows are still being read, unless it says that it follows one.
+   */
+  private boolean promoteReadyGroup() {
+    for (Iterator<Group> each = waiting.iterator(); each.hasNext(); ) {
+      Group group = each.next();
+      if (group.rows.done() && group.requests.stream().noneMatch(RequestQueue::followsAnother)) {
+        each.remove();
+        waiting.addFirst(group);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean followsAnother(Request request) {
+    return request instanceof Request.Call call && !call.after().isEmpty();
   }
 
   /** Runs requests while there is room. */
   void drain() {
-    while (!waiting.isEmpty() && context.hasRoom()) {
+    while (hasWork() && context.hasRoom()) {
       Group group = waiting.element();
       if (group.next == 0) {
         begun.add(group);

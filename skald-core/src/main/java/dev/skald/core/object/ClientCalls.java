@@ -161,7 +161,7 @@ final class ClientCalls {
     };
   }
 
-  private static Key keyOf(Address address, String idempotencyKey) {
+  static Key keyOf(Address address, String idempotencyKey) {
     return Key.of(Table.CLIENT_KEY.key(address).raw(idempotencyKey.getBytes(UTF_8)));
   }
 }

@@ -12,8 +12,11 @@ import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ResultCode;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The way in to a shard's objects. */
 public final class ObjectEngine {
@@ -70,6 +73,16 @@ public final class ObjectEngine {
 
   public void release(Envelope.Release release) {
     steps.release(release);
+  }
+
+  /** Names the rows that a call will read. */
+  public static void listRows(Request.Call call, Consumer<Key> needed) {
+    needed.accept(Key.of(Table.OBJECT.key(call.address())));
+    for (String key : List.of(call.idempotencyKey(), call.after())) {
+      if (!key.isEmpty()) {
+        needed.accept(ClientCalls.keyOf(call.address(), key));
+      }
+    }
   }
 
   /** These objects are about to be used. */

@@ -150,6 +150,15 @@ public final class CommittedState {
     return stored == null ? null : new Input(stored);
   }
 
+  Store store() {
+    return store;
+  }
+
+  /** Whether reading the row means asking the store. */
+  boolean onlyInStore(Key key) {
+    return recent(key) == null;
+  }
+
   void readAhead(List<Key> keys) {
     List<Key> stored = keys.stream().filter(key -> recent(key) == null).toList();
     store.getEach(

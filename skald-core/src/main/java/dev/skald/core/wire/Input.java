@@ -130,4 +130,9 @@ public final class Input {
       throw new MalformedException("needed " + length + " bytes, but " + (end - at) + " are left");
     }
   }
+
+  /** Another reader of what remains, which leaves this one where it is. */
+  public Input duplicate() {
+    return new Input(bytes, at, end);
+  }
 }

@@ -85,7 +85,11 @@ public final class ClusterSetup {
 
   /** Sets a top-level key of every node's file, such as {@code retention}. */
   public ClusterSetup set(String key, String value) {
-    settings.put(key, value.matches("\\d{1,9}") ? Integer.valueOf(value) : value);
+    if (value.matches("true|false")) {
+      settings.put(key, Boolean.valueOf(value));
+    } else {
+      settings.put(key, value.matches("\\d{1,9}") ? Integer.valueOf(value) : value);
+    }
     return this;
   }
 

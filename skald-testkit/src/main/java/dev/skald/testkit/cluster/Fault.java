@@ -30,6 +30,8 @@ public enum Fault {
   FULL_DISK,
   /** A disk slows down for a while. */
   SLOW_DISK,
+  /** A node's reads miss its caches for a while, so that work waits for its rows. */
+  COLD_READS,
   /** A node erases its log of all that its stores hold, whatever its peers still lack. */
   LOG_ERASURE,
   /** A clock steps forward or back, by up to a day. */

@@ -179,6 +179,7 @@ public final class Nemesis {
       case FLIPPED_BIT -> flipBit(node);
       case FULL_DISK -> fillDisk(node);
       case SLOW_DISK -> slowDisk(node);
+      case COLD_READS -> chill(node);
       case LOG_ERASURE -> eraseLog(node);
       case CLOCK_STEP -> stepClock(node);
       case FALSE_ALARM -> raiseAlarm(node);
@@ -418,6 +419,12 @@ public final class Nemesis {
           cluster.trace().note(() -> node + "'s disk has room");
           node.disk().setFull(false);
         });
+  }
+
+  private boolean chill(Node node) {
+    cluster.trace().note(() -> node + "'s reads miss its caches");
+    node.disk().setMissMicros(100 << random.nextInt(9));
+    return forAWhile(() -> node.disk().setMissMicros(0));
   }
 
   private boolean eraseLog(Node node) {

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -30,6 +32,12 @@ final class MemoryStore implements Store {
     void replace(StoreContents contents);
 
     boolean full();
+
+    /** How long a read takes that misses the caches, or 0 while none does. */
+    int missMicros();
+
+    /** The loop has had to read a stored row that had not been fetched ahead. */
+    void missedOnLoop();
   }
 
   private final Home home;
@@ -43,6 +51,7 @@ final class MemoryStore implements Store {
   /** Checkpoints that met damage, and end when the contents are replaced. */
   private final List<Runnable> parked = new ArrayList<>();
 
+  private final Set<byte[]> fetched = new TreeSet<>(Arrays::compareUnsigned);
   private Position position;
   private long expiredAt;
   private boolean damaged;
@@ -65,7 +74,30 @@ final class MemoryStore implements Store {
   public byte @Nullable [] get(byte[] key) {
     check(key);
     byte[] value = home.contents().rows.get(key);
+    if (value != null && cold() && !fetched.contains(key)) {
+      home.missedOnLoop();
+    }
     return value == null ? null : value.clone();
+  }
+
+  @Override
+  public boolean cold() {
+    return home.missMicros() > 0;
+  }
+
+  @Override
+  public boolean prefetch(List<byte[]> keys, Runnable done) {
+    // A real store's filters spare it the rows that are absent.
+    List<byte[]> stored = keys.stream().filter(home.contents().rows::containsKey).toList();
+    if (!stored.isEmpty()) {
+      process.after(
+          Math.max(1, home.missMicros()),
+          () -> {
+            fetched.addAll(stored);
+            loop.execute(done);
+          });
+    }
+    return !stored.isEmpty();
   }
 
   @Override
@@ -104,6 +136,7 @@ final class MemoryStore implements Store {
           if (contents.position.index() <= to.index()) {
             contents.expire(time, random);
             contents.apply(changes, to);
+            cacheFreshRows(changes);
           }
           process.checkpoints--;
           report(done);
@@ -169,6 +202,15 @@ final class MemoryStore implements Store {
   @Override
   public @Nullable String trouble() {
     return stalled ? "the store can't be written: No space left on device" : null;
+  }
+
+  /** What has just been written is in a cache, however cold the rest is. */
+  private void cacheFreshRows(Changes changes) {
+    if (cold()) {
+      changes.forEachInKeyOrder(
+          (bytes, keyAt, keyLength, valueAt, valueLength) ->
+              fetched.add(Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength)));
+    }
   }
 
   private void check(byte[] key) {

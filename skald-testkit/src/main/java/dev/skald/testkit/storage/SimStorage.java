@@ -51,6 +51,8 @@ public final class SimStorage {
   private @Nullable WriteAheadLog log;
   private long closedSegments;
   private int slowdown = 1;
+  private int missMicros;
+  private long missesOnLoops;
 
   /** Makes an empty disk, whose log retains from 8 to 128 KiB as the seed has it. */
   public SimStorage(Scheduler scheduler, RandomGenerator random) {
@@ -172,6 +174,16 @@ public final class SimStorage {
     slowdown = factor;
   }
 
+  /** Has the stores' reads miss their caches, and take about this long. 0 is normal. */
+  public void setMissMicros(int micros) {
+    missMicros = micros;
+  }
+
+  /** How many such reads a loop has made itself, and so would have waited for. */
+  public long missesOnLoops() {
+    return missesOnLoops;
+  }
+
   /** Whether work that began while the disk was slow is still under way. */
   public boolean slowed() {
     return process != null && process.slowed > 0;
@@ -273,6 +285,16 @@ public final class SimStorage {
     @Override
     public boolean full() {
       return disk.log.full;
+    }
+
+    @Override
+    public int missMicros() {
+      return missMicros;
+    }
+
+    @Override
+    public void missedOnLoop() {
+      missesOnLoops++;
     }
   }
 }

@@ -57,7 +57,9 @@ public abstract class Scenario extends Checking {
   @Option(names = "--warm-up", description = "Seconds of unmeasured load first (default: 20).")
   int warmUpSeconds = 20;
 
-  @Option(names = "--memory-gib", description = "Each node's memory (default: 4, or 0.75 in grow).")
+  @Option(
+      names = "--memory-gib",
+      description = "Each node's memory (default: 4 in most scenarios).")
   private @Nullable Double memoryGibibytes;
 
   @Option(names = "--retention", description = "Such as 2m, in place of the nodes' default.")
@@ -107,6 +109,7 @@ public abstract class Scenario extends Checking {
     Files.createDirectories(file.resolveSibling(""));
     List<String> options = new ArrayList<>(prepare());
     options.addAll(List.of("--memory", (long) memoryMebibytes() + "MiB"));
+    retention = retention != null ? retention : defaultRetention();
     options.addAll(retention == null ? List.of() : List.of("--retention", retention));
     options.addAll(init);
     out.printf(
@@ -158,6 +161,11 @@ public abstract class Scenario extends Checking {
 
   final double memoryMebibytes() {
     return Objects.requireNonNullElse(memoryGibibytes, defaultMemoryGibibytes()) * 1024;
+  }
+
+  /** Null leaves the nodes' own default. */
+  @Nullable String defaultRetention() {
+    return null;
   }
 
   double defaultMemoryGibibytes() {

@@ -2,6 +2,8 @@ package dev.skald.verify.cli;
 
 import dev.skald.verify.bench.BrownOut;
 import dev.skald.verify.bench.CheckoutBench;
+import dev.skald.verify.bench.Cold;
+import dev.skald.verify.bench.Day;
 import dev.skald.verify.bench.EventsBench;
 import dev.skald.verify.bench.FlashSale;
 import dev.skald.verify.bench.Grow;
@@ -34,6 +36,8 @@ import picocli.CommandLine.Command;
       NineOClock.class,
       BrownOut.class,
       Overload.class,
+      Cold.class,
+      Day.class,
       Wide.class
     })
 public final class BenchCommand extends Checking {

@@ -58,6 +58,16 @@ public final class Jobs {
     };
   }
 
+  /** A batch of keyed deposits, which are events on the same objects that checkouts use. */
+  public static Job deposits(String label, Keys wallets, int batchSize) {
+    return (lane, intended, done) -> {
+      int[] keys = new int[batchSize];
+      Arrays.setAll(keys, i -> wallets.next(lane.random));
+      Calls plan = new Calls(label, Calls.Kind.DEPOSIT, keys, 1, "", intended, 0);
+      new CallsRun(lane, plan, 10_000_000, done).start();
+    };
+  }
+
   /**
    * Sets a reminder for a new customer each time, due within {@code withinMillis}.
    *
