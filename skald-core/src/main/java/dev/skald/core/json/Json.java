@@ -25,6 +25,14 @@ public final class Json {
   private static final ObjectWriter WRITER = Mappers.STORE.writer();
   private static final ObjectReader TREES = Mappers.TREE.readerFor(JsonNode.class);
 
+  private static final ClassValue<ObjectReader> LENIENT =
+      new ClassValue<>() {
+        @Override
+        protected ObjectReader computeValue(Class<?> type) {
+          return Mappers.LENIENT.readerFor(type);
+        }
+      };
+
   private Json() {}
 
   /** The mapper behind {@link #read}, for trees and generic types. It throws as Jackson does. */
@@ -69,7 +77,7 @@ public final class Json {
 
   static byte[] writeExactly(ObjectWriter writer, @Nullable Object value) {
     try {
-      return writer.writeValueAsBytes(value);
+      return ReusedGenerator.write(writer, value);
     } catch (JacksonException e) {
       throw Problems.writing(e);
     }
@@ -82,7 +90,7 @@ public final class Json {
 
   /** Reads another system's JSON, ignoring fields that {@code type} lacks. */
   public static <T> T read(byte[] json, Class<T> type) {
-    return read(Mappers.LENIENT.readerFor(type), json);
+    return read(LENIENT.get(type), json);
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // The reader was made for T.

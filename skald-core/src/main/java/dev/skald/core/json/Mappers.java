@@ -82,6 +82,7 @@ final class Mappers {
   private static JsonMapper.Builder builder(int maxDepth, int maxName) {
     JsonFactory factory =
         JsonFactory.builder()
+            .rootValueSeparator((String) null)
             .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .streamReadConstraints(
                 StreamReadConstraints.builder()

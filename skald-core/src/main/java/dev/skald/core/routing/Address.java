@@ -21,7 +21,7 @@ public final class Address {
   private @Nullable String key;
 
   public Address(String type, String key) {
-    this(new Output(type.length() + key.length() + 12).string(type).string(key).toBytes());
+    this(new Output(type.length() + key.length() + 2).string(type).string(key).finish());
     this.type = type;
     this.key = key;
   }
@@ -42,6 +42,9 @@ public final class Address {
 
   /** Throws IllegalArgumentException unless {@code key} can be stored as it is. */
   public static void checkKey(String what, String key) {
+    if (!key.isEmpty() && key.length() <= MAX_KEY_BYTES / 3 && !hasSurrogates(key)) {
+      return;
+    }
     byte[] bytes = key.getBytes(UTF_8);
     if (bytes.length == 0 || bytes.length > MAX_KEY_BYTES) {
       throw new IllegalArgumentException(what + " must have 1 to " + MAX_KEY_BYTES + " bytes");
@@ -50,6 +53,15 @@ public final class Address {
     if (!new String(bytes, UTF_8).equals(key)) {
       throw new IllegalArgumentException(what + " must be valid Unicode");
     }
+  }
+
+  private static boolean hasSurrogates(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public Output writeTo(Output out) {
@@ -63,7 +75,7 @@ public final class Address {
 
   public String type() {
     if (type == null) {
-      type = new Input(encoded).string();
+      type = new Input(encoded).name();
     }
     return type;
   }

@@ -1,20 +1,23 @@
 package dev.skald.core.state;
 
 import dev.skald.core.port.Log;
+import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
- * A log entry's payload: the format's version, the batch's number, a time that had passed, and then
- * the length of its changes and the changes themselves, as one LZ4 block. A change is an operation,
- * a key and, unless it deletes, a value. The version covers the encoding of every row too.
+ * A log entry's payload: the format's version, the batch's number, a time that had passed, a
+ * checksum (from version 2 on), and then the length of its changes and the changes themselves, as
+ * one LZ4 block. A change is an operation, a key and, unless it deletes, a value. The version
+ * covers the encoding of every row too.
  */
 final class BatchFormat {
   static final int PUT = 0;
@@ -27,9 +30,7 @@ final class BatchFormat {
   /** LZ4 needs at least a byte for this many. */
   private static final int MOST_EXPANSION = 255;
 
-  private static final int SCRATCH_BYTES = 1 << 20;
-  private static final ThreadLocal<byte[]> SCRATCH =
-      ThreadLocal.withInitial(() -> new byte[SCRATCH_BYTES]);
+  private static final int FIRST_WITH_CHECKSUM = 2;
 
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =
@@ -46,6 +47,14 @@ final class BatchFormat {
       return new Header(in.varlong(), in.varlong());
     }
 
+    /** Reads the start of a batch, and leaves {@code in} at the length of its changes. */
+    static Header readOfBatch(Input in) {
+      int start = in.position();
+      Header header = read(in);
+      in.skip(in.array()[start] >= FIRST_WITH_CHECKSUM ? Integer.BYTES : 0);
+      return header;
+    }
+
     Output writeTo(Output out) {
       return out.u8(Format.NEWEST).varint(number).varint(time);
     }
@@ -56,11 +65,21 @@ final class BatchFormat {
   /** Makes a batch, in {@code scratch} first. */
   static byte[] pack(Header header, Output changes, Output scratch) {
     int room = COMPRESSOR.maxCompressedLength(changes.size());
-    int start = header.writeTo(scratch.clear()).varint(changes.size()).size();
+    int checksumAt = header.writeTo(scratch.clear()).size();
+    int start = scratch.i32(0).varint(changes.size()).size();
     byte[] buffer = scratch.reserve(room).array();
-    return Arrays.copyOf(
-        buffer,
-        start + COMPRESSOR.compress(changes.array(), 0, changes.size(), buffer, start, room));
+    int length = COMPRESSOR.compress(changes.array(), 0, changes.size(), buffer, start, room);
+    byte[] batch = Arrays.copyOf(buffer, start + length);
+    Bytes.setInt(batch, checksumAt, checksum(batch, checksumAt));
+    return batch;
+  }
+
+  /** Covers all of the batch but the four bytes at {@code checksumAt}. */
+  private static int checksum(byte[] batch, int checksumAt) {
+    CRC32C crc = new CRC32C();
+    crc.update(batch, 0, checksumAt);
+    crc.update(batch, checksumAt + Integer.BYTES, batch.length - checksumAt - Integer.BYTES);
+    return (int) crc.getValue();
   }
 
   /** The length of a batch's changes. {@code in} is after its header. */
@@ -72,17 +91,15 @@ final class BatchFormat {
     return length;
   }
 
-  /** Throws MalformedException unless every change of the batch can be read. */
+  /** Throws MalformedException unless the batch is as its leader sealed it. */
   static void check(byte[] batch) {
     Input packed = new Input(batch);
     Header.read(packed);
-    int length = changesLength(packed);
-    byte[] changes = length <= SCRATCH_BYTES ? SCRATCH.get() : new byte[length];
-    unpack(batch, packed, changes, 0, length);
-    for (Input in = new Input(changes, 0, length); in.remaining() > 0; ) {
-      int operation = in.u8();
-      int keyLength = in.varint();
-      skipChange(operation, keyLength, in);
+    int checksumAt = packed.position();
+    if (batch[0] < FIRST_WITH_CHECKSUM) {
+      new ChangeIndex(0, 0).add(batch, 0, batch.length);
+    } else if (packed.i32() != checksum(batch, checksumAt)) {
+      throw new MalformedException("a batch fails its checksum");
     }
   }
 

@@ -3,7 +3,7 @@ package dev.skald.core.state;
 import dev.skald.core.port.Store;
 import dev.skald.core.wire.Input;
 import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
  * batches, so a row costs the garbage collector nothing.
  */
 final class ChangeIndex {
-  // A slot holds, from the top: in use, inserted here, deleted, the table, the slab and the
-  // change's
-  // offset.
+  // A slot holds, from the top: in use, inserted here, deleted, the table, and the change's place,
+  // which is its slab and its offset there.
   private static final long USED = 1L << 63;
   private static final long INSERTED = 1L << 62;
   private static final long DELETED = 1L << 61;
   private static final int TABLE_SHIFT = 48;
   private static final int SLAB_SHIFT = 24;
   private static final int GROUP = 64;
+  private static final long PLACE = (1L << TABLE_SHIFT) - 1;
   private static final int FIELD = (1 << 24) - 1;
 
   /** One change, where it lies in its slab. A value's length of -1 deletes. */
@@ -48,6 +48,9 @@ final class ChangeIndex {
   /** By table, whether any row has been put. */
   private final boolean[] tablesPut = new boolean[256];
 
+  /** By table. Each is made when its table is first scanned. */
+  private final @Nullable SortedKeys[] sorted = new SortedKeys[256];
+
   private long[] slots;
   private int[] hashes;
   private int used;
@@ -66,7 +69,7 @@ final class ChangeIndex {
   /** Takes the next batch, which lies in {@code bytes} from {@code from} up to {@code to}. */
   void add(byte[] bytes, int from, int to) {
     Input packed = new Input(bytes, from, to);
-    BatchFormat.Header.read(packed);
+    BatchFormat.Header.readOfBatch(packed);
     int length = BatchFormat.changesLength(packed);
     int start = slabs.claim(length);
     byte[] slab = slabs.get(slabs.last());
@@ -107,11 +110,22 @@ final class ChangeIndex {
       int home = group[i * 4 + 3] & (slots.length - 1);
       touched += (int) slots[home] + hashes[home];
     }
+    // A change to a key that is here already will compare the two.
+    for (int i = 0; i < count; i++) {
+      int home = group[i * 4 + 3] & (slots.length - 1);
+      if (hashes[home] == group[i * 4 + 3] && slots[home] != 0) {
+        touched += slabOf(slots[home])[(int) slots[home] & FIELD];
+      }
+    }
     group[GROUP * 4] = touched;
     return count;
   }
 
   private void index(int at, int hash, long slot, int operation) {
+    SortedKeys inOrder = sorted[tableOf(slot)];
+    if (inOrder != null && isRow(slot) && !isRow(slots[at])) {
+      inOrder.add(slot & PLACE);
+    }
     if (slots[at] == 0) {
       slots[at] = operation == BatchFormat.INSERT ? slot | INSERTED : slot;
       hashes[at] = hash;
@@ -130,16 +144,38 @@ final class ChangeIndex {
     return slot == 0 ? null : change(slot);
   }
 
-  /** Visits the latest change of every key of a table that is not deleted, in no order. */
-  void forEachLive(int table, Consumer<Change> visitor) {
+  boolean hasRow(Key key) {
+    return isRow(slots[probe(key.hashCode(), key.bytes(), 0, key.bytes().length)]);
+  }
+
+  /** Offers the keys in range that have rows, and that {@code hidden} does not claim. */
+  void collect(FirstKeys keys, Predicate<Key> hidden) {
+    int table = keys.from().table();
     if (!tablesPut[table]) {
       return;
     }
-    for (long slot : slots) {
-      if ((slot >>> TABLE_SHIFT & 0xFF) == table && (slot & (USED | DELETED)) == USED) {
-        visitor.accept(change(slot));
+    SortedKeys inOrder = sorted[table];
+    if (inOrder == null) {
+      inOrder = sorted[table] = new SortedKeys(this);
+      for (long slot : slots) {
+        if (isRow(slot) && tableOf(slot) == table) {
+          inOrder.add(slot & PLACE);
+        }
       }
     }
+    inOrder.collect(keys, hidden);
+  }
+
+  private static boolean isRow(long slot) {
+    return (slot & (USED | DELETED)) == USED;
+  }
+
+  private static int tableOf(long slot) {
+    return (int) (slot >>> TABLE_SHIFT) & 0xFF;
+  }
+
+  private byte[] slabOf(long slot) {
+    return slabs.get((int) (slot >>> SLAB_SHIFT) & FIELD);
   }
 
   /** Safe on any thread, once nothing more is added. */
@@ -149,7 +185,7 @@ final class ChangeIndex {
     int count = 0;
     for (long slot : slots) {
       if (slot != 0) {
-        places[count++] = slot & (1L << TABLE_SHIFT) - 1;
+        places[count++] = slot & PLACE;
       }
     }
     Arrays.sort(places);
@@ -162,8 +198,9 @@ final class ChangeIndex {
     }
   }
 
-  private Change change(long slot) {
-    byte[] slab = slabs.get((int) (slot >>> SLAB_SHIFT) & FIELD);
+  /** The change that a slot or a place points to. */
+  Change change(long slot) {
+    byte[] slab = slabOf(slot);
     Input in = new Input(slab, (int) slot & FIELD, slab.length);
     boolean deletes = in.u8() == BatchFormat.DELETE;
     int keyLength = in.varint();

@@ -53,7 +53,7 @@ public final class CommittedState {
   public void apply(Position position, byte[] batch) {
     if (batch.length > 0) {
       Input in = new Input(batch);
-      BatchFormat.Header header = BatchFormat.Header.read(in);
+      BatchFormat.Header header = BatchFormat.Header.readOfBatch(in);
       if (header.number() != last.number() + 1) {
         throw new IllegalStateException(
             "Batch "
@@ -180,27 +180,12 @@ public final class CommittedState {
           }
           return !keys.full();
         });
-    collect(active, keys, hidden);
+    active.index().collect(keys, hidden);
     Predicate<Key> superseded = hidden.or(key -> active.index().find(key) != null);
     for (Generation saving : checkpointing) {
-      collect(saving, keys, superseded);
+      saving.index().collect(keys, superseded);
       superseded = superseded.or(key -> saving.index().find(key) != null);
     }
-  }
-
-  private static void collect(Generation generation, FirstKeys keys, Predicate<Key> hidden) {
-    generation
-        .index()
-        .forEachLive(
-            keys.from().bytes()[0],
-            change -> {
-              if (keys.wants(change.slab(), change.keyAt(), change.keyLength())) {
-                Key key = change.key();
-                if (!hidden.test(key)) {
-                  keys.offer(key);
-                }
-              }
-            });
   }
 
   private ChangeIndex.@Nullable Change recent(Key key) {

@@ -103,7 +103,7 @@ public final class DueQueue {
   private void refill() {
     // A small part at a time, because the loop waits for it.
     int limit = Math.ceilDiv(capacity, 16) + taken.size();
-    List<Key> keys = rows.keys(horizon, end, limit);
+    List<Key> keys = rows.keysOnce(horizon, end, limit);
     horizon = keys.size() < limit ? end : keys.getLast().next();
     keys.stream().filter(key -> !taken.contains(key)).forEach(window::add);
   }

@@ -17,7 +17,7 @@ public final class Key implements Comparable<Key> {
   }
 
   public static Key of(Output written) {
-    return new Key(written.toBytes());
+    return new Key(written.finish());
   }
 
   static int hash(byte[] bytes, int from, int length) {
@@ -26,6 +26,11 @@ public final class Key implements Comparable<Key> {
 
   public byte[] bytes() {
     return bytes;
+  }
+
+  /** The id of its {@link Table}. */
+  int table() {
+    return bytes[0] & 0xFF;
   }
 
   /** Reads the key, from {@code offset} on. */

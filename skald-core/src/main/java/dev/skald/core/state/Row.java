@@ -14,6 +14,11 @@ public interface Row {
     return 0;
   }
 
+  /** Whether it will soon be read again, so that the leader should keep it as an object. */
+  default boolean neededSoon() {
+    return false;
+  }
+
   /** A value that is only bytes. */
   record Raw(byte[] bytes) implements Row {
     /** The value of a row whose key says it all. */

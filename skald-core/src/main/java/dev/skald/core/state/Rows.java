@@ -1,22 +1,27 @@
 package dev.skald.core.state;
 
+import dev.skald.core.state.Slots.Slot;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's view of a shard, which runs ahead of the commit. A row that it has changed stays a
- * live object until its batch commits, so whoever changes what {@link #get} gave must {@link #put}
- * it.
+ * live object until its batch commits, or longer if it is {@link Row#neededSoon}. So whoever
+ * changes what {@link #get} gave must {@link #put} it.
  */
 public final class Rows {
   /** As many rows as the store reads together. */
@@ -25,34 +30,34 @@ public final class Rows {
   /** What a change costs beyond its key and its row's own weight, roughly. */
   private static final int CHANGE_WEIGHT = 24;
 
+  /** The most weight of committed rows to keep as objects, which take a few times as much heap. */
+  private static final int MOST_KEPT_WEIGHT = 1 << 20;
+
   private static final int PAGE = 16_384;
 
-  private static final class Slot {
-    final Key key;
-    final boolean inserted;
-    @Nullable Row row;
-    int weight;
-
-    Slot(Key key, boolean inserted) {
-      this.key = key;
-      this.inserted = inserted;
-    }
-  }
-
   private final CommittedState committed;
+  private final Slots slots = new Slots();
+  private final RowCache objects = new RowCache();
+  private final EmptyRanges emptyRanges = new EmptyRanges();
+
+  /** The keys of uncommitted rows in order, for each table that has been scanned since a commit. */
+  private final Map<Integer, NavigableSet<Key>> sorted = new HashMap<>();
 
   private final Output batchBuffer = new Output(1024);
   private final Output rowBuffer = new Output(256);
-  private Map<Key, Slot> open = new LinkedHashMap<>();
-  private Map<Key, Slot> sealed = Map.of();
+  private List<Slot> open = new ArrayList<>();
+  private List<Slot> sealed = new ArrayList<>();
   private long batch;
   private long seals = 1;
+  private long committedBatch;
   private long weight;
+  private long keptWeight;
   private @Nullable Predicate<Key> foreign;
 
   public Rows(CommittedState committed) {
     this.committed = committed;
-    batch = committed.batches() + 1;
+    committedBatch = committed.batches();
+    batch = committedBatch + 1;
   }
 
   /** The open batch's number. */
@@ -77,11 +82,11 @@ public final class Rows {
 
   @SuppressWarnings("unchecked") // Each table holds one class of row.
   public <T extends Row> @Nullable T get(Key key, Function<Input, T> reader) {
-    Slot slot = uncommitted(key);
+    Slot slot = slots.find(key);
     if (slot != null) {
       return (T) slot.row;
     }
-    Input stored = committed.get(key);
+    Input stored = key.table() == Table.OBJECT.id() ? committedObject(key) : committed.get(key);
     try {
       return stored == null ? null : reader.apply(stored);
     } catch (MalformedException unreadable) {
@@ -90,9 +95,17 @@ public final class Rows {
     }
   }
 
-  private @Nullable Slot uncommitted(Key key) {
-    Slot slot = open.get(key);
-    return slot != null ? slot : sealed.get(key);
+  private @Nullable Input committedObject(Key key) {
+    Input value = objects.get(key);
+    if (value == null && (value = committed.get(key)) != null) {
+      objects.add(key, value.array(), value.position(), value.remaining());
+    }
+    return value;
+  }
+
+  private boolean isUncommitted(Key key) {
+    Slot slot = slots.find(key);
+    return slot != null && slot.batch > committedBatch;
   }
 
   /** Makes it quicker to {@link #get} these rows of one table soon. */
@@ -127,35 +140,67 @@ public final class Rows {
   }
 
   private void change(Key key, @Nullable Row row, boolean inserted) {
-    Slot slot = open.computeIfAbsent(key, absent -> new Slot(absent, inserted));
+    Slot slot = slots.find(key);
+    if (slot == null) {
+      slot = slots.add(key);
+    }
+    if (slot.batch != batch) {
+      keptWeight -= slot.batch <= committedBatch ? slot.weight : 0;
+      slot.batch = batch;
+      slot.inserted = inserted;
+      slot.weight = 0;
+      open.add(slot);
+    }
     int rowWeight = CHANGE_WEIGHT + key.bytes().length + (row == null ? 0 : row.weight());
     weight += rowWeight - slot.weight;
     slot.weight = rowWeight;
     slot.row = row;
+    if (row != null) {
+      emptyRanges.filled(key);
+    }
+    NavigableSet<Key> inOrder = sorted.isEmpty() ? null : sorted.get(key.table());
+    if (inOrder != null && row != null) {
+      inOrder.add(key);
+    } else if (inOrder != null) {
+      inOrder.remove(key);
+    }
   }
 
-  /**
-   * The first {@code limit} keys from {@code from} up to {@code to}, within one table. It looks at
-   * every change since the last checkpoint, so it is no hot path's tool.
-   */
+  /** The first {@code limit} keys from {@code from} up to {@code to}, within one table. */
   public List<Key> keys(Key from, Key to, int limit) {
-    Predicate<Key> changed = key -> uncommitted(key) != null;
-    return keys(from, to, limit, foreign == null ? changed : changed.or(foreign));
+    if (foreign != null) {
+      return keysOnce(from, to, limit);
+    }
+    List<Key> keys = keysOnce(emptyRanges.skip(from), to, limit);
+    if (limit > 0) {
+      emptyRanges.add(from, keys.isEmpty() ? to : keys.getFirst());
+    }
+    return keys;
   }
 
-  private List<Key> keys(Key from, Key to, int limit, Predicate<Key> hidden) {
+  /** As {@link #keys}, for a caller that will not look at this range again. */
+  List<Key> keysOnce(Key from, Key to, int limit) {
+    Predicate<Key> changed = this::isUncommitted;
+    return scan(from, to, limit, foreign == null ? changed : changed.or(foreign));
+  }
+
+  private List<Key> scan(Key from, Key to, int limit, Predicate<Key> hidden) {
+    if (from.compareTo(to) >= 0) {
+      return List.of();
+    }
     FirstKeys keys = new FirstKeys(from, to, limit);
     committed.collect(keys, hidden);
-    for (Slot slot :
-        Stream.concat(
-                sealed.values().stream().filter(older -> !open.containsKey(older.key)),
-                open.values().stream())
-            .toList()) {
-      if (slot.row != null && keys.wants(slot.key.bytes(), 0, slot.key.bytes().length)) {
-        keys.offer(slot.key);
-      }
-    }
+    sorted.computeIfAbsent(from.table(), this::sortUncommitted).subSet(from, keys.to()).stream()
+        .limit(limit)
+        .forEach(keys::offer);
     return keys.toList();
+  }
+
+  private NavigableSet<Key> sortUncommitted(int table) {
+    return Stream.concat(sealed.stream(), open.stream())
+        .filter(slot -> slot.row != null && slot.key.table() == table)
+        .map(slot -> slot.key)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** The first {@code limit} keys that start with {@code prefix}. */
@@ -173,17 +218,17 @@ public final class Rows {
 
   /** As {@link #keys}, with those that it hides. */
   List<Key> allKeys(Key from, Key to, int limit) {
-    return keys(from, to, limit, key -> uncommitted(key) != null);
+    return scan(from, to, limit, this::isUncommitted);
   }
 
   /** Visits every key of a table, in order, a page at a time. */
   public void forEachKey(Table table, Consumer<Key> visitor) {
     Key from = Key.of(table.key());
     Key end = from.endOfPrefix();
-    List<Key> page = keys(from, end, PAGE);
+    List<Key> page = keysOnce(from, end, PAGE);
     page.forEach(visitor);
     while (page.size() == PAGE) {
-      page = keys(page.getLast().next(), end, PAGE);
+      page = keysOnce(page.getLast().next(), end, PAGE);
       page.forEach(visitor);
     }
   }
@@ -194,24 +239,53 @@ public final class Rows {
    */
   public byte[] seal(long time) {
     Output out = batchBuffer.clear();
-    for (Slot slot : open.values()) {
-      if (slot.row != null) {
-        slot.row.writeTo(rowBuffer.clear());
-        out.u8(slot.inserted ? BatchFormat.INSERT : BatchFormat.PUT).bytes(slot.key.bytes());
-        out.varint(rowBuffer.size()).raw(rowBuffer.array(), 0, rowBuffer.size());
-      } else if (!slot.inserted) {
-        out.u8(BatchFormat.DELETE).bytes(slot.key.bytes());
-      }
+    for (int i = 0; i < open.size(); i++) {
+      write(open.get(i), out);
     }
     seals++;
+    List<Slot> spare = sealed;
     sealed = open;
-    open = LinkedHashMap.newLinkedHashMap(2 * open.size());
+    open = spare;
     weight = 0;
     return BatchFormat.pack(new BatchFormat.Header(batch++, time), out, rowBuffer);
   }
 
+  private void write(Slot slot, Output out) {
+    boolean isObject = slot.key.table() == Table.OBJECT.id();
+    if (slot.row != null) {
+      out.u8(slot.inserted ? BatchFormat.INSERT : BatchFormat.PUT).bytes(slot.key.bytes());
+      slot.row.writeTo(rowBuffer.clear());
+      out.varint(rowBuffer.size()).raw(rowBuffer.array(), 0, rowBuffer.size());
+      if (isObject) {
+        objects.changed(slot.key, rowBuffer.array(), rowBuffer.size());
+      }
+    } else if (!slot.inserted) {
+      out.u8(BatchFormat.DELETE).bytes(slot.key.bytes());
+      if (isObject) {
+        objects.deleted(slot.key);
+      }
+    }
+  }
+
   /** The sealed batch is now in the committed state. */
   public void committed() {
-    sealed = Map.of();
+    committedBatch = batch - 1;
+    for (int i = 0; i < sealed.size(); i++) {
+      Slot slot = sealed.get(i);
+      if (slot.batch > committedBatch) {
+        continue; // The open batch has changed it again.
+      }
+      if (slot.row != null && slot.row.neededSoon()) {
+        keptWeight += slot.weight;
+      } else {
+        slots.remove(slot);
+      }
+    }
+    sealed.clear();
+    sorted.clear();
+    if (keptWeight > MOST_KEPT_WEIGHT) {
+      slots.retainIf(slot -> slot.batch > committedBatch);
+      keptWeight = 0;
+    }
   }
 }

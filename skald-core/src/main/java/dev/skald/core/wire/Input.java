@@ -23,6 +23,11 @@ public final class Input {
     this.end = end;
   }
 
+  /** The array that it reads, which must not be changed. */
+  public byte[] array() {
+    return bytes;
+  }
+
   public int position() {
     return at;
   }
@@ -61,6 +66,9 @@ public final class Input {
 
   /** A number from 0 to {@link Integer#MAX_VALUE}. */
   public int varint() {
+    if (at < end && bytes[at] >= 0) {
+      return bytes[at++];
+    }
     long value = varlong();
     if (value < 0 || value > Integer.MAX_VALUE) {
       throw new MalformedException("a number is out of range: " + value);
@@ -100,6 +108,12 @@ public final class Input {
   public String string() {
     int length = varint();
     return length == 0 ? "" : new String(bytes, skip(length), length, UTF_8);
+  }
+
+  /** As {@link #string}, for one of a few that come again and again. */
+  public String name() {
+    int length = varint();
+    return length == 0 ? "" : Names.decode(bytes, skip(length), length);
   }
 
   public byte[] raw(int length) {

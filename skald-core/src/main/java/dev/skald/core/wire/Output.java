@@ -31,6 +31,11 @@ public final class Output {
     return Arrays.copyOf(bytes, size);
   }
 
+  /** As {@link #toBytes}, for a buffer that is not cleared again, and so need not be copied. */
+  public byte[] finish() {
+    return size == bytes.length ? bytes : toBytes();
+  }
+
   public Output u8(int value) {
     reserve(1);
     bytes[size++] = (byte) value;
@@ -57,6 +62,9 @@ public final class Output {
 
   /** Seven bits a byte, so small numbers are short and negative ones take ten bytes. */
   public Output varint(long value) {
+    if ((value & ~0x7FL) == 0) {
+      return u8((int) value);
+    }
     reserve(10);
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
@@ -73,7 +81,24 @@ public final class Output {
   }
 
   public Output string(String value) {
-    return value.isEmpty() ? u8(0) : bytes(value.getBytes(UTF_8));
+    int length = value.length();
+    if (length >= 0x80) {
+      return bytes(value.getBytes(UTF_8));
+    }
+    // Short ASCII text, which is nearly all of it, needs no array in between.
+    reserve(length + 1);
+    int allBits = 0;
+    for (int i = 0; i < length; i++) {
+      char c = value.charAt(i);
+      allBits |= c;
+      bytes[size + 1 + i] = (byte) c;
+    }
+    if (allBits >= 0x80) {
+      return bytes(value.getBytes(UTF_8));
+    }
+    bytes[size] = (byte) length;
+    size += length + 1;
+    return this;
   }
 
   /** The bytes alone. */

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 final class MapStore extends PartialStore {
   final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   int deletesSeen;
+  int rowsScanned;
   private Position position = Position.NONE;
   private Runnable pending = () -> {};
 
@@ -36,6 +37,7 @@ final class MapStore extends PartialStore {
   @Override
   public void scan(byte[] from, byte[] to, RowVisitor visitor) {
     for (Map.Entry<byte[], byte[]> row : rows.subMap(from, to).entrySet()) {
+      rowsScanned++;
       if (!visitor.visit(row.getKey(), row.getValue())) {
         return;
       }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.Position;
+import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.List;
 import java.util.Random;
@@ -19,10 +20,31 @@ class RowsTest {
   private final Rows rows = new Rows(state);
 
   private byte[] commit() {
-    byte[] batch = rows.seal(0);
+    return apply(rows.seal(0));
+  }
+
+  private byte[] apply(byte[] batch) {
     state.apply(new Position(1, state.applied() + 1), batch);
     rows.committed();
     return batch;
+  }
+
+  /** Half of these stay decoded after their commit. */
+  private record Value(byte[] bytes) implements Row {
+    @Override
+    public void writeTo(Output out) {
+      out.raw(bytes);
+    }
+
+    @Override
+    public int weight() {
+      return 20_000; // So that the limit on kept rows is reached.
+    }
+
+    @Override
+    public boolean neededSoon() {
+      return bytes[0] % 2 == 0;
+    }
   }
 
   private static Key key(int number) {
@@ -39,7 +61,7 @@ class RowsTest {
       Key key = key(random.nextInt(300));
       int choice = random.nextInt(100);
       if (choice < 45) {
-        Row.Raw row = new Row.Raw(new Output(8).varint(i).toBytes());
+        Value row = new Value(new Output(8).varint(i).raw(new byte[i % 3 * (i % 11)]).toBytes());
         if (model.put(key, row.bytes()) == null && random.nextBoolean()) {
           leader.rows.insert(key, row);
         } else {
@@ -49,11 +71,16 @@ class RowsTest {
         model.remove(key);
         leader.rows.delete(key);
       } else if (choice < 90) {
-        byte[] batch = leader.commit();
+        byte[] batch = leader.rows.seal(0);
+        if (random.nextBoolean()) {
+          model.remove(key);
+          leader.rows.delete(key); // In the next batch, while this one commits.
+        }
+        leader.apply(batch);
         follower.state.apply(new Position(1, leader.state.applied()), batch);
-      } else if (choice < 94) {
+      } else if (choice < 92) {
         (random.nextBoolean() ? leader : follower).state.checkpoint(index -> {});
-      } else if (choice < 97) {
+      } else if (choice < 94) {
         (random.nextBoolean() ? leader : follower).store.finishCheckpoint();
       } else {
         int limit = 1 + random.nextInt(40);
@@ -61,7 +88,7 @@ class RowsTest {
             .isEqualTo(model.tailMap(key).keySet().stream().limit(limit).toList());
       }
       Key probe = key(random.nextInt(300));
-      Row.Raw found = leader.rows.get(probe, Row.Raw::read);
+      Value found = leader.rows.get(probe, in -> new Value(in.raw(in.remaining())));
       assertThat(found == null ? null : found.bytes()).isEqualTo(model.get(probe));
     }
     byte[] last = leader.commit();
@@ -85,6 +112,50 @@ class RowsTest {
     store.finishCheckpoint();
     assertThat(store.get(key(1).bytes())).isNull();
     assertThat(store.deletesSeen).isZero();
+  }
+
+  @Test
+  void aQueueIsNotScannedFromItsStartAgainAndAgain() {
+    int count = 3000;
+    for (int i = 0; i < count; i++) {
+      rows.put(Key.of(Table.COLLECTION.key().i32(i)), Row.Raw.EMPTY);
+    }
+    commit();
+    state.checkpoint(index -> {});
+    store.finishCheckpoint();
+    for (int i = 0; i < count; i++) {
+      List<Key> first = rows.keys(Table.COLLECTION.key(), 1);
+      assertThat(first).containsExactly(Key.of(Table.COLLECTION.key().i32(i)));
+      rows.delete(first.getFirst());
+      commit();
+    }
+    assertThat(store.rowsScanned).isLessThan(3 * count);
+  }
+
+  @Test
+  void anObjectThatWasReadIsNotAskedOfTheStoreAfterACheckpoint() {
+    for (int round = 0; round < 5; round++) {
+      rows.put(key(1), new Row.Raw(new byte[] {(byte) round}));
+      commit();
+      assertThat(rows.require(key(1), Row.Raw::read).bytes()).containsExactly(round);
+      state.checkpoint(index -> {});
+      store.finishCheckpoint();
+      store.rows.clear();
+      assertThat(rows.require(key(1), Row.Raw::read).bytes()).containsExactly(round);
+    }
+  }
+
+  @Test
+  void aBatchWithAnyByteChangedIsRefused() {
+    rows.put(key(1), new Row.Raw(new byte[40]));
+    byte[] batch = rows.seal(0);
+    CommittedState.check(batch);
+    for (int i = 0; i < batch.length; i++) {
+      byte[] damaged = batch.clone();
+      damaged[i] ^= 4;
+      assertThatThrownBy(() -> CommittedState.check(damaged))
+          .isInstanceOf(MalformedException.class);
+    }
   }
 
   @Test
