@@ -160,6 +160,7 @@
       </activation>
       <modules>
         <module>examples/bank</module>
+        <module>examples/spring</module>
       </modules>
     </profile>
     <profile>

@@ -64,6 +64,7 @@ final class Node {
   final Guard guard;
   final Metrics metrics;
   final List<Reactor> reactors;
+  final Founding founding;
   final Host host;
   final Questions questions;
   final HttpServer server;
@@ -71,7 +72,7 @@ final class Node {
   private volatile boolean stopping;
 
   /** Adds to the front of {@code cleanUp} how to stop each part, even if a later one fails. */
-  Node(NodeConfig config, App app, Deque<Runnable> cleanUp) {
+  Node(NodeConfig config, App app, Deque<Runnable> cleanUp, Runnable restart) {
     this.config = config;
     this.app = app;
     NodeConfig.Http http = config.http();
@@ -82,6 +83,7 @@ final class Node {
     cleanUp.push(() -> meters.join().close());
     Tls.checkPeerCertificate(config); // Before an empty data folder is claimed for this identity.
     CompletableFuture<Tls.Peers> peers = meanwhile(() -> Tls.peers(config));
+    founding = new Founding(this, config, restart);
     NodeStorage storage = openStorage(config);
     cleanUp.push(storage::close);
     Tls.Peers peerTls = resultOf(peers);
@@ -231,6 +233,7 @@ final class Node {
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("skald-chores").daemon(false).factory());
     chores.scheduleWithFixedDelay(chore(guard.clients()::reload), 1, 1, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(chore(founding::check), 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(chore(guard.admins()::reload), 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(chore(() -> FileBudget.apply(server)), 0, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
@@ -299,7 +302,7 @@ final class Node {
   }
 
   /** After a failure that nobody expected, memory can't be trusted, but the disk can. */
-  private static void halt(Throwable cause) {
+  static void halt(Throwable cause) {
     try {
       LOG.error(
           "Halting, because {} failed with {}. Nothing acknowledged is lost; restart this node",

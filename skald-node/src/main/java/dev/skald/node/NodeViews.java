@@ -55,6 +55,9 @@ final class NodeViews implements Views {
   }
 
   CompletableFuture<byte[]> answer(String question) {
+    if (Founding.owns(question)) {
+      return node.founding.answer(question);
+    }
     if (question.startsWith(LOST)) {
       int lost = Integer.parseInt(question.substring(LOST.length()));
       LOG.warn("An operator has declared that {} will never return", name(lost));
@@ -66,6 +69,18 @@ final class NodeViews implements Views {
   @Override
   public boolean healthy() {
     return node.healthy();
+  }
+
+  @Override
+  public String whyUnhealthy() {
+    return node.founding.waiting()
+        ? Founding.ADVICE
+        : "This node is catching up, cut off or stopping";
+  }
+
+  @Override
+  public CompletableFuture<Answer> found() {
+    return node.founding.found();
   }
 
   @Override

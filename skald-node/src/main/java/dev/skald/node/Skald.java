@@ -33,14 +33,32 @@ public final class Skald implements AutoCloseable {
 
   private final Deque<Runnable> cleanUp = new ArrayDeque<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
-  private final Node node;
+  private volatile Node node;
 
   private Skald(NodeConfig config, App app) {
     try {
-      node = new Node(config, app, cleanUp);
+      node = new Node(config, app, cleanUp, this::restartSoon);
     } catch (RuntimeException | Error e) {
       close();
       throw e;
+    }
+  }
+
+  /**
+   * Founding replaces the storage under a node, so the node stops and starts within its process.
+   */
+  private void restartSoon() {
+    Thread.ofPlatform().name("skald-restart").daemon(false).start(this::restart);
+  }
+
+  private synchronized void restart() {
+    if (!closed.isDone()) {
+      try {
+        stop();
+        node = new Node(node.config, node.app, cleanUp, this::restartSoon);
+      } catch (RuntimeException | Error e) {
+        Node.halt(e);
+      }
     }
   }
 
@@ -50,23 +68,31 @@ public final class Skald implements AutoCloseable {
    */
   public static void run(String[] args, Function<NodeConfig, App> app) {
     try {
-      System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
-      if (args.length != 1 || args[0].startsWith("-")) {
-        throw new ConfigException("Give one argument: the path of this node's node.toml");
-      }
-      NodeConfig config = NodeConfig.load(Path.of(args[0]));
-      warnOfLargeHeap(config.memory());
-      if (Thread.getDefaultUncaughtExceptionHandler() == null) {
-        Thread.setDefaultUncaughtExceptionHandler(Node::haltIfOutOfMemory);
-      }
-      FileTable.growSoon();
-      Skald skald = start(config, app.apply(config));
+      Skald skald = start(args, app);
       Runtime.getRuntime().addShutdownHook(new Thread(skald::close, "skald-stop"));
       skald.awaitClose();
     } catch (IllegalArgumentException | StorageException | BeyondRepairException e) {
       System.err.println("The node can't start. " + e.getMessage());
       exit();
     }
+  }
+
+  /**
+   * As {@link #run}, for a framework that owns the process, such as Spring Boot. It returns at
+   * once, and throws on a mistake. The caller closes the node when the process is told to stop.
+   */
+  public static Skald start(String[] args, Function<NodeConfig, App> app) {
+    System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+    if (args.length != 1 || args[0].startsWith("-")) {
+      throw new ConfigException("Give one argument: the path of this node's node.toml");
+    }
+    NodeConfig config = NodeConfig.loadOwn(Path.of(args[0]));
+    warnOfLargeHeap(config.memory());
+    if (Thread.getDefaultUncaughtExceptionHandler() == null) {
+      Thread.setDefaultUncaughtExceptionHandler(Node::haltIfOutOfMemory);
+    }
+    FileTable.growSoon();
+    return start(config, app.apply(config));
   }
 
   /**
@@ -123,10 +149,14 @@ public final class Skald implements AutoCloseable {
   /** Hands leadership over, lets open requests finish briefly, and stops. */
   @Override
   public synchronized void close() {
+    stop();
+    closed.complete(null);
+  }
+
+  private void stop() {
     while (!cleanUp.isEmpty()) {
       cleanUp.pop().run();
     }
-    closed.complete(null);
   }
 
   private static void warnOfLargeHeap(Memory memory) {

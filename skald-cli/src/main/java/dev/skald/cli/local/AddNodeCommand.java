@@ -88,7 +88,10 @@ public final class AddNodeCommand extends FolderCommand {
             && cluster.nodes().stream().noneMatch(node -> node.name().equals(last.name()));
     int number = unfinished ? listed.size() : listed.size() + 1;
     String name = "n" + number;
-    int port = Endpoint.parse(listed.getFirst().peer()).port() - 1 + PORTS_A_NODE * (number - 1);
+    int firstPort = Endpoint.parse(listed.getFirst().peer()).port();
+    boolean containers =
+        listed.size() > 1 && Endpoint.parse(listed.get(1).peer()).port() == firstPort;
+    int port = firstPort - 1 + (containers ? 0 : PORTS_A_NODE * (number - 1));
     Endpoint http = Endpoint.parse((host == null ? "127.0.0.1" : host) + ":" + port);
     Map<String, String> details = new LinkedHashMap<>();
     details.put("peer", new Endpoint(http.host(), port + 1).toString());

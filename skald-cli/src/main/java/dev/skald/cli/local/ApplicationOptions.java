@@ -1,5 +1,7 @@
 package dev.skald.cli.local;
 
+import dev.skald.node.config.ConfigException;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -8,7 +10,8 @@ final class ApplicationOptions {
   @Option(
       names = "--main",
       paramLabel = "CLASS",
-      description = "Your application's main class. Default: Tidewell.")
+      description =
+          "Your application's main class. Default: a Spring Boot jar's own, or else Tidewell.")
   @Nullable String mainClass;
 
   @Option(
@@ -17,7 +20,25 @@ final class ApplicationOptions {
       description = "Your application's jars and folders, as for java -cp. Skald's are added.")
   @Nullable String classpath;
 
-  String mainClassOr(Example example) {
-    return mainClass == null ? example.mainClass() : mainClass;
+  boolean given() {
+    return mainClass != null || classpath != null;
+  }
+
+  /** The class that the JVM must run. Fails now if it is not there. */
+  String mainClassIn(Libraries libraries, Example example) throws IOException {
+    SpringBootJar boot = libraries.springBoot();
+    if (boot != null) {
+      if (mainClass != null && !mainClass.equals(boot.startClass())) {
+        throw new ConfigException(
+            "That Spring Boot jar starts " + boot.startClass() + "; leave out --main");
+      }
+      return boot.launcher();
+    }
+    if (classpath != null && mainClass == null) {
+      throw new ConfigException("--classpath needs --main");
+    }
+    String main = mainClass == null ? example.mainClass() : mainClass;
+    libraries.requireClass(main);
+    return main;
   }
 }

@@ -59,6 +59,11 @@ final class ClusterOptions {
   private boolean tlsByProxy;
 
   @Option(
+      names = "--containers",
+      description = "With --hosts: one pair of ports for all, and empty volumes. See: skald found")
+  private boolean containers;
+
+  @Option(
       names = "--shards",
       paramLabel = "N",
       description = "In all. Default: 3 for each node. A loop should lead one.")
@@ -89,11 +94,10 @@ final class ClusterOptions {
   /** Writes the cluster's folder. {@code cluster.json} comes last, and marks it as complete. */
   ClusterFile create(Path folder, Example example) throws IOException {
     check(folder);
-    List<String> jvm = JavaCommand.extraFlags();
-    String main = application.mainClassOr(example);
     Libraries libraries = new Libraries(application.classpath);
-    libraries.requireClass(main);
-    boolean ownProvider = provider == null && application.mainClass == null;
+    List<String> jvm = libraries.jvmFlags();
+    String main = application.mainClassIn(libraries, example);
+    boolean ownProvider = provider == null && !application.given();
     URI providerUri = ownProvider ? URI.create("http://127.0.0.1:" + basePort()) : provider;
 
     Path dir = Files.createDirectories(folder).toRealPath();
@@ -136,12 +140,19 @@ final class ClusterOptions {
     match("--port", port, config.nodes().getFirst().http().getPort() - 10);
     match("--shards", shards, config.shards());
     match("--provider", provider, config.app().get("provider"));
-    match("--main", application.mainClass, JavaCommand.mainClassOf(first.command()));
+    String main = JavaCommand.mainClassOf(first.command());
+    if (!main.startsWith("org.springframework.boot.loader.")) { // Its jar names the real one.
+      match("--main", application.mainClass, main);
+    }
   }
 
   /** Whether any option was given that only a new cluster heeds. */
   boolean hasSettings() {
     return application.classpath != null || !app.isEmpty() || !allSettings().isEmpty();
+  }
+
+  boolean containers() {
+    return containers;
   }
 
   boolean separateHosts() {
@@ -163,14 +174,13 @@ final class ClusterOptions {
         !folder.toAbsolutePath().toString().contains(File.pathSeparator),
         "Java can't load code from a folder with " + File.pathSeparator + " in its path");
     require(basePort() > 0, "--port must be a port number, from 1");
-    require(
-        application.classpath == null || application.mainClass != null, "--classpath needs --main");
+    require(!containers || separateHosts(), "--containers needs --hosts");
     require(!tlsByProxy || separateHosts(), "--tls-by-proxy needs --hosts");
     require(
         !separateHosts() || nodes == null || nodes == hosts.size(),
         "--nodes must equal the number of --hosts");
     require(
-        !separateHosts() || provider != null || application.mainClass != null,
+        !separateHosts() || provider != null || application.given(),
         "--hosts needs --provider: for a test, run \"skald provider --listen HOST\" on a machine");
     require(
         provider == null
@@ -191,6 +201,9 @@ final class ClusterOptions {
             : ClusterSetup.onLoopback(nodeCount(), basePort());
     if (shards != null) {
       setup = setup.shards(shards);
+    }
+    if (containers) {
+      setup = setup.inContainers();
     }
     if (tlsByProxy) {
       setup = setup.tlsByProxy();

@@ -23,8 +23,10 @@ public final class InitCommand extends FolderCommand {
     ClusterFile cluster = options.create(dir, example);
     say("Wrote a " + cluster.nodes().size() + "-node cluster to " + cluster.dir() + ".");
     say(
-        cluster.separateHosts()
-            ? "Copy each node's folder and lib to its machine, as docs/deployment.md describes."
-            : "Start it with: skald up --dir " + dir);
+        options.containers()
+            ? "Start the nodes as docs/containers.md describes, and then run: skald found"
+            : cluster.separateHosts()
+                ? "Copy each node's folder and lib to its machine, as docs/deployment.md describes."
+                : "Start it with: skald up --dir " + dir);
   }
 }

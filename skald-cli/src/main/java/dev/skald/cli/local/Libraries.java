@@ -21,10 +21,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class Libraries {
   private final List<Path> application;
-  private final List<Path> skald = entries(System.getProperty("java.class.path"), false);
+  private final List<Path> skald;
+  private final @Nullable SpringBootJar springBoot;
 
-  Libraries(@Nullable String applicationClasspath) {
+  Libraries(@Nullable String applicationClasspath) throws IOException {
     application = applicationClasspath == null ? List.of() : entries(applicationClasspath, true);
+    springBoot = application.isEmpty() ? null : SpringBootJar.read(application.getFirst());
+    // Such a jar holds its own Skald, and its launcher would prefer any copy on the class path.
+    skald = springBoot == null ? entries(System.getProperty("java.class.path"), false) : List.of();
+  }
+
+  @Nullable SpringBootJar springBoot() {
+    return springBoot;
+  }
+
+  /** What the application needs, and then the user's own. */
+  List<String> jvmFlags() {
+    List<String> flags = new ArrayList<>(springBoot == null ? List.of() : springBoot.jvmFlags());
+    flags.addAll(JavaCommand.extraFlags());
+    return flags;
   }
 
   /** Fails now, rather than when a node starts. */

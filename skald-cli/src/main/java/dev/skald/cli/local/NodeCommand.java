@@ -37,13 +37,12 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    String main = application.mainClassOr(example);
     Libraries libraries = new Libraries(application.classpath);
-    libraries.requireClass(main);
+    String main = application.mainClassIn(libraries, example);
     PrintWriter out = spec.commandLine().getOut();
     JavaCommand.node(
-            NodeConfig.load(config).memory(),
-            JavaCommand.extraFlags(),
+            NodeConfig.loadOwn(config).memory(),
+            libraries.jvmFlags(),
             libraries.inPlace(),
             main,
             config.toAbsolutePath())

@@ -7,6 +7,7 @@ public final class Ops {
   public static final List<Class<?>> COMMANDS =
       List.of(
           StatusCommand.class,
+          FoundCommand.class,
           NodesCommand.class,
           DrainCommand.class,
           SplitCommand.class,

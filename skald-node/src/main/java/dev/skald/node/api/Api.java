@@ -111,6 +111,7 @@ public final class Api implements Router {
     add(GET, "metrics", METRICS, in -> later(views::metrics));
     add(GET, "v1/admin/node", INSPECT, in -> later(views::node));
     add(GET, "v1/admin/cluster", INSPECT, in -> later(views::cluster));
+    add(POST, "v1/admin/found", ADMIN, in -> later(views::found));
     add(GET, "v1/admin/nodes", INSPECT, in -> directory("list", ""));
     add(PUT, "v1/admin/nodes/*", ADMIN, in -> directory("add", in.segment(3)));
     for (String verb : List.of("drain", "remove", "activate")) {
@@ -269,7 +270,7 @@ public final class Api implements Router {
   private Answer health() {
     return views.healthy()
         ? Answer.json(Map.of("healthy", true))
-        : Answer.problem(503, "This node is catching up, cut off or stopping");
+        : Answer.problem(503, views.whyUnhealthy());
   }
 
   private Answer steadiness() {

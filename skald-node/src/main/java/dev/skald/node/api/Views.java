@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 public interface Views {
   boolean healthy();
 
+  String whyUnhealthy();
+
   boolean steady();
 
   CompletableFuture<Answer> openApi();
@@ -23,4 +25,6 @@ public interface Views {
   CompletableFuture<Answer> metrics();
 
   CompletableFuture<Answer> assumeLost(String node);
+
+  CompletableFuture<Answer> found();
 }

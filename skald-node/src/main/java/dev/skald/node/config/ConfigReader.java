@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.toml.TomlMapper;
 
 /** Turns a TOML file into a {@link NodeConfig}. */
@@ -43,12 +44,16 @@ final class ConfigReader {
     this.file = file;
   }
 
-  static NodeConfig read(String text, Path file) {
+  static NodeConfig read(String text, Path file, boolean withEnvironment) {
     try {
       if (text.isBlank()) {
         throw new ConfigException("the file is empty");
       }
-      Table root = new Table(TomlMapper.shared().readTree(text), "");
+      ObjectNode keys = (ObjectNode) TomlMapper.shared().readTree(text);
+      if (withEnvironment) {
+        Environment.override(keys);
+      }
+      Table root = new Table(keys, "");
       return new ConfigReader(file.toAbsolutePath()).config(root);
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
@@ -71,7 +76,8 @@ final class ConfigReader {
     List<Member> nodes = members(root);
     int node = nodes.stream().map(Member::name).toList().indexOf(root.text("node"));
     if (node < 0) {
-      throw root.wrong("node", "must be the name of one of the [[nodes]]");
+      throw root.wrong(
+          "node", "must be the name of one of the [[nodes]], not \"" + root.text("node") + "\"");
     }
     Runtime runtime = Runtime.getRuntime();
     int founders = root.has("founders") ? root.number("founders", 3, nodes.size()) : nodes.size();
@@ -97,7 +103,7 @@ final class ConfigReader {
         root.duration("rebuildAfter", Growth.DEFAULT_REBUILD_AFTER, "5s"),
         root.has("shardsPerNode") ? root.number("shardsPerNode", 0, 64) : shards / founders,
         peer(root.table("peer"), nodes.get(node)),
-        http(root.table("http"), nodes.get(node)),
+        http(root.table("http"), nodes.get(node), identity(root.table("peer"))),
         root.has("traces") ? root.parsed("traces", ConfigReader::url) : null,
         app(root.table("app")));
   }
@@ -151,7 +157,7 @@ final class ConfigReader {
         identity(table));
   }
 
-  private NodeConfig.Http http(Table table, Member self) {
+  private NodeConfig.Http http(Table table, Member self, Identity forPeers) {
     table.allowing(
         "listen",
         "tls",
@@ -179,9 +185,11 @@ final class ConfigReader {
     if (!tls && (table.has("certificate") || table.has("key"))) {
       throw table.wrong("tls", "must be true when http.certificate or http.key is given");
     }
+    boolean shared =
+        Environment.owns(forPeers.key()) && !table.has("certificate") && !table.has("key");
     return new NodeConfig.Http(
         listen,
-        tls ? identity(table) : null,
+        !tls ? null : shared ? forPeers : identity(table),
         path(table, "clientTokens", "client.tokens"),
         path(table, "adminTokens", "admin.tokens"),
         table.has("maxConnections")
@@ -203,10 +211,8 @@ final class ConfigReader {
   }
 
   private Path path(Table table, String key, String fallback) {
-    return (table.has(key)
-            ? table.parsed(key, file::resolveSibling)
-            : file.resolveSibling(fallback))
-        .normalize();
+    Path path = table.has(key) ? table.parsed(key, Path::of) : Path.of(fallback);
+    return Environment.owns(path) ? path : file.resolveSibling(path).normalize();
   }
 
   private static String name(String text) {

@@ -68,9 +68,14 @@ public record NodeConfig(
     return parse(TextFiles.read(file), file);
   }
 
+  /** As {@link #load}, for the node that this process is: its environment overrides the file. */
+  public static NodeConfig loadOwn(Path file) {
+    return ConfigReader.read(TextFiles.read(file), file, true);
+  }
+
   /** Reads {@code text} as if it were in {@code file}. */
   public static NodeConfig parse(String text, Path file) {
-    return ConfigReader.read(text, file);
+    return ConfigReader.read(text, file, false);
   }
 
   public String name() {

@@ -49,6 +49,7 @@ public final class ClusterSetup {
   private final Map<String, String> app = new TreeMap<>();
   private int shards;
   private boolean tlsByProxy;
+  private boolean containers;
 
   private ClusterSetup(List<String> hosts, int basePort) {
     checkCount(hosts.size());
@@ -80,6 +81,17 @@ public final class ClusterSetup {
   /** Serves plain HTTP off loopback too, because a proxy in front provides TLS. */
   public ClusterSetup tlsByProxy() {
     tlsByProxy = true;
+    return this;
+  }
+
+  /**
+   * For nodes that each have a network address and an empty volume of their own. All use the first
+   * node's ports, and no data folder is made: {@code skald found} founds them once they run.
+   */
+  public ClusterSetup inContainers() {
+    containers = true;
+    int port = http.getFirst().port();
+    http.replaceAll(endpoint -> new Endpoint(endpoint.host(), port));
     return this;
   }
 
@@ -126,7 +138,9 @@ public final class ClusterSetup {
         Secrets.write(config.http().clientTokens(), token + "\n");
         Secrets.write(config.http().adminTokens(), adminToken + "\n");
         List<Integer> held = config.topology().shardsOn(i).stream().map(ShardSpec::id).toList();
-        NodeStorage.format(config.data(), config.clusterIdentity(), i, held);
+        if (!containers) {
+          NodeStorage.format(config.data(), config.clusterIdentity(), i, held);
+        }
         Secrets.write(file, text); // Last, so that a folder with this file is whole.
         nodes.add(new Node(name(i), url(i), file, config.data()));
       }
@@ -180,13 +194,14 @@ public final class ClusterSetup {
         node = "%s"
         shards = %s
         %s
-        [peer]
-        listen = "%s"
-
-        [http]
-        listen = "%s"
         """
-            .formatted(id, name(node), shards, toml(settings), peer(node), http.get(node)));
+            .formatted(id, name(node), shards, toml(settings)));
+    // Containers' files differ only in the node's name, so that one can serve for all.
+    text.append(
+        containers
+            ? "[http]\n"
+            : "[peer]\nlisten = \"%s\"\n\n[http]\nlisten = \"%s\"\n"
+                .formatted(peer(node), http.get(node)));
     if (!http.get(node).loopback()) {
       text.append(tlsByProxy ? "tlsByProxy = true\n" : "tls = true\n");
     }

@@ -1,0 +1,161 @@
+package dev.skald.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.skald.core.host.ShardStatus;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.http.Answer;
+import dev.skald.node.storage.FoundingFile;
+import dev.skald.node.storage.FoundingFile.State;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Founds a cluster whose nodes all started with empty disks, when an operator says so. Nodes never
+ * do that by themselves, since an empty disk looks the same when its data has been lost.
+ */
+final class Founding {
+  static final String ADVICE =
+      "This node started with an empty disk, and waits to copy its shards from its peers. If the cluster is new, start all its nodes and run: skald found";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
+  private static final Executor OFF_LOOP = Thread::startVirtualThread;
+
+  /** The question for a node's {@link State}. A ticket may follow, for the node to take first. */
+  private static final String QUESTION = "found ";
+
+  private final Node node;
+  private final NodeConfig config;
+  private final FoundingFile file;
+  private final Runnable restart;
+
+  /** Make it before the node opens its storage. */
+  Founding(Node node, NodeConfig config, Runnable restart) {
+    this.node = node;
+    this.config = config;
+    this.restart = restart;
+    List<Integer> shards =
+        config.topology().shardsOn(config.node()).stream().map(ShardSpec::id).toList();
+    file = FoundingFile.prepare(config.data(), config.clusterIdentity(), config.node(), shards);
+    if (waiting()) {
+      LOG.warn(ADVICE);
+    }
+  }
+
+  /** Whether this node's disk has been neither founded nor filled from its peers. */
+  boolean waiting() {
+    return file.unfounded();
+  }
+
+  /** Call it every so often. */
+  void check() {
+    try {
+      if (waiting() && node.healthy()) {
+        file.joined();
+      }
+    } catch (IOException e) {
+      LOG.warn("Could not record that this node has joined its cluster: {}", e.toString());
+    }
+  }
+
+  static boolean owns(String question) {
+    return question.startsWith(QUESTION);
+  }
+
+  CompletableFuture<byte[]> answer(String question) {
+    String ticket = question.substring(QUESTION.length());
+    return node.host
+        .status()
+        .thenApplyAsync(shards -> stateAfter(ticket, shards).text().getBytes(UTF_8), OFF_LOOP);
+  }
+
+  private State stateAfter(String ticket, List<ShardStatus> shards) {
+    try {
+      if (file.take(ticket)) {
+        LOG.info("Founding this node's replicas, as an operator has asked");
+        restart.run();
+      }
+    } catch (IOException e) {
+      LOG.error("Could not save the ticket that founds this node", e);
+      throw new UncheckedIOException(e);
+    }
+    // A node that has heard of a term, or of more nodes, belongs to a cluster that has run.
+    boolean untouched =
+        shards.stream().allMatch(shard -> shard.term() == 0 && shard.applied() == 0)
+            && node.host.atlas().nodes().size() == config.founders();
+    return untouched ? file.state() : new State("", file.state().ticket());
+  }
+
+  /** The operator's command. A repeat finishes what an earlier one began, and does no more. */
+  CompletableFuture<Answer> found() {
+    if (config.node() >= config.founders()) {
+      return completedFuture(alreadyFounded(config.name()));
+    }
+    return CompletableFuture.supplyAsync(this::askFounders, OFF_LOOP);
+  }
+
+  private Answer askFounders() {
+    List<Optional<State>> answers = askAll("");
+    List<State> states = answers.stream().flatMap(Optional::stream).toList();
+    String ticket =
+        states.stream().map(State::ticket).filter(t -> !t.isEmpty()).findFirst().orElse("");
+    if (ticket.isEmpty()) {
+      for (int i = 0; i < answers.size(); i++) {
+        if (answers.get(i).filter(state -> state.id().isEmpty()).isPresent()) {
+          return alreadyFounded(name(i));
+        }
+      }
+      if (states.size() < answers.size()) {
+        return unreachable(answers);
+      }
+      ticket = states.stream().map(State::id).collect(Collectors.joining(" "));
+    }
+    answers = askAll(ticket);
+    return answers.contains(Optional.<State>empty())
+        ? unreachable(answers)
+        : Answer.json(Map.of("founded", true));
+  }
+
+  private List<Optional<State>> askAll(String ticket) {
+    var asked =
+        IntStream.range(0, config.founders())
+            .mapToObj(founder -> node.questions.ask(founder, QUESTION + ticket))
+            .toList();
+    return asked.stream()
+        .map(answer -> answer.join().map(text -> State.parse(new String(text, UTF_8))))
+        .toList();
+  }
+
+  private static Answer alreadyFounded(String witness) {
+    return Answer.problem(
+        409,
+        "This cluster has been founded already, as "
+            + witness
+            + " shows. A node with an empty disk copies its shards from its peers by itself");
+  }
+
+  private Answer unreachable(List<Optional<State>> answers) {
+    String names =
+        IntStream.range(0, answers.size())
+            .filter(i -> answers.get(i).isEmpty())
+            .mapToObj(this::name)
+            .collect(Collectors.joining(", "));
+    return Answer.problem(
+        503, "Founding needs every node, and " + config.name() + " can't reach " + names);
+  }
+
+  private String name(int number) {
+    return config.nodes().get(number).name();
+  }
+}

@@ -1,0 +1,184 @@
+package dev.skald.system;
+
+import static dev.skald.system.RealCluster.json;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.json.Json;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands of the Dockerfile and the StatefulSet, as plain processes with empty volumes. */
+@Timeout(240)
+class ContainersTest {
+  private static final Path DEPLOY = Path.of("..", "deploy");
+  private static final String MAIN = dev.skald.tidewell.Main.class.getName();
+
+  @TempDir Path temp;
+  private final Map<Integer, Process> running = new HashMap<>();
+  private RealCluster cluster;
+  private int volumes;
+
+  @AfterEach
+  void stop() {
+    List.copyOf(running.keySet()).forEach(this::kill);
+  }
+
+  @Test
+  void emptyVolumesAreFoundedOnceByOneCommand() throws Exception {
+    install();
+    startPod(1);
+    startPod(2);
+    assertThat(health(1).body().path("detail").asString()).contains("empty disk", "skald found");
+    health(2);
+    assertThat(found(3).err()).contains("can't reach n3");
+
+    startWithSecretsInEnvironment(3);
+    assertThat(health(3).status()).isEqualTo(503);
+    Cli founded = found(60);
+    assertThat(founded.exit()).as(founded.err()).isZero();
+    cluster.call("wallet/ann/deposit", "{'amount':5}");
+
+    // A new volume is a lost disk: the command leaves it to catch up, and resets nothing.
+    awaitHealthy(2);
+    kill(2);
+    startPod(2);
+    health(2);
+    assertThat(found(60).exit()).isZero();
+    awaitHealthy(2);
+    assertThat(Files.readString(temp.resolve("n2.log"))).doesNotContain("Founding this node");
+    kill(1);
+    assertThat(cluster.state("wallet/ann")).isEqualTo(json("{'balance':5,'spent':0}"));
+  }
+
+  /** Lays out what the image holds, and writes the nodes' folders that become their secrets. */
+  private void install() throws IOException {
+    for (String script : List.of("bin/skald", "bin/find-jdk")) {
+      Path copy = temp.resolve("opt/skald").resolve(script);
+      Files.createDirectories(copy.getParent());
+      Files.copy(Path.of("..", script), copy, COPY_ATTRIBUTES);
+    }
+    Files.createDirectories(temp.resolve("opt/app"));
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest
+        .getMainAttributes()
+        .put(
+            Attributes.Name.CLASS_PATH,
+            Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toUri().toString())
+                .collect(Collectors.joining(" ")));
+    Path jar = Files.createDirectories(temp.resolve("opt/skald/lib")).resolve("all.jar");
+    new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+
+    int port = RealCluster.freePorts();
+    Cli.succeed(
+        "init",
+        "--dir=" + temp.resolve("etc/skald"),
+        "--containers",
+        "--hosts=127.0.0.1,127.0.0.2,127.0.0.3",
+        "--port=" + port,
+        "--provider=http://127.0.0.1:" + port,
+        "--memory=768MiB",
+        "--loops=1",
+        "--shards=3");
+    cluster = new RealCluster(temp.resolve("etc/skald"));
+  }
+
+  private void startPod(int index) throws IOException {
+    String name = find("statefulset.yaml", "SKALD_NODE\\s+value: (.*)");
+    name = name.replace("$(POD_INDEX)", Integer.toString(index));
+    String args = find("statefulset.yaml", "args: (.*)").replace("$(SKALD_NODE)", name);
+    start(index, args, Map.of("SKALD_NODE", name));
+  }
+
+  /** The image's own arguments, with n1's file and nothing beside it. */
+  private void startWithSecretsInEnvironment(int index) throws IOException {
+    Path secrets = temp.resolve("etc/skald/n" + index);
+    Files.copy(temp.resolve("etc/skald/n1/node.toml"), temp.resolve("etc/skald/node.toml"));
+    start(
+        index,
+        find("Dockerfile", "CMD (.*)"),
+        Map.of(
+            "SKALD_NODE", "n" + index,
+            "SKALD_AUTHORITY", Files.readString(secrets.resolve("authority.crt")),
+            "SKALD_CERTIFICATE", Files.readString(secrets.resolve("node.crt")),
+            "SKALD_KEY", Files.readString(secrets.resolve("node.key")),
+            "SKALD_CLIENT_TOKENS", Files.readString(secrets.resolve("client.tokens")),
+            "SKALD_ADMIN_TOKENS", Files.readString(secrets.resolve("admin.tokens"))));
+  }
+
+  private void start(int index, String args, Map<String, String> environment) throws IOException {
+    List<String> command = new ArrayList<>();
+    for (String words : List.of(find("Dockerfile", "ENTRYPOINT (.*)"), args)) {
+      for (String word : Json.read(words.getBytes(UTF_8), String[].class)) {
+        command.add(word.startsWith("/") ? temp + word : word.replace("com.example.Main", MAIN));
+      }
+    }
+    command.set(0, temp + find("Dockerfile", "ENV PATH=(.*):") + "/" + command.getFirst());
+    ProcessBuilder process = new ProcessBuilder(command).redirectErrorStream(true);
+    process.environment().putAll(environment);
+    process.environment().put("SKALD_JAVA_HOME", System.getProperty("java.home"));
+    String data = temp + "/volume" + ++volumes + find("Dockerfile", "ENV SKALD_DATA=(.*)");
+    process.environment().put("SKALD_DATA", data);
+    running.put(index, process.redirectOutput(temp.resolve("n" + index + ".log").toFile()).start());
+  }
+
+  private static String find(String file, String pattern) throws IOException {
+    Matcher found = Pattern.compile(pattern).matcher(Files.readString(DEPLOY.resolve(file)));
+    assertThat(found.find()).as(pattern).isTrue();
+    return found.group(1);
+  }
+
+  private void kill(int index) {
+    running.remove(index).destroyForcibly().onExit().join();
+  }
+
+  private Cli found(int timeoutSeconds) {
+    return Cli.run("found", "--dir", cluster.dir(), "--url", url(1), "--timeout", timeoutSeconds);
+  }
+
+  private String url(int index) {
+    return cluster.description().path("nodes").path(index - 1).path("http").asString();
+  }
+
+  /** Waits for the node to answer at all. */
+  private RealCluster.Answer health(int index) throws Exception {
+    while (true) {
+      try {
+        return cluster.send(HttpRequest.newBuilder(URI.create(url(index) + "/health")));
+      } catch (IOException notYet) {
+        assertThat(running.get(index).isAlive())
+            .as(Files.readString(temp.resolve("n" + index + ".log")))
+            .isTrue();
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private void awaitHealthy(int index) throws Exception {
+    while (health(index).status() != 200) {
+      Thread.sleep(100);
+    }
+  }
+}
