@@ -2,19 +2,25 @@ package dev.skald.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** An application: its object types, sagas and services. Each method returns a new one. */
 public record App(
-    String name, List<ObjectType<?>> objects, List<Saga<?, ?>> sagas, List<Service<?>> services) {
+    String name,
+    List<ObjectType<?>> objects,
+    List<Saga<?, ?>> sagas,
+    List<Service<?>> services,
+    List<RecordMigration<?>> migrations) {
   public App {
     Names.check("application", name);
     objects = List.copyOf(objects);
     sagas = List.copyOf(sagas);
     services = List.copyOf(services);
+    migrations = List.copyOf(migrations);
   }
 
   public static App named(String name) {
-    return new App(name, List.of(), List.of(), List.of());
+    return new App(name, List.of(), List.of(), List.of(), List.of());
   }
 
   /** Adds an object type, whose objects start in the state {@code initial}. */
@@ -23,16 +29,32 @@ public record App(
   }
 
   public App object(ObjectType<?> type) {
-    return new App(name, with(objects, type), sagas, services);
+    return new App(name, with(objects, type), sagas, services, migrations);
   }
 
-  /** Adds a saga. Of several versions, clients start the highest. */
+  /** Adds a saga. Of several versions, clients start the highest that every node has. */
   public App saga(Saga<?, ?> saga) {
-    return new App(name, objects, with(sagas, saga), services);
+    return new App(name, objects, with(sagas, saga), services, migrations);
   }
 
   public App service(Service<?> service) {
-    return new App(name, objects, sagas, with(services, service));
+    return new App(name, objects, sagas, with(services, service), migrations);
+  }
+
+  /**
+   * Adds the next version of a stored record other than an object's state: a message, an action, a
+   * signal, a saga's input, a result or a collection's value. Keep every migration, oldest first.
+   *
+   * @param from a type that reads the version being replaced
+   * @param change gives the next version: a {@code type}, or the next migration's {@code from}
+   */
+  public <T> App migration(Class<? extends Record> type, Class<T> from, Function<T, ?> change) {
+    return new App(
+        name,
+        objects,
+        sagas,
+        services,
+        with(migrations, new RecordMigration<>(type, from, change)));
   }
 
   private static <T> List<T> with(List<T> list, T last) {

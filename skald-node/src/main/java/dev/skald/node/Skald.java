@@ -1,6 +1,7 @@
 package dev.skald.node;
 
 import dev.skald.api.App;
+import dev.skald.core.model.Catalog;
 import dev.skald.core.port.BeyondRepairException;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Memory;
@@ -8,6 +9,8 @@ import dev.skald.node.config.NodeConfig;
 import dev.skald.node.loop.FileTable;
 import dev.skald.node.setup.ClusterSetup;
 import dev.skald.node.storage.StorageException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +31,12 @@ import org.slf4j.LoggerFactory;
  * }</pre>
  */
 public final class Skald implements AutoCloseable {
+  /**
+   * With this system property, a node writes its application's manifest to the file that it names
+   * and exits, which is how {@code skald upgrade} learns what a build has.
+   */
+  public static final String MANIFEST_PROPERTY = "skald.manifest";
+
   private static final int EXIT_MISTAKE = 2;
   private static final Duration START_UP = Duration.ofMinutes(2);
 
@@ -73,7 +82,7 @@ public final class Skald implements AutoCloseable {
       skald.awaitClose();
     } catch (IllegalArgumentException | StorageException | BeyondRepairException e) {
       System.err.println("The node can't start. " + e.getMessage());
-      exit();
+      exit(EXIT_MISTAKE);
     }
   }
 
@@ -120,7 +129,20 @@ public final class Skald implements AutoCloseable {
 
   /** Starts any cluster's node in this process. It does not wait to be {@link #healthy}. */
   public static Skald start(NodeConfig config, App app) {
+    String manifestFile = System.getProperty(MANIFEST_PROPERTY);
+    if (manifestFile != null) {
+      describeAndExit(app, Path.of(manifestFile));
+    }
     return new Skald(config, app);
+  }
+
+  private static void describeAndExit(App app, Path file) {
+    try {
+      Files.write(file, new Catalog(app).manifest().toJson());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    exit(0);
   }
 
   /** Where it serves the HTTP API. */
@@ -173,7 +195,7 @@ public final class Skald implements AutoCloseable {
   }
 
   @SuppressWarnings("SystemExitOutsideMain") // Skald.run stands in for main.
-  private static void exit() {
-    System.exit(EXIT_MISTAKE);
+  private static void exit(int status) {
+    System.exit(status);
   }
 }

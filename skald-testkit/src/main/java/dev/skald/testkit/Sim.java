@@ -11,6 +11,7 @@ import dev.skald.api.Service;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
+import dev.skald.core.model.SagaModel;
 import dev.skald.core.port.Settings;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -54,17 +56,22 @@ public final class Sim {
   private static final Settings CRAMPED = new Settings(Settings.DEFAULT.retention(), 8 << 10, 64);
 
   private final Cluster cluster;
-  private final Catalog catalog;
   private final Caller caller;
   private final Pace pace;
   private final Nemesis nemesis;
   private final RandomGenerator random;
   private final Map<String, Runnable> invariants = new LinkedHashMap<>();
+
+  /** Every build that has been deployed, the latest first. */
+  private final List<Build> builds = new ArrayList<>();
+
   private long calls;
+
+  private record Build(App app, Catalog catalog) {}
 
   private Sim(Cluster cluster, Set<Fault> faults) {
     this.cluster = cluster;
-    catalog = new Catalog(cluster.app());
+    builds.add(new Build(cluster.app(), new Catalog(cluster.app())));
 
     pace = new Pace(cluster);
     random = cluster.newRandom();
@@ -138,7 +145,8 @@ public final class Sim {
 
   /** The application's service instance of that class, such as a fake that it was built with. */
   public <T> T service(Class<T> type) {
-    return cluster.app().services().stream()
+    return builds.stream()
+        .flatMap(build -> build.app().services().stream())
         .map(Service::instance)
         .filter(type::isInstance)
         .map(type::cast)
@@ -173,14 +181,91 @@ public final class Sim {
 
   /** The state of the object with that key. */
   public <S> S state(Class<S> stateType, String key) {
-    JsonNode answer = caller.expectSuccess(Request.read(catalog.objectOf(stateType).name(), key));
+    JsonNode answer =
+        caller.expectSuccess(
+            Request.read(find(catalog -> catalog.objectOf(stateType)).name(), key));
     return Json.read(Json.write(answer.path("state")), stateType);
   }
 
-  /** Starts a saga, and waits until its start is durable. */
+  /**
+   * Starts a saga, and waits until its start is durable. A client can't choose the version of the
+   * plan: it gets the highest that every node has. Outside a {@link #deploy}, naming any other
+   * version is an error.
+   */
   public <I, O> SagaRun<O> start(Saga<I, O> saga, String id, I input) {
+    requireStartable(saga);
     caller.expectSuccess(Request.start(saga.name(), id, Json.write(input), 0));
     return saga(saga, id);
+  }
+
+  private void requireStartable(Saga<?, ?> saga) {
+    Build latest = builds.getFirst();
+    SagaModel highest = latest.catalog().saga(saga.name());
+    if (highest != null
+        && highest.saga().version() != saga.version()
+        && cluster.nodes().stream().allMatch(node -> node.app().equals(latest.app()))) {
+      throw new IllegalArgumentException(
+          "Clients start version %d of %s, not version %d. To have a saga of an older version running, start it on the older build, and then call upgrade."
+              .formatted(highest.saga().version(), saga.name(), saga.version()));
+    }
+  }
+
+  /** Looks in each build, so that a test can go on using the classes of any of them. */
+  private <T> T find(Function<Catalog, T> lookUp) {
+    for (Build build : builds.subList(0, builds.size() - 1)) {
+      try {
+        return lookUp.apply(build.catalog());
+      } catch (IllegalArgumentException notInThisBuild) {
+        // An earlier one may have it.
+      }
+    }
+    return lookUp.apply(builds.getLast().catalog());
+  }
+
+  /**
+   * Puts another build on every node, one at a time, as {@code skald upgrade} does. To roll back,
+   * pass the older build.
+   *
+   * @throws IllegalStateException if {@code skald upgrade} would refuse it
+   */
+  public void upgrade(App build) {
+    deploy(build).finish();
+  }
+
+  /** Begins an {@link #upgrade}: makes its checks, and leaves the restarts to the caller. */
+  public Deployment deploy(App build) {
+    return deploy(build, false);
+  }
+
+  /** As {@link #deploy}, with {@code --force}. */
+  public Deployment forceDeploy(App build) {
+    return deploy(build, true);
+  }
+
+  private Deployment deploy(App app, boolean force) {
+    Build build = new Build(app, new Catalog(app));
+    Deployment deployment = new Deployment(cluster, caller, app);
+    deployment.check(build.catalog().manifest(), force);
+    builds.addFirst(build);
+    return deployment;
+  }
+
+  /** What {@code skald stalled} would list, a line each: the type and key, the work, and why. */
+  public List<String> stalled() {
+    List<String> lines = new ArrayList<>();
+    for (ShardSpec shard : cluster.topology().shards()) {
+      for (JsonNode row :
+          caller.expectSuccess(new Request.ListStalled(shard.id(), "", 1000)).path("stalled")) {
+        lines.add(
+            "%s/%s: %s: %s"
+                .formatted(
+                    row.path("type").asString(),
+                    row.path("key").asString(),
+                    row.path("what").asString(),
+                    row.path("reason").asString()));
+      }
+    }
+    return lines;
   }
 
   /** A saga that was started elsewhere, such as by a handler. */
@@ -250,7 +335,7 @@ public final class Sim {
   }
 
   private byte[] handle(Message<?> message, String key) throws Refusal {
-    Handler handler = catalog.handlerOf(message);
+    Handler handler = find(catalog -> catalog.handlerOf(message));
     Request request =
         Request.call(handler.owner(), key, handler.name(), Json.write(message), "call-" + ++calls);
     Response response = caller.ask(request);

@@ -2,6 +2,7 @@ package dev.skald.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.wire.Format;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,8 @@ import javax.tools.ToolProvider;
 /** The example bank's sources, as its team might change them from one release to the next. */
 record BankBuild(Map<String, String> sources) {
   private static final Path SOURCES = Path.of("../examples/bank/src/main/java/dev/skald/bank");
+  private static final Path FORMAT =
+      Path.of("../skald-core/src/main/java/dev/skald/core/wire/Format.java");
 
   static BankBuild original() throws IOException {
     Map<String, String> sources = new HashMap<>();
@@ -75,6 +78,15 @@ record BankBuild(Map<String, String> sources) {
                 new V1("", "", 0, 0, "EUR"),
                 old -> new Account(old.owner, old.number, old.balance, old.underWay))
             """);
+  }
+
+  /** With a release of Skald that knows one more format version, and stamps its batches with it. */
+  BankBuild withNextFormat() throws IOException {
+    Map<String, String> more = new HashMap<>(sources);
+    more.put("Format.java", Files.readString(FORMAT));
+    String method = "public static int newest() {\n    return ";
+    return new BankBuild(more)
+        .edit("Format.java", method + Format.newest(), method + (Format.newest() + 1));
   }
 
   /** Returns the folder of classes. */

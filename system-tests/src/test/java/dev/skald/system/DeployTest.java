@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -58,6 +59,7 @@ class DeployTest {
     startWithThreeWiresAwaitingApproval();
 
     rollOutDuringTransfers(secondClasses);
+    assertThat(moved).as("transfers completed").isEqualTo(transfers);
     assertThat(cluster.state("account/idle").path("currency").asString()).isEqualTo("EUR");
     assertThat(cluster.runSaga("wire/new", wire("ann", 1))).isEqualTo("completed");
     assertThat(saga("wire/a").path("step").asString()).isEqualTo("approval");
@@ -71,7 +73,9 @@ class DeployTest {
     // The third release has a migration, and drops the old plan too soon.
     clearingDown = true;
     assertThat(approve("b").status()).isEqualTo(200);
-    rollOutDuringTransfers(second.withMigration().withoutOldPlan().compileIn(temp));
+    Path third = second.withMigration().withoutOldPlan().compileIn(temp);
+    assertThat(upgrade(third, "--timeout=4").err()).contains("plan 1 of wire", "needed by 2");
+    rollOutDuringTransfers(third, "--force");
     clearingDown = false;
     assertThat(cluster.state("account/idle").path("cents").asInt()).isEqualTo(1000);
     assertThat(saga("wire/c").path("stalled").asString()).contains(LACKS_PLAN);
@@ -80,11 +84,13 @@ class DeployTest {
     cluster.call("account/cy/deposit", "{'amount':5}");
 
     // Rolling back brings the plan, but can't read the accounts that have been migrated since.
-    Cli.succeed("upgrade", "--dir", cluster.dir(), "--classpath", secondClasses);
+    assertThat(upgrade(secondClasses).err()).contains("migration 1 of the state of account");
+    assertThat(upgrade(secondClasses, "--force").exit()).isZero();
     Answer deposit = cluster.insist("POST", "/v1/objects/account/cy/deposit", "{'amount':7}");
     assertThat(deposit.status()).isEqualTo(500);
     assertThat(deposit.body().path("detail").asString()).contains("migration");
     assertThat(approve("c").status()).isEqualTo(200);
+    awaitStalled("cy", "migration");
     awaitStalled("b", "migration");
     awaitStalled("c", "migration");
 
@@ -122,11 +128,15 @@ class DeployTest {
     await(() -> cluster.state("account/cy").path("balance").asInt() == 930);
   }
 
-  /** A transfer that meets an old node with newer state may be undone, but never half done. */
-  private void rollOutDuringTransfers(Path classes) throws Exception {
-    CompletableFuture<Cli> upgrade =
-        CompletableFuture.supplyAsync(
-            () -> Cli.run("upgrade", "--dir", cluster.dir(), "--classpath", classes));
+  private Cli upgrade(Path classes, String... options) {
+    List<Object> args =
+        new ArrayList<>(List.of("upgrade", "--dir", cluster.dir(), "--classpath", classes));
+    args.addAll(List.of(options));
+    return Cli.run(args.toArray());
+  }
+
+  private void rollOutDuringTransfers(Path classes, String... options) throws Exception {
+    CompletableFuture<Cli> upgrade = CompletableFuture.supplyAsync(() -> upgrade(classes, options));
     try {
       while (!upgrade.isDone()) {
         transfer();

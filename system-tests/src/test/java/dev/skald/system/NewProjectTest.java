@@ -87,7 +87,7 @@ class NewProjectTest {
       Files.writeString(
           Files.createDirectories(temp.resolve("bad/com/example")).resolve("Main.class"), "junk");
       Cli upgrade = Cli.run("upgrade", "--dir", cluster.dir(), "--classpath", temp.resolve("bad"));
-      assertThat(upgrade.err()).contains("n1 exited", "ClassFormatError");
+      assertThat(upgrade.err()).contains("no node was touched", "ClassFormatError");
       assertThat(Json.tree(Files.readAllBytes(cluster.dir().resolve("cluster.json"))))
           .isEqualTo(cluster.description());
 

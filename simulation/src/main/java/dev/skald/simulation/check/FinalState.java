@@ -34,6 +34,8 @@ public final class FinalState {
           Table.INBOX_MARK,
           Table.PLACEMENT,
           Table.DIRECTORY,
+          Table.BUILDS,
+          Table.LAST_BUILD,
           Table.SERVICE);
 
   private FinalState() {}
@@ -128,7 +130,7 @@ public final class FinalState {
       case OBJECT, COLLECTION -> !shard.holds(Bytes.getInt(key, 1));
       case CLIENT_KEY, SAGA ->
           !shard.holds(Bytes.getInt(key, 1)) && Bytes.getLong(value, 0) == Long.MAX_VALUE;
-      case DIRECTORY -> shard.id() != 0;
+      case DIRECTORY, BUILDS -> shard.id() != 0;
       default -> false;
     };
   }

@@ -5,6 +5,8 @@ import dev.skald.client.ClientOptions;
 import dev.skald.client.HttpCall;
 import dev.skald.client.SkaldException;
 import dev.skald.client.Transport;
+import dev.skald.core.deploy.Announcement;
+import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.directory.Overview;
 import dev.skald.core.json.Json;
 import java.io.IOException;
@@ -46,6 +48,27 @@ final class DirectoryClient implements AutoCloseable {
     return ask(HttpCall.of("POST", "v1", "admin", "nodes", name, "remove"));
   }
 
+  BuildsView builds() throws IOException {
+    return view(HttpCall.of("GET", "v1", "admin", "builds"));
+  }
+
+  BuildsView announce(Announcement next) throws IOException {
+    return view(HttpCall.of("PUT", "v1", "admin", "builds", "next").withBody(Json.write(next)));
+  }
+
+  void withdraw() throws IOException {
+    send(HttpCall.of("POST", "v1", "admin", "builds", "withdraw"));
+  }
+
+  /** One page of the code that stored work needs. */
+  JsonNode needs(String cursor) throws IOException {
+    return send(HttpCall.of("GET", "v1", "admin", "needs").query("cursor", cursor));
+  }
+
+  private BuildsView view(HttpCall call) throws IOException {
+    return Json.mapper().treeToValue(send(call), BuildsView.class);
+  }
+
   /** What each node says of itself. */
   List<JsonNode> views() throws IOException {
     return List.copyOf(send(HttpCall.of("GET", "v1", "admin", "cluster")).path("nodes").values());
@@ -61,7 +84,7 @@ final class DirectoryClient implements AutoCloseable {
     } catch (CompletionException e) {
       if (e.getCause() instanceof SkaldException failure) {
         String advice = failure.outcomeUnknown() ? " (is the cluster up? Run this again)" : "";
-        throw new IOException(failure.getMessage() + advice, e);
+        throw new IOException(failure.getMessage() + advice, failure);
       }
       throw e;
     }

@@ -57,6 +57,14 @@ final class JavaCommand {
     return changed;
   }
 
+  /** The command with one more system property, and no memory set aside for serving. */
+  static List<String> briefly(List<String> command, String property, Path value) {
+    List<String> changed = new ArrayList<>(command);
+    changed.addAll(
+        classpathIndex(command) - 1, List.of("-XX:-AlwaysPreTouch", "-D" + property + "=" + value));
+    return changed;
+  }
+
   static String mainClassOf(List<String> command) {
     return command.get(classpathIndex(command) + 1);
   }

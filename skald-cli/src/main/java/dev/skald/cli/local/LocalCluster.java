@@ -117,7 +117,10 @@ final class LocalCluster implements AutoCloseable {
   }
 
   private String logTail(Program program) throws IOException {
-    Path log = program.log(dir);
+    return tail(program.log(dir));
+  }
+
+  static String tail(Path log) throws IOException {
     if (!Files.exists(log)) {
       return "It has no log here.";
     }

@@ -4,7 +4,9 @@ import dev.skald.cli.local.ClusterFile.Program;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
+import java.net.Socket;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,17 @@ final class Probe {
   static boolean healthy(Program program) {
     try {
       return status(program.http().resolve("/health"), null) == 200;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Whether anything accepts connections at its address. */
+  static boolean listens(Program program) {
+    try (Socket socket = new Socket()) {
+      URI http = program.http();
+      socket.connect(new InetSocketAddress(http.getHost(), http.getPort()), TIMEOUT_MILLIS);
+      return true;
     } catch (IOException e) {
       return false;
     }

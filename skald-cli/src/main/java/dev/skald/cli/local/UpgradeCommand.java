@@ -1,6 +1,8 @@
 package dev.skald.cli.local;
 
 import dev.skald.cli.option.PlainHttp;
+import dev.skald.core.deploy.Manifest;
+import dev.skald.core.deploy.UpgradeCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,13 +16,22 @@ import picocli.CommandLine.Option;
     name = "upgrade",
     description = "Install new code, and restart the nodes that up started, one at a time.")
 public final class UpgradeCommand extends FolderCommand {
+  /** Outside calls and steps that are under way end within this time, if all is well. */
+  private static final long FIRM_PATIENCE_MILLIS = 15_000;
+
   @Option(
       names = "--classpath",
       paramLabel = "PATH",
       description = "Your application's jars and folders, as for java -cp. Skald's are added.")
   private @Nullable String classpath;
 
+  @Option(
+      names = "--force",
+      description = "Deploy a build that lacks code or migrations which stored work needs.")
+  private boolean force;
+
   @Mixin private Patience patience = new Patience();
+  @Mixin private PlainHttp plainHttp = new PlainHttp();
 
   @Override
   void run() throws IOException, InterruptedException {
@@ -30,6 +41,33 @@ public final class UpgradeCommand extends FolderCommand {
       libraries.requireClass(JavaCommand.mainClassOf(before.nodes().getFirst().command()));
       String installed = libraries.installIn(Path.of(before.dir()));
       ClusterFile after = before.withClasspath(installed);
+      if (isRunning(local)) {
+        deploy(local, after);
+      } else {
+        say("No node is running, so the new code is not checked against the stored work.");
+      }
+      after.write();
+      say("Installed. From now on the nodes' class path is " + installed);
+    }
+  }
+
+  private static boolean isRunning(LocalCluster local) throws IOException {
+    for (ClusterFile.Node node : local.file().nodes()) {
+      if (local.startedByUp(node) || Probe.listens(node)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void deploy(LocalCluster local, ClusterFile after)
+      throws IOException, InterruptedException {
+    ClusterFile before = local.file();
+    Manifest build =
+        Preflight.manifestOf(after.nodes().getFirst(), Path.of(before.dir()), patience.timeout());
+    try (DirectoryClient directory = new DirectoryClient(before, plainHttp)) {
+      Preflight preflight = new Preflight(directory);
+      check(new UpgradeCheck(preflight, build));
       ClusterFile soFar = before;
       for (int i = 0; i < after.nodes().size(); i++) {
         if (local.startedByUp(before.nodes().get(i))) {
@@ -38,15 +76,36 @@ public final class UpgradeCommand extends FolderCommand {
           soFar.write(); // If a later node fails, this one must not restart on the old code.
         }
       }
-      after.write();
-      say("Installed. From now on the nodes' class path is " + installed);
+      if (soFar.equals(after)) {
+        preflight.awaitAgreement(patience.timeout());
+      } else {
+        say("The cluster is ready for the new code. Restart the nodes that up did not start.");
+      }
+    }
+  }
+
+  private void check(UpgradeCheck check) throws IOException {
+    try {
+      if (force) {
+        check.force();
+      } else {
+        say("Checking that the new code can finish all stored work.");
+        long millis = patience.timeout().toMillis();
+        check.run(millis, Math.min(millis, FIRM_PATIENCE_MILLIS));
+      }
+    } catch (UpgradeCheck.Refused refused) {
+      throw new IOException(
+          "The new code was not deployed. "
+              + refused.getMessage()
+              + " With --force, such work waits for a build that can do it, and is listed as stalled.",
+          refused);
     }
   }
 
   /** Takes one node away only while all others serve, so that every shard keeps its quorum. */
   private void replace(LocalCluster local, ClusterFile.Node old, ClusterFile.Node next)
       throws IOException, InterruptedException {
-    new Steadiness(local.file(), new PlainHttp(), patience.timeout()).await();
+    new Steadiness(local.file(), plainHttp, patience.timeout()).await();
     local.stop(List.of(old));
     try {
       local.start(List.of(next), patience.timeout());

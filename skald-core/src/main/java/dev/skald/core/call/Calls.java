@@ -5,6 +5,7 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
+import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.ServiceModel;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -328,6 +330,15 @@ public final class Calls {
     }
     queue.marked.remove(row);
     conclude(queue, call, result, "an operator found that it was not applied", listener);
+  }
+
+  /** Names the code that the call in this row needs. */
+  public void partsNeeded(Key row, Consumer<String> needed) {
+    Call call = context.rows.require(row, Call::read);
+    needed.accept(Parts.action(row.from(1).string(), call.action()));
+    if (call.replyTo() != null) {
+      needed.accept(Parts.handler(call.replyTo().object().type(), call.replyTo().handler()));
+    }
   }
 
   public int inFlight() {

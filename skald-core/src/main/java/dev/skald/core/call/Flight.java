@@ -167,7 +167,7 @@ final class Flight implements Attempt {
     if (call.purpose() == Call.Purpose.UNDO) {
       return Bytes.EMPTY;
     }
-    byte[] result = actionOf(context, queue.name, call).resultCodec().write(value);
+    byte[] result = actionOf(context, queue.name, call).resultCodec().writeVersioned(value);
     return Failure.checkSize("the action's result", result, Call.MAX_RESULT);
   }
 

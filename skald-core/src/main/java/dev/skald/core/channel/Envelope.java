@@ -151,7 +151,12 @@ public sealed interface Envelope {
       UNDONE,
       UNDO_FAILED,
       /** As UNDO_FAILED, the first time that it must wait to delete its object. */
-      UNDO_WAITS
+      UNDO_WAITS,
+      /**
+       * The step needs another build, and must be sent again. Nothing was recorded under its key.
+       * {@code detail} is the reason and then the step's message, each after its length.
+       */
+      DEFERRED
     }
 
     @Override

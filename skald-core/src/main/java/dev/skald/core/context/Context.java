@@ -51,7 +51,7 @@ public final class Context {
     this.clock = clock;
     this.state = state;
     this.counters = counters;
-    rows = new Rows(state);
+    rows = new Rows(state, () -> env.atlas().agreement().format());
     this.shard = Placement.get(rows, shard);
     sweep = new Sweep(rows, state, this.shard);
     passed = state.time();

@@ -13,11 +13,32 @@ public final class Failure extends Exception {
   private static final long serialVersionUID = 1;
   private static final int MAX_REASON = 500;
   private final ResultCode code;
+  private final boolean needsAnotherBuild;
 
   /** {@code code} is the answer for a client that caused it. */
   public Failure(ResultCode code, String reason) {
+    this(code, reason, false);
+  }
+
+  private Failure(ResultCode code, String reason, boolean needsAnotherBuild) {
     super(shorten(reason), null, false, false);
     this.code = code;
+    this.needsAnotherBuild = needsAnotherBuild;
+  }
+
+  /** This build lacks the work's code, or can't read its data. */
+  public static Failure wrongBuild(String reason) {
+    return new Failure(ResultCode.FAILED, reason, true);
+  }
+
+  /** The work needs a part of the application that a deploy has not brought to every node. */
+  public static Failure duringDeploy(String reason) {
+    return new Failure(ResultCode.BUSY, reason, true);
+  }
+
+  /** Whether it says nothing about the work itself, which must then wait rather than be refused. */
+  public boolean needsAnotherBuild() {
+    return needsAnotherBuild;
   }
 
   /** A reason of a size that can be stored. */

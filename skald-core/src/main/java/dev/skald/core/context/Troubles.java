@@ -20,7 +20,9 @@ public final class Troubles {
     SCHEDULE("schedule"),
     EVENTS("events from"),
     CALL("call"),
-    SAGA("saga");
+    SAGA("saga"),
+    /** An object that clients call, and that this build can't read. */
+    STATE("state");
 
     private final String label;
 

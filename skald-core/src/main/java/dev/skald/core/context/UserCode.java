@@ -3,6 +3,8 @@ package dev.skald.core.context;
 import dev.skald.api.Refusal;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Codec;
+import dev.skald.core.json.UnreadableException;
+import dev.skald.core.model.UnavailableCodeException;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Address;
@@ -80,6 +82,11 @@ public final class UserCode {
       return code.run();
     } catch (Refusal | Failure | DamagedException passedOn) {
       throw passedOn;
+    } catch (UnreadableException unreadable) {
+      counters.add(Counters.Count.HANDLER_FAILURES, 1);
+      throw Failure.wrongBuild("this build can't read a stored value: " + unreadable.getMessage());
+    } catch (UnavailableCodeException unavailable) {
+      throw Failure.duringDeploy(String.valueOf(unavailable.getMessage()));
     } catch (OutOfMemoryError exhausted) {
       counters.add(Counters.Count.HANDLER_FAILURES, 1);
     } catch (Throwable thrown) {

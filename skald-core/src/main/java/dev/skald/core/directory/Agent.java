@@ -5,6 +5,7 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import java.util.List;
 import java.util.Set;
@@ -50,6 +51,7 @@ public final class Agent {
   private long run;
   private volatile boolean vouched;
   private boolean redirected;
+  private boolean manifestWanted;
 
   public Agent(Environment env, Loop loop, Owner owner) {
     this.env = env;
@@ -105,7 +107,10 @@ public final class Agent {
   }
 
   private void hello(int node) {
-    loop.send(node, new Hello(version, vouched ? 0 : run, owner.led(), peers).toFrame());
+    byte[] manifest = manifestWanted ? env.catalog().manifest().toJson() : Bytes.EMPTY;
+    BuildReport build =
+        new BuildReport(env.catalog().digest(), manifest, env.atlas().agreement().revision());
+    loop.send(node, new Hello(version, vouched ? 0 : run, owner.led(), peers, build).toFrame());
   }
 
   /** Answers a {@link Hello} that came to this node though it does not lead the directory. */
@@ -114,7 +119,15 @@ public final class Agent {
     int other = leader == env.node() ? Leaders.NOBODY : leader;
     loop.send(
         node,
-        new Bulletin(other, 0, 0, 0, env.atlas().about(Directory.SHARD), List.of()).toFrame());
+        new Bulletin(
+                other,
+                0,
+                0,
+                0,
+                env.atlas().about(Directory.SHARD),
+                List.of(),
+                BuildReport.Reply.NOTHING)
+            .toFrame());
   }
 
   public void receive(int node, Input frame) {
@@ -123,6 +136,10 @@ public final class Agent {
     if (bulletin.leader() == node) {
       target = node;
       unanswered = 0;
+      manifestWanted = bulletin.builds().wantsManifest();
+      if (bulletin.builds().agreement() != null) {
+        env.atlas().learn(bulletin.builds().agreement());
+      }
       if (bulletin.after() <= version) {
         version = Math.max(version, bulletin.upTo());
       }

@@ -14,7 +14,14 @@ import java.util.List;
  *     that began, or else 0
  * @param news all that the directory recorded after version {@code after}, up to {@code upTo}
  */
-record Bulletin(int leader, long after, long upTo, long vouchedRun, News news, List<Order> orders) {
+record Bulletin(
+    int leader,
+    long after,
+    long upTo,
+    long vouchedRun,
+    News news,
+    List<Order> orders,
+    BuildReport.Reply builds) {
   static Bulletin read(Input in) {
     return new Bulletin(
         in.varint() - 1,
@@ -22,7 +29,8 @@ record Bulletin(int leader, long after, long upTo, long vouchedRun, News news, L
         in.varlong(),
         in.varlong(),
         News.read(in),
-        in.list(Order::read));
+        in.list(Order::read),
+        BuildReport.Reply.read(in));
   }
 
   byte[] toFrame() {
@@ -30,6 +38,6 @@ record Bulletin(int leader, long after, long upTo, long vouchedRun, News news, L
     news.writeTo(out.varint(leader + 1L).varint(after).varint(upTo).varint(vouchedRun))
         .varint(orders.size());
     orders.forEach(order -> order.writeTo(out));
-    return out.toBytes();
+    return builds.writeTo(out).toBytes();
   }
 }

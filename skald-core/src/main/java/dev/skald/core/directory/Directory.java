@@ -42,6 +42,8 @@ public final class Directory {
   /** Longer than a leader acts on an order that is no longer repeated. */
   private static final long LAPSE_MILLIS = 7000;
 
+  private static final Set<String> BUILD_VERBS = Set.of("builds", "announce", "withdraw");
+
   private static final Pattern RANGE = Pattern.compile("(\\d{1,10})-(\\d{1,10})");
 
   /** In hashes. It keeps a cluster to at most 131,072 shards, whatever an operator asks. */
@@ -54,6 +56,7 @@ public final class Directory {
 
   private final Context context;
   private final Register register;
+  private final Builds builds;
   private final long openedAt;
   private final Map<Integer, Long> heardAt = new HashMap<>();
 
@@ -71,6 +74,7 @@ public final class Directory {
   public Directory(Context context) {
     this.context = context;
     register = new Register(context);
+    builds = new Builds(context);
     openedAt = plannedAt = context.loop.millis();
     if (register.nodes().isEmpty() && context.shard.nodes().size() > 1) {
       context.env.atlas().nodes().forEach(founder -> register.put(founder.in(State.ACTIVE)));
@@ -93,7 +97,12 @@ public final class Directory {
     hello.led().forEach(shard -> reports.put(shard.id(), new Report(sender, now)));
     List<Order> its =
         hello.led().stream().map(shard -> orders.get(shard.id())).filter(Objects::nonNull).toList();
-    tell(sender, hello.version(), knowsAllOf(sender, hello.run(), now) ? hello.run() : 0, its);
+    tell(
+        sender,
+        hello.version(),
+        knowsAllOf(sender, hello.run(), now) ? hello.run() : 0,
+        its,
+        builds.receive(sender, hello.build()));
   }
 
   /**
@@ -115,18 +124,23 @@ public final class Directory {
     return report != null && report.at() >= since;
   }
 
-  private void tell(int node, long seen, long vouchedRun, List<Order> its) {
+  private void tell(
+      int node, long seen, long vouchedRun, List<Order> its, BuildReport.Reply reply) {
     News news = register.since(seen);
     if (vouchedRun != 0) {
       news.shards().addAll(context.env.topology().shardsOn(node));
     }
     Bulletin bulletin =
-        new Bulletin(context.env.node(), seen, register.publishedVersion(), vouchedRun, news, its);
+        new Bulletin(
+            context.env.node(), seen, register.publishedVersion(), vouchedRun, news, its, reply);
     context.loop.send(node, bulletin.toFrame());
   }
 
   /** Answers {@link Request.Cluster}. */
   public Response run(Request.Cluster request) throws Failure {
+    if (BUILD_VERBS.contains(request.verb())) {
+      return runOnBuilds(request);
+    }
     if (request.verb().equals("split") && !register.nodes().isEmpty()) {
       split(request.subject());
     } else {
@@ -135,6 +149,33 @@ public final class Directory {
     Survey survey = survey(context.loop.millis());
     plan(survey);
     return Response.ok(Json.write(Overview.of(survey, List.copyOf(orders.values()), ready())));
+  }
+
+  private Response runOnBuilds(Request.Cluster request) throws Failure {
+    if (request.verb().equals("announce")) {
+      builds.announce(request.body());
+    } else if (request.verb().equals("withdraw")) {
+      builds.withdraw();
+    }
+    Survey survey = survey(context.loop.millis());
+    builds.update(mayLead(survey));
+    boolean alone = register.nodes().isEmpty();
+    Set<Integer> live = alone ? mayLead(survey) : survey.live();
+    boolean allFound = alone || ready() || live.containsAll(mayLead(survey));
+    return Response.ok(Json.write(builds.view(allFound ? live : null)));
+  }
+
+  /** All nodes but those that have not joined, have left, or are dead and have been replaced. */
+  private Set<Integer> mayLead(Survey survey) {
+    Set<Integer> nodes = new HashSet<>(Set.of(context.env.node()));
+    for (NodeSpec node : survey.nodes()) {
+      boolean replaced =
+          survey.dead().contains(node.id()) && survey.topology().shardsOn(node.id()).isEmpty();
+      if (node.state() != State.JOINING && node.state() != State.REMOVED && !replaced) {
+        nodes.add(node.id());
+      }
+    }
+    return nodes;
   }
 
   /** Orders the shard with this range to be halved, unless it has been. */
@@ -167,16 +208,19 @@ public final class Directory {
     // Any other order for the shard is planned afresh for the halves.
     orders.put(shard.id(), order);
     int leader = Objects.requireNonNull(reports.get(shard.id())).leader();
-    tell(leader, register.publishedVersion(), 0, List.of(order));
+    tell(leader, register.publishedVersion(), 0, List.of(order), BuildReport.Reply.NOTHING);
   }
 
   public void tick() {
     long now = context.loop.millis();
-    if (now - plannedAt >= PLAN_MILLIS && !register.nodes().isEmpty()) {
+    if (now - plannedAt >= PLAN_MILLIS) {
       plannedAt = now;
       Survey survey = survey(now);
-      plan(survey);
-      removeEmptied(survey.topology(), now);
+      builds.update(mayLead(survey));
+      if (!register.nodes().isEmpty()) {
+        plan(survey);
+        removeEmptied(survey.topology(), now);
+      }
     }
   }
 
@@ -222,7 +266,12 @@ public final class Directory {
     for (Order order : planner.plan()) {
       orders.put(order.shard(), order);
       Report report = Objects.requireNonNull(reports.get(order.shard()));
-      tell(report.leader(), register.publishedVersion(), 0, List.of(order));
+      tell(
+          report.leader(),
+          register.publishedVersion(),
+          0,
+          List.of(order),
+          BuildReport.Reply.NOTHING);
     }
   }
 

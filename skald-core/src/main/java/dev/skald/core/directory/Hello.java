@@ -14,9 +14,14 @@ import java.util.List;
  * @param led the shards that it leads
  * @param peers the nodes that its replicas have heard from since its last report
  */
-record Hello(long version, long run, List<ShardSpec> led, List<Integer> peers) {
+record Hello(long version, long run, List<ShardSpec> led, List<Integer> peers, BuildReport build) {
   static Hello read(Input in) {
-    return new Hello(in.varlong(), in.varlong(), in.list(ShardSpec::read), in.list(Input::varint));
+    return new Hello(
+        in.varlong(),
+        in.varlong(),
+        in.list(ShardSpec::read),
+        in.list(Input::varint),
+        BuildReport.read(in));
   }
 
   byte[] toFrame() {
@@ -25,6 +30,6 @@ record Hello(long version, long run, List<ShardSpec> led, List<Integer> peers) {
     led.forEach(shard -> shard.writeTo(out));
     out.varint(peers.size());
     peers.forEach(out::varint);
-    return out.toBytes();
+    return build.writeTo(out).toBytes();
   }
 }

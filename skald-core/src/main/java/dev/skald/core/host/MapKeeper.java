@@ -1,5 +1,6 @@
 package dev.skald.core.host;
 
+import dev.skald.core.deploy.Agreement;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.routing.Atlas;
@@ -62,7 +63,14 @@ final class MapKeeper {
       throw new IllegalStateException(
           "This node's map has format " + map[0] + ". Run the release that wrote it.");
     } else {
-      atlas.learn(News.read(new Input(map, 1, length)));
+      Input in = new Input(map, 1, length);
+      atlas.learn(News.read(in));
+      Agreement agreement = in.remaining() > 0 ? Agreement.read(in) : Agreement.INITIAL;
+      agreement.requireSupported();
+      // A node on its own has no peer's build to allow for, least of all its own last one.
+      if (atlas.nodes().size() > 1) {
+        atlas.learn(agreement);
+      }
     }
   }
 
@@ -74,6 +82,7 @@ final class MapKeeper {
     List<ShardSpec> pledged = atlas.takePledged();
     Topology topology = atlas.topology().with(pledged);
     Output out = new News(atlas.nodes(), topology.shards()).writeTo(new Output(1024).u8(FORMAT));
+    atlas.agreement().writeTo(out);
     storage.saveMap(
         out.i64(Bytes.hash(out.array(), 0, out.size())).toBytes(),
         loop,

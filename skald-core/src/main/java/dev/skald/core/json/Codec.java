@@ -17,9 +17,21 @@ public final class Codec<T> {
   private final ObjectReader client;
   private final ObjectReader store;
   private final ObjectWriter writer;
+  private final Migrations migrations;
+
+  private Codec(Codec<T> base, Migrations migrations) {
+    type = base.type;
+    isVoid = base.isVoid;
+    check = base.check;
+    client = base.client;
+    store = base.store;
+    writer = base.writer;
+    this.migrations = migrations;
+  }
 
   private Codec(JavaType type, @Nullable Supplier<@Nullable Object> initial) {
     this.type = type;
+    migrations = Migrations.NONE;
     isVoid = type.hasRawClass(Void.class);
     check = PlainTypes.checkFor(type);
     client = Mappers.CLIENT.readerFor(type);
@@ -54,6 +66,15 @@ public final class Codec<T> {
     return new Codec<T>(Mappers.STORE.constructType(type), () -> null).storable();
   }
 
+  /** The same codec for a record that has had these migrations. */
+  public Codec<T> withMigrations(Migrations those) {
+    return new Codec<>(this, those);
+  }
+
+  public JavaType type() {
+    return type;
+  }
+
   /**
    * Returns this codec, unless its type shows that values could be written but never read back.
    *
@@ -77,10 +98,34 @@ public final class Codec<T> {
   }
 
   /**
-   * Reads what this or an earlier build wrote. {@link MissingFields} says what a missing field
-   * gets. An unknown field fails, since the next write would drop it.
+   * Reads what any build wrote, for a value that will not be written back. {@link MissingFields}
+   * says what a missing field gets, and a field that a newer build added is passed over.
+   *
+   * @throws UnreadableException if this build can't read it
    */
-  public T fromStore(byte[] json) {
+  public T fromStore(byte[] stored) {
+    return fromStore(stored, fields -> {});
+  }
+
+  /** As {@link #fromStore(byte[])}, and gives {@code keeper} any fields that were passed over. */
+  public T fromStore(byte[] stored, UnknownFields.Keeper keeper) {
+    byte[] json = migrations.current(stored);
+    try {
+      return Json.read(store, json);
+    } catch (BadJsonException perhapsUnknownFields) {
+      UnknownFields unknown = new UnknownFields(json);
+      try {
+        T value = Json.read(store.withAttribute(UnknownFields.ATTRIBUTE, unknown), json);
+        keeper.keep(unknown);
+        return value;
+      } catch (BadJsonException bad) {
+        throw new UnreadableException(String.valueOf(bad.getMessage()));
+      }
+    }
+  }
+
+  /** Reads JSON that has no version tag. An unknown field fails. */
+  public T fromStoreExactly(byte[] json) {
     return Json.read(store, json);
   }
 
@@ -93,12 +138,12 @@ public final class Codec<T> {
     if (check != PlainTypes.Check.NONE) {
       RoundTrip.requireSame(value, check == PlainTypes.Check.READ_BACK ? readBack(json) : value);
     }
-    return json;
+    return migrations.tagged(json);
   }
 
   private T readBack(byte[] json) {
     try {
-      return fromStore(json);
+      return fromStoreExactly(json);
     } catch (BadJsonException unreadable) {
       throw new BadJsonException(
           "The value could not be read back once stored. " + unreadable.getMessage());
@@ -110,8 +155,13 @@ public final class Codec<T> {
     return Json.validText(Json.writeExactly(writer, value));
   }
 
+  /** As {@link #write}, for a value that {@link #fromStore} may be asked for. */
+  public byte[] writeVersioned(@Nullable T value) {
+    return migrations.tagged(write(value));
+  }
+
   /** A value that the application may change without changing {@code value}. */
   public T copy(T value) {
-    return Immutability.holds(value) ? value : fromStore(Json.writeExactly(writer, value));
+    return Immutability.holds(value) ? value : fromStoreExactly(Json.writeExactly(writer, value));
   }
 }

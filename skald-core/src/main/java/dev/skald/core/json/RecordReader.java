@@ -92,7 +92,16 @@ final class RecordReader extends StdDeserializer<Object> {
           default -> throw Problems.field(parser, "must be an object");
         };
     @Nullable Object[] values = new Object[fields.length];
-    for (; index >= 0; index = parser.nextNameMatch(names)) {
+    String unknown = null;
+    for (; index >= 0 || skipsUnknown(index, context); index = parser.nextNameMatch(names)) {
+      if (index < 0) {
+        unknown = parser.currentName();
+        ((UnknownFields) context.getAttribute(UnknownFields.ATTRIBUTE))
+            .add(parser.streamReadContext().pathAsPointer());
+        parser.nextToken();
+        parser.skipChildren();
+        continue;
+      }
       try {
         values[index] = read(fields[index], parser, context);
       } catch (JacksonException e) {
@@ -105,13 +114,24 @@ final class RecordReader extends StdDeserializer<Object> {
           .prependPath(type, parser.currentName());
     }
     for (int i = 0; i < values.length; i++) {
-      if (values[i] == null) {
+      if (values[i] == null && unknown != null) {
+        // Builds that only add fields can't bring this about, and a default would hide a rename.
+        throw Problems.field(
+                parser,
+                "is missing while " + unknown + " is unknown; a renamed field needs a migration")
+            .prependPath(type, fields[i].name);
+      } else if (values[i] == null) {
         values[i] = missing(fields[i], parser, context);
       } else if (values[i] == GIVEN_NULL) {
         values[i] = null;
       }
     }
     return construct(values, parser);
+  }
+
+  private static boolean skipsUnknown(int match, DeserializationContext context) {
+    return match == PropertyNameMatcher.MATCH_UNKNOWN_NAME
+        && context.getAttribute(UnknownFields.ATTRIBUTE) != null;
   }
 
   private Object read(Field field, JsonParser parser, DeserializationContext context) {

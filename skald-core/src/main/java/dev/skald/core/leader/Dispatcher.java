@@ -106,6 +106,8 @@ final class Dispatcher implements Calls.Listener {
         calls.resolve(resolve.address(), resolve.callKey(), resolve.body(), this);
         answer.accept(DONE);
       }
+      case Request.ListNeeds page ->
+          answer.accept(new Needs(context, sagas, calls).page(page.cursor()));
       case Request.ListRunning page ->
           answer.accept(
               list(
@@ -123,6 +125,17 @@ final class Dispatcher implements Calls.Listener {
     }
   }
 
+  void retry(Troubles.Trouble trouble) {
+    switch (trouble.kind()) {
+      case HANDLER -> lift(trouble.owner());
+      case SCHEDULE -> objects.retrySchedule(trouble);
+      case EVENTS -> objects.retryEvents(trouble);
+      case CALL -> calls.retry(trouble);
+      case STATE -> objects.retryState(trouble);
+      case SAGA -> sagas.retry(trouble.owner());
+    }
+  }
+
   private Response retry(Address address) {
     int retried = 0;
     for (Troubles.Trouble trouble : context.troubles.of(address, MAX_PAGE)) {
@@ -131,13 +144,7 @@ final class Dispatcher implements Calls.Listener {
         break;
       }
       retried++;
-      switch (trouble.kind()) {
-        case HANDLER -> lift(address);
-        case SCHEDULE -> objects.retrySchedule(trouble);
-        case EVENTS -> objects.retryEvents(trouble);
-        case CALL -> calls.retry(trouble);
-        case SAGA -> sagas.retry(address);
-      }
+      retry(trouble);
     }
     return Response.ok(new JsonObject().number("retried", retried).toBytes());
   }

@@ -44,6 +44,7 @@ public final class Leader {
   private final Admission admission;
   private final List<Task> tasks;
   private final StallWatch stalls;
+  private final BuildChange buildChange;
 
   private List<Runnable> awaitingCommit = List.of();
   private List<Runnable> released = List.of();
@@ -75,6 +76,7 @@ public final class Leader {
             task(WorkClass.BACKGROUND, objects::anyToPurge, objects::purge),
             task(WorkClass.BACKGROUND, () -> maySweep && context.sweep.underWay(), this::sweep));
     stalls = new StallWatch(context, calls);
+    buildChange = new BuildChange(context, sagas, dispatcher::retry);
   }
 
   private Task task(WorkClass workClass, BooleanSupplier hasWork, Runnable work) {
@@ -217,6 +219,7 @@ public final class Leader {
     inbox.tick();
     calls.tick();
     sagas.tick();
+    buildChange.tick();
     if (directory != null) {
       directory.tick();
     }

@@ -1,5 +1,7 @@
 package dev.skald.core.model;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Keyed;
@@ -7,13 +9,20 @@ import dev.skald.api.Message;
 import dev.skald.api.ObjectType;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
+import dev.skald.core.deploy.Agreement;
+import dev.skald.core.deploy.Manifest;
+import dev.skald.core.deploy.Parts;
+import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.Codec;
+import dev.skald.core.wire.Format;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +34,15 @@ public final class Catalog {
   private final Map<String, ServiceModel> services = new LinkedHashMap<>();
   private final Map<Class<?>, ActionModel> actions = new HashMap<>();
   private final Map<Class<?>, Codec<Object>> valueCodecs = new ConcurrentHashMap<>();
+  private final RecordVersions records;
+  private final Manifest manifest;
+  private final long digest;
 
   /** Throws IllegalArgumentException, naming the mistake, if the application is not well formed. */
   public Catalog(App app) {
+    records = new RecordVersions(app.migrations());
     for (ObjectType<?> type : app.objects()) {
-      ObjectModel model = new ObjectModel(type);
+      ObjectModel model = new ObjectModel(type, records);
       Declarations.putOnce(objects, type.name(), model, "object type");
       model.handlers().forEach(h -> Declarations.putOnce(handlers, h.type(), h, "message"));
     }
@@ -38,13 +51,55 @@ public final class Catalog {
         throw new IllegalArgumentException(saga.name() + " names both an object type and a saga");
       }
       var versions = sagas.computeIfAbsent(saga.name(), name -> new TreeMap<>());
-      Declarations.putOnce(versions, saga.version(), new SagaModel(saga), saga.name() + " version");
+      Declarations.putOnce(
+          versions, saga.version(), new SagaModel(saga, records), saga.name() + " version");
     }
     for (Service<?> service : app.services()) {
-      ServiceModel model = new ServiceModel(service);
+      ServiceModel model = new ServiceModel(service, records);
       Declarations.putOnce(services, service.name(), model, "service");
       model.actions().forEach(a -> Declarations.putOnce(actions, a.type(), a, "action"));
     }
+    manifest = describe();
+    digest = manifest.digest();
+  }
+
+  private Manifest describe() {
+    SortedSet<String> parts = new TreeSet<>();
+    handlers.values().forEach(handler -> parts.add(handler.part()));
+    actions.values().forEach(action -> parts.add(Parts.action(action.service(), action.name())));
+    sagas.values().forEach(versions -> versions.values().forEach(plan -> parts.add(plan.part())));
+    Schema schema = new Schema(new TreeMap<>(), records.counts());
+    objects.forEach((name, model) -> schema.states().put(name, model.schema()));
+    return new Manifest(Format.newest(), parts, schema);
+  }
+
+  public Manifest manifest() {
+    return manifest;
+  }
+
+  /** That of the {@link #manifest}. */
+  public long digest() {
+    return digest;
+  }
+
+  /**
+   * The plan to start in place of {@code wanted}: itself or, while some node lacks it, the highest
+   * earlier version that every node has. Null if there is none.
+   */
+  public @Nullable SagaModel startable(SagaModel wanted, Agreement agreement) {
+    if (agreement.everyNodeHas(wanted.part())) {
+      return wanted;
+    }
+    var versions = requireNonNull(sagas.get(wanted.saga().name()));
+    return versions.headMap(wanted.saga().version(), false).descendingMap().values().stream()
+        .filter(plan -> agreement.everyNodeHas(plan.part()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Marks the JSON of a saga's result with the version of its record, for a callback to read. */
+  public byte[] tagged(Object result, byte[] json) {
+    return records.of(result.getClass()).tagged(json);
   }
 
   public Collection<ObjectModel> objects() {
@@ -100,7 +155,8 @@ public final class Catalog {
   @SuppressWarnings("unchecked") // A collection is given only values of its own type.
   public Codec<Object> codecOf(Keyed<?> collection) {
     return valueCodecs.computeIfAbsent(
-        collection.valueType(), type -> (Codec<Object>) Codec.withoutDefaults(type));
+        collection.valueType(),
+        type -> (Codec<Object>) records.versioned(Codec.withoutDefaults(type)));
   }
 
   private static <T> T declared(Map<Class<?>, T> known, Object value, String where) {

@@ -8,6 +8,7 @@ import dev.skald.api.Message;
 import dev.skald.api.Query;
 import dev.skald.api.Step;
 import dev.skald.api.StepWithResult;
+import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import java.util.List;
@@ -20,6 +21,7 @@ import tools.jackson.databind.JavaType;
  *
  * @param owner the name of the object type that handles it
  * @param resultType what it returns or, for a callback, is given; null if nothing
+ * @param part its name in a manifest
  */
 public record Handler(
     String owner,
@@ -29,7 +31,8 @@ public record Handler(
     boolean exposed,
     Codec<Object> codec,
     @Nullable JavaType resultType,
-    Codec<Object> resultCodec) {
+    Codec<Object> resultCodec,
+    String part) {
   /** Which of the API's interfaces it implements. */
   public enum Kind {
     EVENT(Event.class),
@@ -46,7 +49,7 @@ public record Handler(
     }
   }
 
-  static Handler of(String owner, Class<?> state, Class<?> type) {
+  static Handler of(String owner, Class<?> state, Class<?> type, RecordVersions versions) {
     List<Kind> kinds =
         Stream.of(Kind.values()).filter(kind -> kind.api.isAssignableFrom(type)).toList();
     if (kinds.size() != 1) {
@@ -70,7 +73,9 @@ public record Handler(
         kind == Kind.EVENT || kind == Kind.STEP ? null : Json.typeArgument(type, kind.api, 1);
     Codec<Object> resultCodec = result == null ? Declarations.codec(Void.class) : Codec.of(result);
     if (kind == Kind.STEP_WITH_RESULT || kind == Kind.CALLBACK) {
-      resultCodec.storable(); // The other kinds' results only go to clients.
+      resultCodec =
+          versions.versioned(
+              resultCodec.storable()); // The other kinds' results only go to clients.
     }
     return new Handler(
         owner,
@@ -78,8 +83,9 @@ public record Handler(
         kind,
         type,
         exposed,
-        Declarations.codec(type),
+        versions.versioned(Declarations.codec(type)),
         result,
-        resultCodec);
+        resultCodec,
+        Parts.handler(owner, Declarations.storedName(type)));
   }
 }

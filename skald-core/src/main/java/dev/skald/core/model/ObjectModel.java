@@ -4,15 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Message;
 import dev.skald.api.ObjectType;
+import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
+import dev.skald.core.json.Migrations;
+import dev.skald.core.json.RecordField;
+import dev.skald.core.json.UnknownFields;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +26,9 @@ public final class ObjectModel {
   private final Codec<Object> codec;
   private final byte[] initial;
   private final Map<String, Handler> handlers = new LinkedHashMap<>();
-  private final List<UnaryOperator<byte[]>> migrations = new ArrayList<>();
+  private final Migrations migrations;
 
-  ObjectModel(ObjectType<?> type) {
+  ObjectModel(ObjectType<?> type, RecordVersions versions) {
     this.type = type;
     if (!stateType().isRecord()) {
       throw new IllegalArgumentException("The state of " + type.name() + " must be a record");
@@ -37,16 +41,21 @@ public final class ObjectModel {
           "The initial state of " + type.name() + ": " + bad.getMessage(), bad);
     }
     for (Class<?> message : Declarations.nested(stateType(), Message.class)) {
-      Handler handler = Handler.of(type.name(), stateType(), message);
+      Handler handler = Handler.of(type.name(), stateType(), message, versions);
       Declarations.putOnce(handlers, handler.name(), handler, type.name() + " handler");
     }
-    type.migrations().forEach(migration -> migrations.add(onJson(migration)));
+    migrations = new Migrations(type.migrations().stream().map(ObjectModel::onJson).toList());
+    versions.requireNoneInside(codec.type());
+    if (versions.of(stateType()).count() > 0) {
+      throw new IllegalArgumentException(
+          "Migrate the state of " + type.name() + " with ObjectType.withMigration");
+    }
   }
 
   private static <T extends Record> UnaryOperator<byte[]> onJson(
       ObjectType.Migration<T> migration) {
     Codec<T> from = Codec.withDefaults(migration.initial());
-    return json -> Json.write(migration.change().apply(from.fromStore(json)));
+    return json -> Json.write(migration.change().apply(from.fromStoreExactly(json)));
   }
 
   public String name() {
@@ -71,24 +80,26 @@ public final class ObjectModel {
 
   /** The version that {@link #write} writes. */
   public int version() {
-    return migrations.size();
+    return migrations.count();
   }
 
   /** A fresh copy of stored state, migrated if need be. No bytes stand for the initial state. */
   public Object read(int version, byte[] stored) {
-    if (stored.length == 0) {
-      return codec.fromStore(initial);
-    }
-    if (version > version()) {
-      throw new IllegalStateException(
-          "its state has had %d migrations, but this build knows of %d"
-              .formatted(version, version()));
-    }
-    byte[] json = stored;
-    for (int next = version; next < version(); next++) {
-      json = migrations.get(next).apply(json);
-    }
-    return codec.fromStore(json);
+    return read(version, stored, fields -> {});
+  }
+
+  /**
+   * As {@link #read(int, byte[])}, and gives {@code keeper} the fields that a newer build added.
+   */
+  public Object read(int version, byte[] stored, UnknownFields.Keeper keeper) {
+    return codec.fromStore(
+        stored.length == 0 ? initial : migrations.apply(version, stored), keeper);
+  }
+
+  Schema.State schema() {
+    SortedSet<String> fields = new TreeSet<>();
+    RecordField.of(codec.type()).forEach(field -> fields.add(field.name()));
+    return new Schema.State(version(), fields);
   }
 
   public byte[] write(Object state) {

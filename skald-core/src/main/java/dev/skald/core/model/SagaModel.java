@@ -2,6 +2,7 @@ package dev.skald.core.model;
 
 import dev.skald.api.Plan;
 import dev.skald.api.Saga;
+import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
@@ -32,16 +33,17 @@ public final class SagaModel {
   private final Codec<Object> input;
   private final List<Codec<Object>> signals = new ArrayList<>();
   private final Terms terms;
+  private final String part;
 
   @SuppressWarnings("unchecked") // The input always comes from this saga's own codec.
-  SagaModel(Saga<?, ?> declared) {
+  SagaModel(Saga<?, ?> declared, RecordVersions versions) {
     saga = (Saga<Object, Object>) declared;
-    input = Codec.of(saga.inputType()).storable();
+    input = versions.versioned(Codec.of(saga.inputType()).storable());
     Output shape = new Output(128).i32(saga.firstFinalStage());
     Duration deadline = saga.deadline();
     for (Plan.Entry<Object> step : saga.steps()) {
       shape.string(step.name()).string(step.kind().name()).varint(step.stage());
-      signals.add(Declarations.codec(step.signalType()));
+      signals.add(versions.versioned(Declarations.codec(step.signalType())));
       deadline = deadline.plus(step.timeout());
     }
     terms =
@@ -50,10 +52,16 @@ public final class SagaModel {
             (int) Bytes.hash(shape.array(), 0, shape.size()),
             deadline.toMillis(),
             saga.independentUndos());
+    part = Parts.plan(saga.name(), terms.version(), terms.shape());
   }
 
   public Saga<Object, Object> saga() {
     return saga;
+  }
+
+  /** Its name in a manifest. */
+  public String part() {
+    return part;
   }
 
   public Terms terms() {

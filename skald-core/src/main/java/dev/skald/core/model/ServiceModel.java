@@ -15,7 +15,7 @@ public final class ServiceModel {
   private final Service<?> service;
   private final Map<String, ActionModel> actions = new LinkedHashMap<>();
 
-  ServiceModel(Service<?> service) {
+  ServiceModel(Service<?> service, RecordVersions versions) {
     this.service = service;
     for (Class<?> type : Declarations.nested(service.type(), Action.class)) {
       if (!Json.typeArgument(type, Action.class, 0).getRawClass().isInstance(service.instance())) {
@@ -27,8 +27,8 @@ public final class ServiceModel {
               service.name(),
               Declarations.storedName(type),
               type,
-              Declarations.codec(type),
-              Codec.of(Json.typeArgument(type, Action.class, 1)));
+              versions.versioned(Declarations.codec(type)),
+              versions.versioned(Codec.of(Json.typeArgument(type, Action.class, 1))));
       if (ExternalStep.class.isAssignableFrom(type)) {
         action.resultCodec().storable(); // Its undo is given the result.
       }

@@ -16,11 +16,14 @@ import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
+import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
+import dev.skald.core.json.UnknownFields;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
 import dev.skald.core.model.SagaModel;
+import dev.skald.core.model.UnavailableCodeException;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
 import dev.skald.core.state.Key;
@@ -29,6 +32,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * The {@link Turn} that a handler is given. It only collects effects, so that a throw discards
  * them.
  */
-final class BufferedTurn implements Turn<Object> {
+final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
   private static final int MAX_EFFECT_BYTES = 4 << 20;
   private static final int MAX_EFFECTS = 10_000;
   private static final int MAX_PAGE = 1000;
@@ -53,6 +57,10 @@ final class BufferedTurn implements Turn<Object> {
   private boolean deletes;
   private boolean over;
 
+  // What a newer build had added to the state, and to the entries that this turn has read.
+  private @Nullable UnknownFields unknownInState;
+  private @Nullable Map<Key, UnknownFields> unknownInEntries;
+
   BufferedTurn(Context context, ObjectRow object) {
     this.context = context;
     this.object = object;
@@ -62,6 +70,16 @@ final class BufferedTurn implements Turn<Object> {
   /** Ends the turn: a handler that kept it can no longer use it. */
   void close() {
     over = true;
+  }
+
+  @Override
+  public void keep(UnknownFields fields) {
+    unknownInState = fields;
+  }
+
+  /** The new state, with any fields of the old one that this build lacks. */
+  byte[] withUnknownFields(byte[] state) {
+    return unknownInState == null || deletes ? state : unknownInState.carryInto(state);
   }
 
   List<Effect> effects() {
@@ -90,6 +108,7 @@ final class BufferedTurn implements Turn<Object> {
   @Override
   public void send(Event<?> event, String key) {
     Handler handler = catalog.handlerOf(event);
+    requireStaying(handler.part());
     Address to = address(handler.owner(), "An object's key", key);
     add(
         new Effect.Post(
@@ -152,6 +171,7 @@ final class BufferedTurn implements Turn<Object> {
 
   private void invoke(Action<?, ?> action, @Nullable ReplyTo replyTo) {
     ActionModel model = catalog.actionOf(action);
+    requireStaying(Parts.action(model.service(), model.name()));
     StepKey key = new StepKey(context.user.useShard(() -> context.loop.random().nextLong()), 0);
     add(
         new Effect.Invoke(
@@ -178,10 +198,14 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   private void startSaga(Saga<?, ?> saga, String id, Object input, @Nullable ReplyTo replyTo) {
-    SagaModel model = catalog.saga(saga.name(), saga.version());
-    if (model == null) {
+    SagaModel named = catalog.saga(saga.name(), saga.version());
+    if (named == null) {
       throw new IllegalArgumentException(
           "The application has no saga " + saga.name() + " of version " + saga.version());
+    }
+    SagaModel model = catalog.startable(named, context.env.atlas().agreement());
+    if (model == null || model.saga().inputType() != named.saga().inputType()) {
+      throw new UnavailableCodeException(named.part());
     }
     Address to = address(saga.name(), "A saga's id", id);
     add(
@@ -195,17 +219,25 @@ final class BufferedTurn implements Turn<Object> {
   @Override
   public <V> void put(Keyed<V> collection, String key, V value) {
     Address.checkKey("An entry's key", key);
-    add(
-        new Effect.SetEntry(
-            collection.name(),
-            key,
-            encode(catalog.codecOf(collection), requireNonNull(value, "value"))),
-        key);
+    byte[] json = encode(catalog.codecOf(collection), requireNonNull(value, "value"));
+    UnknownFields unknown =
+        unknownInEntries == null
+            ? null
+            : unknownInEntries.get(entryKey(object, collection.name(), key));
+    if (unknown != null) {
+      byte[] whole = unknown.carryInto(json);
+      effectBytes += whole.length - json.length;
+      json = whole;
+    }
+    add(new Effect.SetEntry(collection.name(), key, json), key);
   }
 
   @Override
   public void remove(Keyed<?> collection, String key) {
     Address.checkKey("An entry's key", key);
+    if (unknownInEntries != null) {
+      unknownInEntries.remove(entryKey(object, collection.name(), key));
+    }
     add(new Effect.SetEntry(collection.name(), key, null), key);
   }
 
@@ -219,7 +251,7 @@ final class BufferedTurn implements Turn<Object> {
   public <V> Optional<V> get(Keyed<V> collection, String key) {
     checkOpen();
     Address.checkKey("An entry's key", key);
-    return decode(collection, find(collection, key));
+    return decode(collection, key, find(collection, key));
   }
 
   private byte @Nullable [] find(Keyed<?> collection, String key) {
@@ -267,7 +299,7 @@ final class BufferedTurn implements Turn<Object> {
         throw new IllegalStateException(
             "A page may have up to " + MAX_PAGE_BYTES + " bytes; ask for fewer entries");
       }
-      decode(collection, json).ifPresent(value -> page.add(Map.entry(key, value)));
+      decode(collection, key, json).ifPresent(value -> page.add(Map.entry(key, value)));
       if (page.size() == limit) {
         break;
       }
@@ -279,9 +311,26 @@ final class BufferedTurn implements Turn<Object> {
     return Key.of(object.childKey(Table.COLLECTION).string(collection).raw(key.getBytes(UTF_8)));
   }
 
-  private <V> Optional<V> decode(Keyed<V> collection, byte @Nullable [] value) {
+  private <V> Optional<V> decode(Keyed<V> collection, String key, byte @Nullable [] value) {
+    UnknownFields.Keeper keeper = fields -> keepForEntry(collection, key, fields);
     return Optional.ofNullable(value)
-        .map(json -> collection.valueType().cast(catalog.codecOf(collection).fromStore(json)));
+        .map(
+            json ->
+                collection.valueType().cast(catalog.codecOf(collection).fromStore(json, keeper)));
+  }
+
+  private void keepForEntry(Keyed<?> collection, String key, UnknownFields fields) {
+    if (unknownInEntries == null) {
+      unknownInEntries = new HashMap<>();
+    }
+    unknownInEntries.put(entryKey(object, collection.name(), key), fields);
+  }
+
+  /** Work for a part that the build now being deployed lacks would never be done. */
+  private void requireStaying(String part) {
+    if (context.env.atlas().agreement().isLeaving(part)) {
+      throw new UnavailableCodeException(part);
+    }
   }
 
   private ReplyTo replyTo(Callback<Object, ?> callback) {
@@ -291,6 +340,7 @@ final class BufferedTurn implements Turn<Object> {
 
   private Handler ownHandler(Message<?> message) {
     Handler handler = catalog.handlerOf(message);
+    requireStaying(handler.part());
     if (!handler.owner().equals(object.address.type())) {
       throw new IllegalArgumentException(
           handler.name() + " is not a message for " + object.address.type());

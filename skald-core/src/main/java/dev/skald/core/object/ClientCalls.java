@@ -9,10 +9,12 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.Troubles;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Handler;
 import dev.skald.core.model.ObjectModel;
+import dev.skald.core.model.UnavailableCodeException;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.JsonObject;
 import dev.skald.core.routing.Request;
@@ -21,6 +23,7 @@ import dev.skald.core.routing.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +66,7 @@ final class ClientCalls {
     } catch (Failure failure) {
       // What is stored can still be shown, such as when the object is quarantined.
       state = object.state;
-      if (state.length == 0 || object.version != model.version()) {
+      if (state.length == 0 || object.version != model.version() || failure.needsAnotherBuild()) {
         throw failure;
       }
     }
@@ -108,6 +111,9 @@ final class ClientCalls {
           ResultCode.OUT_OF_ORDER,
           "the call that this one follows has not been handled; send that first");
     }
+    if (!context.env.atlas().agreement().everyNodeHas(handler.part())) {
+      throw Failure.duringDeploy(UnavailableCodeException.reason(handler.part()));
+    }
     ObjectRow object = ObjectRow.load(context.rows, address);
     boolean query = handler.kind() == Handler.Kind.QUERY;
     UserCode.Parsed<Object> message =
@@ -146,6 +152,31 @@ final class ClientCalls {
                 Failure.reasonOf(refusal)));
       }
       return Response.problem(ResultCode.REFUSED, Failure.shorten(refusal.getMessage()));
+    } catch (Failure failure) {
+      if (failure.needsAnotherBuild() && failure.code() == ResultCode.FAILED) {
+        list(address, failure);
+      }
+      throw failure;
+    }
+  }
+
+  /** Nothing is stored of a failed call, so this is all that shows an operator that calls fail. */
+  private void list(Address object, Failure failure) {
+    Troubles.Trouble earlier = context.troubles.find(object, Troubles.Kind.STATE, "");
+    int failures = earlier == null ? 1 : earlier.failures() + 1;
+    context.troubles.report(
+        object, Troubles.Kind.STATE, "", failure.reason(), failures, Bytes.EMPTY);
+  }
+
+  /** Takes an object off the list of stalled work, if this build can read its state. */
+  void recheck(Address address) {
+    ObjectRow object = ObjectRow.load(context.rows, address);
+    try {
+      ObjectModel model = ObjectEngine.model(context, address);
+      context.user.runFirmly(address, () -> model.read(object.version, object.state));
+      context.troubles.clear(address, Troubles.Kind.STATE, "");
+    } catch (Failure failure) {
+      list(address, failure);
     }
   }
 

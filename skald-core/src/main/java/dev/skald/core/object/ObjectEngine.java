@@ -124,6 +124,10 @@ public final class ObjectEngine {
     return Math.min(events.nextDue(), purger.nextDue());
   }
 
+  public void retryState(Troubles.Trouble trouble) {
+    clients.recheck(trouble.owner());
+  }
+
   public void retrySchedule(Troubles.Trouble trouble) {
     alarms.retry(trouble.owner(), trouble.name());
   }

@@ -91,7 +91,7 @@ final class ScheduleBook {
     replace(timer, get(timer), null);
   }
 
-  private static Timer readTimer(Input in) {
+  static Timer readTimer(Input in) {
     in.skip(Integer.BYTES);
     return new Timer(Address.read(in), in.i64(), in.string());
   }

@@ -15,6 +15,7 @@ import dev.skald.core.routing.Address;
 import dev.skald.core.routing.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Output;
 
 /**
  * Runs sagas' steps and undos on objects. Each step's key is recorded with what it did, so that an
@@ -76,6 +77,10 @@ final class Steps {
               done.result().length == 0 ? "" : step.handler(),
               done.result()));
     } catch (Refusal | Failure no) {
+      if (step.undoable() && no instanceof Failure failure && failure.needsAnotherBuild()) {
+        defer(step, failure);
+        return;
+      }
       byte[] reason = Failure.reasonOf(no);
       keys.add(key, Taken.CLOSED);
       turns.record(
@@ -91,6 +96,19 @@ final class Steps {
           new Envelope.StepReply(
               step.saga(), step.key(), Envelope.StepReply.Kind.REFUSED, "", reason));
     }
+  }
+
+  /**
+   * Hands the step back to its saga, which keeps no copy. The key stays free, so an undo that
+   * overtakes the next attempt still fences it. After the point of no return, every refused step is
+   * sent again anyway.
+   */
+  private void defer(Envelope.Step step, Failure failure) {
+    byte[] detail =
+        new Output(step.body().length + 64).string(failure.reason()).bytes(step.body()).toBytes();
+    outbox.post(
+        new Envelope.StepReply(
+            step.saga(), step.key(), Envelope.StepReply.Kind.DEFERRED, step.handler(), detail));
   }
 
   @SuppressWarnings("unchecked") // The catalog has checked each message against its object.

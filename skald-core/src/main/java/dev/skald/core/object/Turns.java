@@ -65,8 +65,7 @@ final class Turns {
     ObjectModel model = context.env.catalog().object(object.type());
     Handler handler = model == null ? null : model.handler(name);
     if (handler == null) {
-      throw new Failure(
-          ResultCode.FAILED, "this build has no handler " + name + " of " + object.type());
+      throw Failure.wrongBuild("this build has no handler " + name + " of " + object.type());
     }
     return handler;
   }
@@ -104,7 +103,8 @@ final class Turns {
       return context.user.run(
           object.address,
           () -> {
-            Object returned = invocation.invoke(model.read(object.version, object.state), turn);
+            Object returned =
+                invocation.invoke(model.read(object.version, object.state, turn), turn);
             byte[] result = Bytes.EMPTY;
             if (returned instanceof Reply<?, ?> reply) {
               result =
@@ -112,7 +112,10 @@ final class Turns {
               returned = reply.state();
             }
             return new Done(
-                Failure.checkSize("the object's state", model.write(returned), Request.MAX_BODY),
+                Failure.checkSize(
+                    "the object's state",
+                    turn.withUnknownFields(model.write(returned)),
+                    Request.MAX_BODY),
                 result,
                 turn);
           });

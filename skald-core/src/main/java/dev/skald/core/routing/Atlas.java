@@ -1,5 +1,6 @@
 package dev.skald.core.routing;
 
+import dev.skald.core.deploy.Agreement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class Atlas {
   private volatile Topology topology;
   private volatile NavigableMap<Integer, NodeSpec> nodes = Collections.emptyNavigableMap();
   private volatile long activeNodes;
+  private volatile Agreement agreement = Agreement.INITIAL;
 
   /** Starts from the shards that the cluster was founded with, and the nodes known so far. */
   public Atlas(Topology founding, List<NodeSpec> known) {
@@ -69,6 +71,23 @@ public final class Atlas {
     if (merge(news)) {
       listeners.forEach(Runnable::run);
     }
+  }
+
+  /** Which formats and which of the application's code the cluster may use. */
+  public Agreement agreement() {
+    return agreement;
+  }
+
+  /** Keeps it if it is later. Throws IllegalStateException if this node is too old for it. */
+  public void learn(Agreement offered) {
+    offered.requireSupported();
+    synchronized (this) {
+      if (offered.revision() <= agreement.revision()) {
+        return;
+      }
+      agreement = offered;
+    }
+    listeners.forEach(Runnable::run);
   }
 
   /** The shard that holds {@code hash}, and how to reach its replicas. */

@@ -1,6 +1,5 @@
 package dev.skald.core.routing;
 
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 
@@ -9,9 +8,6 @@ import dev.skald.core.wire.Output;
  * or the loop that it is for.
  */
 public final class Frames {
-  /** The version of all frames, which nodes compare when they connect. */
-  public static final int VERSION = Format.NEWEST;
-
   /** The most bytes in a frame. */
   public static final int MAX_BYTES = 32 << 20;
 

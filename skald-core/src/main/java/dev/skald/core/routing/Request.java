@@ -1,6 +1,7 @@
 package dev.skald.core.routing;
 
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
 
 /**
  * What a client asks of one object, saga or shard. To add an operation, add a record here: the
@@ -271,10 +272,20 @@ public sealed interface Request {
    */
   record ListStalled(int hash, String cursor, int limit) implements ShardListing {}
 
+  /** Gives {@code {"needs": [{"part", "count"}], "next"}}: the code that stored work refers to. */
+  record ListNeeds(int hash, String cursor, int limit) implements ShardListing {
+    /** Throws MalformedException unless the cursor is empty or an earlier page's. */
+    public static ListNeeds from(String cursor) {
+      int hash = cursor.isEmpty() ? 0 : new Input(Cursors.decode(cursor)).i32();
+      return new ListNeeds(Math.floorMod(hash, Topology.HASHES), cursor, 1000);
+    }
+  }
+
   /**
    * Asks the directory, which is in the first shard, and gives the cluster's overview.
    *
-   * @param verb list, add, drain, remove, activate or split
+   * @param verb list, add, drain, remove, activate or split; or builds, announce or withdraw, which
+   *     give a view of the builds instead
    * @param subject a node's name, or for a split the shard's range as START-END
    */
   record Cluster(String verb, String subject, byte[] body) implements Request {

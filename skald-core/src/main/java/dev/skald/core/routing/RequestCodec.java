@@ -19,6 +19,7 @@ public final class RequestCodec {
     LIST_RUNNING,
     LIST_STALLED,
     CLUSTER,
+    LIST_NEEDS,
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -50,6 +51,7 @@ public final class RequestCodec {
       case Request.Retry r -> begin(Tag.RETRY, r, out);
       case Request.Resolve r -> begin(Tag.RESOLVE, r, out).string(r.callKey()).bytes(r.body());
       case Request.ListRunning r -> listing(Tag.LIST_RUNNING, r, out);
+      case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);
       case Request.ListStalled r -> listing(Tag.LIST_STALLED, r, out);
       case Request.Cluster r ->
           out.u8(Tag.CLUSTER.ordinal()).string(r.verb()).string(r.subject()).bytes(r.body());
@@ -77,6 +79,7 @@ public final class RequestCodec {
       case RETRY -> new Request.Retry(Address.read(in));
       case RESOLVE -> new Request.Resolve(Address.read(in), in.string(), in.bytes());
       case LIST_RUNNING -> new Request.ListRunning(in.i32(), in.string(), in.varint());
+      case LIST_NEEDS -> new Request.ListNeeds(in.i32(), in.string(), in.varint());
       case LIST_STALLED -> new Request.ListStalled(in.i32(), in.string(), in.varint());
       case CLUSTER -> new Request.Cluster(in.string(), in.string(), in.bytes());
     };

@@ -18,7 +18,7 @@ final class Branch {
     /** Sent, queued or waited for. */
     PENDING,
     APPLIED,
-    /** Refused after the point of no return, and to be sent again. */
+    /** Deferred, or refused after the point of no return, and to be sent again. */
     TO_RESEND,
     /** A call that may have been made, and must be settled before it can be undone. */
     IN_DOUBT,

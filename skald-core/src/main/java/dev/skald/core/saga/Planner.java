@@ -1,7 +1,5 @@
 package dev.skald.core.saga;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skald.api.Action;
 import dev.skald.api.Plan;
 import dev.skald.api.Progress;
@@ -13,10 +11,13 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
+import dev.skald.core.json.UnreadableException;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
+import dev.skald.core.model.ObjectModel;
 import dev.skald.core.model.SagaModel;
+import dev.skald.core.model.ServiceModel;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.ResultCode;
@@ -257,7 +258,8 @@ final class Planner {
                   : new Done(saga, model).value(model.saga().result());
           return value == null
               ? Bytes.EMPTY
-              : Failure.checkSize("the saga's result", Json.write(value), Request.MAX_BODY);
+              : Failure.checkSize(
+                  "the saga's result", catalog.tagged(value, Json.write(value)), Request.MAX_BODY);
         });
   }
 
@@ -326,18 +328,22 @@ final class Planner {
       if (detail == null || detail.result().length == 0) {
         return null;
       }
+      return resultCodec(branch, detail.name()).fromStore(detail.result());
+    }
+
+    private Codec<Object> resultCodec(Branch branch, String name) {
       String owner = branch.target.type();
-      Codec<Object> codec =
-          branch.kind == Branch.Kind.CALL
-              ? requireNonNull(
-                      requireNonNull(catalog.service(owner), owner).action(detail.name()),
-                      detail.name())
-                  .resultCodec()
-              : requireNonNull(
-                      requireNonNull(catalog.object(owner), owner).handler(detail.name()),
-                      detail.name())
-                  .resultCodec();
-      return codec.fromStore(detail.result());
+      ServiceModel service = branch.kind == Branch.Kind.CALL ? catalog.service(owner) : null;
+      ObjectModel object = branch.kind == Branch.Kind.CALL ? null : catalog.object(owner);
+      ActionModel action = service == null ? null : service.action(name);
+      Handler handler = object == null ? null : object.handler(name);
+      if (action != null) {
+        return action.resultCodec();
+      } else if (handler != null) {
+        return handler.resultCodec();
+      }
+      throw new UnreadableException(
+          "it is the result of " + owner + "." + name + ", which is gone");
     }
   }
 }

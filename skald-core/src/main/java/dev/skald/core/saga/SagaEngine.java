@@ -8,19 +8,24 @@ import dev.skald.core.call.Calls;
 import dev.skald.core.channel.BadMessageException;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
+import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.UserCode;
+import dev.skald.core.deploy.Parts;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.json.Json;
+import dev.skald.core.json.Migrations;
 import dev.skald.core.model.SagaModel;
+import dev.skald.core.model.UnavailableCodeException;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.JsonObject;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ResultCode;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
 import java.util.function.Consumer;
 
 /** The way in to a shard's sagas, for clients, objects' replies, calls' outcomes and timers. */
@@ -65,6 +70,7 @@ public final class SagaEngine {
       if (model == null) {
         throw notOpen(address);
       }
+      model = startable(model);
       UserCode.Parsed<Object> input =
           context.user.parse(address, model.input(), request.body(), Request.MAX_BODY);
       saga = store.draft(address, model.terms(), fingerprint);
@@ -82,6 +88,14 @@ public final class SagaEngine {
     report(saga, request.waitMillis(), ResultCode.ACCEPTED, answer);
   }
 
+  private SagaModel startable(SagaModel highest) throws Failure {
+    SagaModel plan = context.env.catalog().startable(highest, context.env.atlas().agreement());
+    if (plan == null || !plan.saga().exposed()) {
+      throw Failure.duringDeploy(UnavailableCodeException.reason(highest.part()));
+    }
+    return plan;
+  }
+
   private static Failure notOpen(Address saga) {
     return new Failure(
         ResultCode.NOT_FOUND, "there is no saga \"" + saga.type() + "\" that is open to clients");
@@ -90,7 +104,9 @@ public final class SagaEngine {
   /** Starts a saga for a handler, unless the id is taken. */
   public void start(Envelope.Start start) {
     if (store.load(start.saga()) == null) {
-      SagaRow saga = store.draft(start.saga(), start.terms(), Json.fingerprint(start.input()));
+      SagaRow saga =
+          store.draft(
+              start.saga(), start.terms(), Json.fingerprint(Migrations.untagged(start.input())));
       machine.start(
           saga,
           start.from().toString(),
@@ -123,7 +139,7 @@ public final class SagaEngine {
   }
 
   private JsonObject describe(SagaRow saga, JsonObject json) {
-    json.text("status", saga.status.label).json("result", saga.result);
+    json.text("status", saga.status.label).json("result", Migrations.untagged(saga.result));
     json.text(
         "step",
         saga.ended() || !saga.reason.isEmpty() ? saga.failedStep : machine.currentStep(saga));
@@ -219,6 +235,15 @@ public final class SagaEngine {
                   ? null
                   : new SagaStore.Detail(reply.handler(), Bytes.EMPTY, reply.detail()));
       case REFUSED -> machine.refused(saga, index, new String(reply.detail(), UTF_8));
+      case DEFERRED -> {
+        Input detail = new Input(reply.detail());
+        String reason = detail.string();
+        machine.deferred(
+            saga,
+            index,
+            new SagaStore.Detail(reply.handler(), detail.bytes(), Bytes.EMPTY),
+            reason);
+      }
       case UNDONE -> machine.undone(saga, index);
       case UNDO_WAITS -> machine.undoWaits(saga, index, new String(reply.detail(), UTF_8));
       case UNDO_FAILED -> machine.undoFailed(saga, index, new String(reply.detail(), UTF_8));
@@ -248,6 +273,28 @@ public final class SagaEngine {
 
   public long deadline(Address address) {
     return running(address).deadline();
+  }
+
+  /** Lists a running saga as stalled, if this build can't take it forward. */
+  public void listIfPlanIsMissing(Address address) {
+    SagaRow saga = running(address);
+    if (!saga.listed
+        && saga.status != SagaRow.Status.COMPENSATING
+        && planner.planOf(saga) == null) {
+      machine.wake(saga, false);
+    }
+  }
+
+  /** Names the code that a running saga needs, other than that of its steps. */
+  public void partsNeeded(Address address, Consumer<String> needed) {
+    SagaRow saga = running(address);
+    if (saga.status != SagaRow.Status.COMPENSATING) {
+      needed.accept(Parts.plan(address.type(), saga.terms.version(), saga.terms.shape()));
+    }
+    ReplyTo callback = saga.hasCallback ? store.origin(saga).replyTo() : null;
+    if (callback != null) {
+      needed.accept(Parts.handler(callback.object().type(), callback.handler()));
+    }
   }
 
   /** Tries a stalled saga's work again now. */

@@ -98,6 +98,15 @@ final class SagaMachine {
     proceed(saga, null);
   }
 
+  /** A step has come back unhandled, because it needs another build. */
+  void deferred(SagaRow saga, int index, SagaStore.Detail step, String reason) {
+    if (saga.branches.get(index).state == Branch.State.PENDING) {
+      store.putDetail(saga, index, step);
+      tryAgainLater(saga, index, Branch.State.TO_RESEND, "", reason);
+      store.save(saga);
+    }
+  }
+
   void undone(SagaRow saga, int index) {
     Branch branch = saga.branches.get(index);
     branch.settle(Branch.State.CLOSED);
@@ -177,18 +186,36 @@ final class SagaMachine {
       if (branch.state == Branch.State.TO_UNDO_AGAIN && (due || insists)) {
         sendUndo(saga, i);
       } else if (branch.state == Branch.State.TO_RESEND && (due || insists)) {
-        // The refusal is recorded under the step's key, so that is freed first, on the same lane.
-        SagaStore.Detail detail = store.detail(saga, i);
-        outbox.post(new Envelope.Release(branch.target.hash(), saga.keyOf(i)));
-        outbox.post(
-            new Envelope.Step(
-                saga.address, branch.target, saga.keyOf(i), detail.name(), detail.body(), false));
-        branch.state = Branch.State.PENDING;
+        resend(saga, i);
       } else if (due) {
         decideToUndo(saga, planner.stepName(saga, branch.step), "its signal did not come in time");
       }
     }
+    if (saga.status != SagaRow.Status.COMPENSATING && !allAre(saga, Branch.State.APPLIED)) {
+      // It has no use for its plan just now, but will need it.
+      saga.stall = "";
+      if (planner.planOf(saga) == null) {
+        stall(saga, Planner.lacking(saga));
+      }
+    }
     proceed(saga, null);
+  }
+
+  private void resend(SagaRow saga, int index) {
+    if (saga.status == SagaRow.Status.COMPENSATING) {
+      return; // It is about to be fenced, as any step that has not been applied.
+    }
+    Branch branch = saga.branches.get(index);
+    boolean undoable = saga.status == SagaRow.Status.RUNNING;
+    if (!undoable) {
+      // The refusal is recorded under the step's key, so that is freed first, on the same lane.
+      outbox.post(new Envelope.Release(branch.target.hash(), saga.keyOf(index)));
+    }
+    SagaStore.Detail step = store.detail(saga, index);
+    outbox.post(
+        new Envelope.Step(
+            saga.address, branch.target, saga.keyOf(index), step.name(), step.body(), undoable));
+    branch.state = Branch.State.PENDING;
   }
 
   String currentStep(SagaRow saga) {
@@ -252,6 +279,8 @@ final class SagaMachine {
       } catch (Failure failure) {
         if (failure.code() == ResultCode.REFUSED) {
           decideToUndo(saga, Planner.nextStep(saga, model), failure.reason());
+        } else if (failure.needsAnotherBuild()) {
+          stall(saga, failure.reason());
         } else {
           stall(saga, "its plan failed: " + failure.reason());
           decideToUndo(saga, "", saga.stall);
@@ -326,7 +355,9 @@ final class SagaMachine {
       if (branch.stage < openStage && !saga.terms.independentUndos()) {
         break;
       }
-      if (branch.state == Branch.State.PENDING || branch.state == Branch.State.APPLIED) {
+      if (branch.state == Branch.State.PENDING
+          || branch.state == Branch.State.APPLIED
+          || branch.state == Branch.State.TO_RESEND) {
         beginUndo(saga, i);
       }
       if (branch.state != Branch.State.CLOSED) {

@@ -37,14 +37,14 @@ final class BatchFormat {
       LZ4Factory.fastestInstance().safeDecompressor();
 
   /** Starts a batch, and is also the value of the {@link Table#META} row. */
-  record Header(long number, long time) {
+  record Header(int format, long number, long time) {
     static Header read(Input in) {
       int version = in.u8();
       if (!Format.isReadable(version)) {
         throw new MalformedException(
             "data of format " + version + " needs a newer release of Skald");
       }
-      return new Header(in.varlong(), in.varlong());
+      return new Header(version, in.varlong(), in.varlong());
     }
 
     /** Reads the start of a batch, and leaves {@code in} at the length of its changes. */
@@ -56,7 +56,7 @@ final class BatchFormat {
     }
 
     Output writeTo(Output out) {
-      return out.u8(Format.NEWEST).varint(number).varint(time);
+      return out.u8(format).varint(number).varint(time);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.skald.core.state;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,7 @@ public final class CommittedState {
     applied = store.position();
     checkpointed = applied.index();
     byte[] meta = store.get(META.bytes());
-    last = new BatchFormat.Header(0, 0);
+    last = new BatchFormat.Header(Format.oldestWritten(), 0, 0);
     if (meta != null) {
       Input in = new Input(meta);
       last = BatchFormat.Header.read(in);

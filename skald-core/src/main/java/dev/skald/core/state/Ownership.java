@@ -49,7 +49,7 @@ final class Ownership {
   /** It has no default, so that a new table can't be added without an answer. */
   private static Clue clueOf(Table table) {
     return switch (table) {
-      case META, JOURNAL, CHANNEL, INBOX_MARK, SERVICE, PLACEMENT, SWEEP -> Clue.NONE;
+      case META, JOURNAL, CHANNEL, INBOX_MARK, SERVICE, PLACEMENT, SWEEP, LAST_BUILD -> Clue.NONE;
       case CLIENT_KEY, SAGA -> Clue.EXPIRING_PREFIX;
       case OBJECT,
           COLLECTION,
@@ -66,7 +66,7 @@ final class Ownership {
       case SCHEDULE_TIMER -> Clue.HASHED_TIMER;
       case SAGA_TIMER, PARKED_TIMER, PURGE -> Clue.TIMER;
       case CALL -> Clue.VALUE;
-      case DIRECTORY -> Clue.FIRST_SHARD;
+      case DIRECTORY, BUILDS -> Clue.FIRST_SHARD;
     };
   }
 

@@ -1,6 +1,7 @@
 package dev.skald.core.state;
 
 import dev.skald.core.state.Slots.Slot;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
@@ -13,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,6 +38,7 @@ public final class Rows {
   private static final int PAGE = 16_384;
 
   private final CommittedState committed;
+  private final IntSupplier format;
   private final Slots slots = new Slots();
   private final RowCache objects = new RowCache();
   private final EmptyRanges emptyRanges = new EmptyRanges();
@@ -55,6 +58,12 @@ public final class Rows {
   private @Nullable Predicate<Key> foreign;
 
   public Rows(CommittedState committed) {
+    this(committed, Format::oldestWritten);
+  }
+
+  /** {@code format} gives the format version that the cluster has agreed to write. */
+  public Rows(CommittedState committed, IntSupplier format) {
+    this.format = format;
     this.committed = committed;
     committedBatch = committed.batches();
     batch = committedBatch + 1;
@@ -247,7 +256,8 @@ public final class Rows {
     sealed = open;
     open = spare;
     weight = 0;
-    return BatchFormat.pack(new BatchFormat.Header(batch++, time), out, rowBuffer);
+    return BatchFormat.pack(
+        new BatchFormat.Header(format.getAsInt(), batch++, time), out, rowBuffer);
   }
 
   private void write(Slot slot, Output out) {

@@ -57,7 +57,11 @@ public enum Table {
   /** The cluster's nodes and shards, in the shard that holds the directory. */
   DIRECTORY(24),
   /** How far the removal of the other half's rows has got, after a split. */
-  SWEEP(25);
+  SWEEP(25),
+  /** The builds that nodes run, in the shard that holds the directory. */
+  BUILDS(30),
+  /** The build that last went through the shard's stalled work and running sagas. */
+  LAST_BUILD(31);
 
   /** Where the address starts in a key made by {@link #key(Address)}. */
   public static final int OWNER_AT = 5;

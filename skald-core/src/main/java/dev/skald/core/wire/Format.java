@@ -3,17 +3,34 @@ package dev.skald.core.wire;
 /**
  * The versions of the encoding of everything that nodes store and send each other. Release 0.1.0
  * has version 1, and release 0.2.0 has version 2. {@code docs/compatibility.md} has the policy.
+ *
+ * <p>A node writes the version that its cluster has agreed on, which may be below {@link #newest}.
+ * These are methods rather than constants, so that the compiler copies them into no other class.
  */
 public final class Format {
-  /** The oldest version of stored data that this release reads. */
-  public static final int OLDEST_STORED = 1;
-
-  /** The newest version that this release reads and writes. */
-  public static final int NEWEST = 2;
-
   private Format() {}
 
+  /** The oldest version of stored data that this release reads. */
+  public static int oldestRead() {
+    return 1;
+  }
+
+  /** The oldest version that this release writes and sends, until its cluster agrees on a newer. */
+  public static int oldestWritten() {
+    return 2;
+  }
+
+  /** The newest version that this release reads and writes. */
+  public static int newest() {
+    return 2;
+  }
+
   public static boolean isReadable(int version) {
-    return version >= OLDEST_STORED && version <= NEWEST;
+    return version >= oldestRead() && version <= newest();
+  }
+
+  /** Whether a peer that writes the versions in this range has one in common with this release. */
+  public static boolean overlaps(int oldest, int newest) {
+    return Math.max(oldest, oldestWritten()) <= Math.min(newest, newest());
   }
 }

@@ -203,7 +203,7 @@ class CodecTest {
     assertThat(Codec.of(Account.class).fromStore(json("{}")))
         .isEqualTo(new Account(0, "", null, List.of()));
     assertThatThrownBy(() -> codec.fromStore(json("{'owner':'x'}")))
-        .hasMessageContaining("\"owner\" is unknown");
+        .hasMessageContaining("is missing while owner is unknown");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.skald.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
@@ -26,7 +27,8 @@ public final class BatchFuzz {
   public static void fuzzerTestOneInput(byte[] bytes) {
     assertThat(indexed(bytes)).doesNotHaveDuplicates();
     Output changes = new Output(bytes.length).raw(bytes);
-    byte[] batch = BatchFormat.pack(new BatchFormat.Header(1, 0), changes, new Output(64));
+    byte[] batch =
+        BatchFormat.pack(new BatchFormat.Header(Format.newest(), 1, 0), changes, new Output(64));
     assertThat(indexed(batch)).isEqualTo(expected(new Input(bytes)));
   }
 

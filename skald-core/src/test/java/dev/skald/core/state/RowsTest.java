@@ -166,6 +166,13 @@ class RowsTest {
   }
 
   @Test
+  void aBatchIsStampedWithTheAgreedFormat() {
+    Rows agreed = new Rows(state, () -> 7);
+    agreed.put(key(1), Row.Raw.EMPTY);
+    assertThat(agreed.seal(0)).startsWith(7);
+  }
+
+  @Test
   void aNewerFormatIsRefusedByName() {
     byte[] batch = rows.seal(0);
     batch[0]++;

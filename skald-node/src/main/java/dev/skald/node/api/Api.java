@@ -20,6 +20,7 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Topology;
+import dev.skald.core.wire.MalformedException;
 import dev.skald.node.console.Console;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
@@ -118,6 +119,10 @@ public final class Api implements Router {
       add(POST, "v1/admin/nodes/*/" + verb, ADMIN, in -> directory(verb, in.segment(3)));
     }
     add(POST, "v1/admin/shards/*/split", ADMIN, in -> directory("split", in.segment(3)));
+    add(GET, "v1/admin/builds", INSPECT, in -> directory("builds", ""));
+    add(PUT, "v1/admin/builds/next", ADMIN, in -> directory("announce", ""));
+    add(POST, "v1/admin/builds/withdraw", ADMIN, in -> directory("withdraw", ""));
+    add(GET, "v1/admin/needs", INSPECT, this::needs);
     add(GET, "v1/admin/running", INSPECT, in -> list(in, Request.ListRunning::new, "sagas"));
     add(GET, "v1/admin/stalled", INSPECT, in -> list(in, Request.ListStalled::new, "stalled"));
     add(GET, "v1/admin/locate/*/*", INSPECT, this::locate);
@@ -261,6 +266,15 @@ public final class Api implements Router {
     Listing page = new Listing(topology.get(), part, field, in.parameter("cursor"), in.pageSize());
     return (body, done) ->
         core.submit(List.copyOf(page.requests), parts -> done.accept(page.answer(parts)));
+  }
+
+  private Action needs(Incoming in) throws Rejection {
+    try {
+      List<Request> page = List.of(Request.ListNeeds.from(in.parameter("cursor")));
+      return (body, done) -> core.submit(page, parts -> done.accept(Answer.of(parts.getFirst())));
+    } catch (MalformedException notOurs) {
+      throw new Rejection(400, "The cursor must be the \"next\" of an earlier page");
+    }
   }
 
   private Action locate(Incoming in) {

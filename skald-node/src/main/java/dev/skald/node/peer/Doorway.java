@@ -1,6 +1,6 @@
 package dev.skald.node.peer;
 
-import dev.skald.core.routing.Frames;
+import dev.skald.core.wire.Format;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -11,8 +11,9 @@ import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Takes new peer connections. Each opens with eight plain bytes: "SKLD", the version of the frames
- * and the dialing loop's number. It moves to the loop of that number before TLS starts.
+ * Takes new peer connections. Each opens with eight plain bytes: "SKLD", the oldest and the newest
+ * format version that the dialer can send, and the dialing loop's number. It moves to the loop of
+ * that number before TLS starts.
  */
 final class Doorway {
   private static final int MAGIC = 0x534B4C44;
@@ -32,7 +33,8 @@ final class Doorway {
   static ByteBuf preface(int loop) {
     return Unpooled.buffer(PREFACE_BYTES)
         .writeInt(MAGIC)
-        .writeShort(Frames.VERSION)
+        .writeByte(Format.oldestWritten())
+        .writeByte(Format.newest())
         .writeShort(loop);
   }
 
@@ -76,13 +78,15 @@ final class Doorway {
       decided = true;
       Channel channel = context.channel();
       int magic = received.readInt();
-      int version = received.readUnsignedShort();
-      if (magic != MAGIC || version != Frames.VERSION) {
+      int oldest = received.readUnsignedByte();
+      int newest = received.readUnsignedByte();
+      if (magic != MAGIC || !Format.overlaps(oldest, newest)) {
         transport.turnAway(
             channel.remoteAddress(),
             magic != MAGIC
                 ? "it is not a Skald node (clients use the HTTP port)"
-                : "it speaks version " + version + ", and this node " + Frames.VERSION);
+                : "it speaks formats up to %d, and this node %d to %d"
+                    .formatted(newest, Format.oldestWritten(), Format.newest()));
         channel.close();
         return;
       }

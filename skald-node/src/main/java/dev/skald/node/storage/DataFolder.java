@@ -91,7 +91,7 @@ final class DataFolder implements AutoCloseable {
       if (Files.isReadable(parent)) {
         Folders.sync(parent); // Whoever made the folder may not have.
       }
-    } else if (checkIdentity(clusterId, node) < Format.NEWEST) {
+    } else if (checkIdentity(clusterId, node) < Format.oldestWritten()) {
       writeIdentity(clusterId, node); // Keeps older releases out, before anything new is written.
     }
     for (Path folder : List.of(log(), stores(), scratch())) {
@@ -115,7 +115,7 @@ final class DataFolder implements AutoCloseable {
 
   private void writeIdentity(String clusterId, int node) throws IOException {
     Properties identity = new Properties();
-    identity.setProperty("format", Integer.toString(Format.NEWEST));
+    identity.setProperty("format", Integer.toString(Format.oldestWritten()));
     identity.setProperty("cluster", clusterId);
     identity.setProperty("node", Integer.toString(node));
     StringWriter text = new StringWriter();
@@ -144,7 +144,7 @@ final class DataFolder implements AutoCloseable {
     if (!Format.isReadable(format)) {
       throw refusal(
           "has format %d, and this release reads formats %d to %d. Run the release that wrote it"
-              .formatted(format, Format.OLDEST_STORED, Format.NEWEST));
+              .formatted(format, Format.oldestRead(), Format.newest()));
     }
     String owner = identity.getProperty("cluster", "").strip();
     if (!owner.equals(clusterId)) {

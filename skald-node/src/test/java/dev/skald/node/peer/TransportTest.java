@@ -238,7 +238,7 @@ class TransportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SKLD\0\177\0\0", "GET / HTTP/1.1\r\n\r\n"})
+  @ValueSource(strings = {"SKLD\176\177\0\0", "SKLD\0\1\0\0", "GET / HTTP/1.1\r\n\r\n"})
   void otherVersionsAndProtocolsAreTurnedAway(String opening) throws Exception {
     Peer b = start(1);
     try (Socket socket = new Socket(LOOPBACK, base + 21)) {

@@ -40,7 +40,7 @@ class ReleasesTest {
       assertThat(config.data().resolve("identity.properties"))
           .as("the mark that keeps older releases out")
           .content()
-          .contains("format=" + Format.NEWEST);
+          .contains("format=" + Format.oldestWritten());
       JsonNode stalled = visitor.stalled();
       assertThat(stalled).hasSize(6);
       assertThat(visitor.get("admin/running").path("sagas")).hasSize(6);

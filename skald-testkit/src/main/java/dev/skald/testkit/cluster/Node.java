@@ -3,6 +3,7 @@ package dev.skald.testkit.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.api.App;
 import dev.skald.core.host.Host;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Observer;
@@ -32,6 +33,7 @@ public final class Node {
   private final SplittableRandom random;
   private final SimStorage disk;
   private final Set<Exchange> unanswered = new LinkedHashSet<>();
+  private App app;
   private List<SimLoop> loops = List.of();
   private @Nullable Host host;
   private boolean paused;
@@ -44,6 +46,7 @@ public final class Node {
     this.cluster = cluster;
     this.index = index;
     this.random = random;
+    app = cluster.app();
     disk = new SimStorage(cluster.time()::afterMicros, random.split());
     if (index < cluster.layout().nodes()) {
       disk.format(cluster.topology().shardsOn(index).stream().map(ShardSpec::id).toList());
@@ -95,6 +98,16 @@ public final class Node {
     return starts;
   }
 
+  /** The build that it runs or, after {@link #install}, will run once it has been restarted. */
+  public App app() {
+    return app;
+  }
+
+  public void install(App build) {
+    note("is given another build");
+    app = build;
+  }
+
   /** Starts the process, unless it is running. */
   public void start() {
     if (host != null) {
@@ -111,7 +124,7 @@ public final class Node {
     }
     host =
         new Host(
-            cluster.app(),
+            app,
             cluster.newAtlas(),
             index,
             layout.settings(),

@@ -1,0 +1,113 @@
+package dev.skald.cli.local;
+
+import dev.skald.client.SkaldException;
+import dev.skald.core.deploy.Announcement;
+import dev.skald.core.deploy.BuildsView;
+import dev.skald.core.deploy.Manifest;
+import dev.skald.core.deploy.UpgradeCheck;
+import dev.skald.core.json.Json;
+import dev.skald.node.Skald;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.JsonNode;
+
+/** Asks a new build what it has, and a running cluster whether that will do. */
+final class Preflight implements UpgradeCheck.Cluster {
+  private static final Duration POLL = Duration.ofMillis(250);
+
+  private static final String NEEDS_A_STOP =
+      "These nodes run Skald 0.1.0, which can't run beside a later release. Run skald down, then this command, then skald up";
+
+  private final DirectoryClient directory;
+
+  Preflight(DirectoryClient directory) {
+    this.directory = directory;
+  }
+
+  /** Runs the node's main class as far as its call of Skald, which then writes the manifest. */
+  static Manifest manifestOf(ClusterFile.Node node, Path dir, Duration timeout)
+      throws IOException, InterruptedException {
+    Path file = dir.resolve("run").resolve("manifest.json");
+    Path log = dir.resolve("run").resolve("manifest.log");
+    Files.deleteIfExists(file);
+    Process process =
+        new ProcessBuilder(JavaCommand.briefly(node.command(), Skald.MANIFEST_PROPERTY, file))
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    try {
+      process.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } finally {
+      process.destroyForcibly();
+    }
+    if (!Files.exists(file)) {
+      throw new IOException(
+          "The new code does not start, so no node was touched. " + LocalCluster.tail(log));
+    }
+    return Json.read(Files.readAllBytes(file), Manifest.class);
+  }
+
+  /** Waits until the announced build is everywhere and every node knows, so all of it is in use. */
+  void awaitAgreement(Duration timeout) throws IOException, InterruptedException {
+    long deadline = millis() + timeout.toMillis();
+    for (BuildsView view = directory.builds();
+        !view.heard() || view.next() != null;
+        view = directory.builds()) {
+      if (millis() > deadline) {
+        throw new IOException(
+            "Some node has not reported the new build, so its new plans and handlers are not in use");
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  @Override
+  public BuildsView announce(Announcement next) {
+    try {
+      return directory.announce(next);
+    } catch (IOException e) {
+      int status = e.getCause() instanceof SkaldException failure ? failure.status() : 0;
+      if (status == 409) {
+        throw new UpgradeCheck.Refused(String.valueOf(e.getMessage()));
+      }
+      throw new UncheckedIOException(status == 404 ? new IOException(NEEDS_A_STOP, e) : e);
+    }
+  }
+
+  @Override
+  public void withdraw() {
+    try {
+      directory.withdraw();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public JsonNode needs(String cursor) {
+    try {
+      return directory.needs(cursor);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public long millis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  @Override
+  public void sleep(long millis) {
+    try {
+      Thread.sleep(millis);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new UpgradeCheck.Refused("The check was interrupted.");
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.skald.core.deploy;
+
+import dev.skald.core.wire.Format;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the directory has decided that nodes may use. A node's copy may be old, so it only keeps
+ * work from having to wait: work that does meet a build without its code waits, and is not lost.
+ *
+ * @param revision grows with every change
+ * @param format the format version to write. It never goes down.
+ * @param everywhere the parts that every node and the announced next build have; null if unknown
+ * @param staying the parts that the next build has, once others may not be used; otherwise null
+ */
+public record Agreement(
+    long revision, int format, @Nullable Set<String> everywhere, @Nullable Set<String> staying) {
+
+  /** What a node assumes until it has heard from the directory for the first time. */
+  public static final Agreement INITIAL = new Agreement(0, Format.oldestWritten(), null, null);
+
+  public static Agreement read(Input in) {
+    return new Agreement(in.varlong(), in.varint(), readParts(in), readParts(in));
+  }
+
+  public Output writeTo(Output out) {
+    return writeParts(staying, writeParts(everywhere, out.varint(revision).varint(format)));
+  }
+
+  public boolean everyNodeHas(String part) {
+    return everywhere == null || everywhere.contains(part);
+  }
+
+  /**
+   * Whether the build that is being deployed lacks the part, so that work for it would be stuck.
+   */
+  public boolean isLeaving(String part) {
+    return staying != null && !staying.contains(part);
+  }
+
+  /** Throws IllegalStateException if this release of Skald is too old for the cluster. */
+  public void requireSupported() {
+    if (format > Format.newest()) {
+      throw new IllegalStateException(
+          "This cluster has moved to format %d, and this release of Skald knows formats up to %d. Run a newer release"
+              .formatted(format, Format.newest()));
+    }
+  }
+
+  private static @Nullable Set<String> readParts(Input in) {
+    return in.bool() ? new HashSet<>(in.list(Input::string)) : null;
+  }
+
+  private static Output writeParts(@Nullable Set<String> parts, Output out) {
+    out.bool(parts != null);
+    if (parts != null) {
+      out.varint(parts.size());
+      parts.stream().sorted().forEach(out::string);
+    }
+    return out;
+  }
+}

@@ -1,0 +1,24 @@
+package dev.skald.core.deploy;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory's answer about the builds that nodes run.
+ *
+ * @param format the format version in use
+ * @param heard whether every live node has the latest {@link Agreement}
+ * @param next the announced build
+ * @param leaving the parts that some node has and the announced build lacks
+ */
+public record BuildsView(
+    int format, boolean heard, List<Node> nodes, @Nullable String next, List<String> leaving) {
+
+  /**
+   * One node, as it last reported.
+   *
+   * @param build its manifest's digest
+   * @param format the newest format version that it knows
+   */
+  public record Node(int id, String build, int format) {}
+}

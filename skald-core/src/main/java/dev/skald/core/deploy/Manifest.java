@@ -1,0 +1,23 @@
+package dev.skald.core.deploy;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.wire.Bytes;
+import java.util.SortedSet;
+
+/**
+ * What one build of an application has. It is stored and sent as JSON.
+ *
+ * @param format the newest format version of the build's release of Skald
+ * @param parts its handlers, actions and plans, as {@link Parts} names them
+ */
+public record Manifest(int format, SortedSet<String> parts, Schema schema) {
+  public byte[] toJson() {
+    return Json.write(this);
+  }
+
+  /** Equal for builds that differ in nothing that a manifest lists. */
+  public long digest() {
+    byte[] json = toJson();
+    return Bytes.hash(json, 0, json.length);
+  }
+}

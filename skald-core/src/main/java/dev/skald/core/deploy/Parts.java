@@ -1,0 +1,27 @@
+package dev.skald.core.deploy;
+
+import java.util.HexFormat;
+
+/** Names the pieces of an application that stored work can refer to. Operators see these names. */
+public final class Parts {
+  private static final String ACTION = "action ";
+
+  private Parts() {}
+
+  public static String handler(String objectType, String name) {
+    return "handler " + objectType + "." + name;
+  }
+
+  public static String action(String service, String name) {
+    return ACTION + service + "." + name;
+  }
+
+  /** {@code shape} is the hash of the steps, so a plan changed in place is another part. */
+  public static String plan(String sagaType, int version, int shape) {
+    return "plan " + version + " of " + sagaType + " (" + HexFormat.of().toHexDigits(shape) + ")";
+  }
+
+  static boolean isAction(String part) {
+    return part.startsWith(ACTION);
+  }
+}

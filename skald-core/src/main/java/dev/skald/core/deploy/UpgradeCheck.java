@@ -1,0 +1,110 @@
+package dev.skald.core.deploy;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Readies a cluster for another build, or refuses one that would strand work. {@code skald upgrade}
+ * and the test kit both run it before they restart any node.
+ */
+public final class UpgradeCheck {
+  private static final long POLL_MILLIS = 250;
+
+  /** The way to a cluster, and to the passing of time. */
+  public interface Cluster {
+    /** Throws {@link Refused} if the directory does. */
+    BuildsView announce(Announcement next);
+
+    void withdraw();
+
+    /** One page of {@code {"needs": [{"part", "count"}], "next"}}. */
+    JsonNode needs(String cursor);
+
+    long millis();
+
+    void sleep(long millis);
+  }
+
+  /** The build must not be deployed, for the reason in the message. */
+  public static final class Refused extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    public Refused(String reason) {
+      super(reason);
+    }
+  }
+
+  private final Cluster cluster;
+  private final Manifest build;
+
+  public UpgradeCheck(Cluster cluster, Manifest build) {
+    this.cluster = cluster;
+    this.build = build;
+  }
+
+  /**
+   * Stops new work that the build could not do, and waits for what is left of it to end. On success
+   * the build stays announced until every node runs it.
+   *
+   * @param firmPatienceMillis bounds the last wait, during which some handlers' turns are put off
+   */
+  public void run(long patienceMillis, long firmPatienceMillis) {
+    try {
+      // Running sagas may need any part in order to end, so at first only clients are held back.
+      drain(false, patienceMillis, part -> !Parts.isAction(part));
+      drain(true, firmPatienceMillis, part -> true);
+    } catch (Refused refused) {
+      cluster.withdraw();
+      throw refused;
+    }
+  }
+
+  /** Announces the build whatever it would strand. */
+  public void force() {
+    cluster.announce(new Announcement(build, true, true));
+  }
+
+  private void drain(boolean firm, long patienceMillis, Predicate<String> counts) {
+    long deadline = cluster.millis() + patienceMillis;
+    while (true) {
+      BuildsView view = cluster.announce(new Announcement(build, firm, false));
+      if (view.leaving().isEmpty()) {
+        return;
+      }
+      Map<String, Long> stranded = stranded(counts);
+      if (view.heard() && stranded.isEmpty()) {
+        return;
+      }
+      if (cluster.millis() >= deadline) {
+        throw new Refused(
+            stranded.isEmpty() ? "Some nodes have not heard of the new build." : explain(stranded));
+      }
+      cluster.sleep(POLL_MILLIS);
+    }
+  }
+
+  private Map<String, Long> stranded(Predicate<String> counts) {
+    Map<String, Long> stranded = new TreeMap<>();
+    String cursor = "";
+    do {
+      JsonNode page = cluster.needs(cursor);
+      for (JsonNode need : page.path("needs")) {
+        String part = need.path("part").asString();
+        if (!build.parts().contains(part) && counts.test(part)) {
+          stranded.merge(part, need.path("count").asLong(), Long::sum);
+        }
+      }
+      cursor = page.hasNonNull("next") ? page.get("next").asString() : "";
+    } while (!cursor.isEmpty());
+    return stranded;
+  }
+
+  private static String explain(Map<String, Long> stranded) {
+    return stranded.entrySet().stream()
+        .map(need -> need.getKey() + ", needed by " + need.getValue())
+        .collect(Collectors.joining("; ", "It lacks code that stored work needs: ", "."));
+  }
+}

@@ -1,0 +1,258 @@
+package dev.skald.core.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.deploy.Agreement;
+import dev.skald.core.deploy.Announcement;
+import dev.skald.core.deploy.BuildsView;
+import dev.skald.core.deploy.Manifest;
+import dev.skald.core.deploy.Schema;
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.Codec;
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.ResultCode;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The directory's record of the build that each node runs, and the agreement that follows. */
+final class Builds {
+  private static final Logger LOG = LoggerFactory.getLogger(Builds.class);
+  private static final Codec<Announcement> ANNOUNCEMENT = Codec.of(Announcement.class);
+  private static final Codec<Manifest> MANIFEST = Codec.of(Manifest.class);
+
+  /** An announcement lapses if no node has changed its build for this long. */
+  private static final long ANNOUNCED_MILLIS = 3_600_000;
+
+  // The kinds of row.
+  private static final int NODE = 0;
+  private static final int BUILD = 1;
+  private static final int AGREEMENT = 2;
+  private static final int HISTORY = 3;
+  private static final int NEXT = 4;
+
+  private record Next(Manifest build, long digest, boolean firm, long lapsesAt) {}
+
+  private final Context context;
+  private final Map<Integer, Long> digestByNode = new TreeMap<>();
+  private final Map<Long, Manifest> manifests = new HashMap<>();
+  private final Map<Integer, Long> revisionByNode = new HashMap<>();
+
+  /** Runs ahead of the commit. Nodes are told only what the atlas has. */
+  private Agreement agreement = Agreement.INITIAL;
+
+  /** The forms of data that any node may have written. */
+  private Schema history = Schema.empty();
+
+  private @Nullable Next next;
+  private Set<Integer> counted = Set.of();
+  private boolean changed = true;
+
+  Builds(Context context) {
+    this.context = context;
+    for (Key key : context.rows.keys(Table.BUILDS.key(), Integer.MAX_VALUE)) {
+      Input id = key.from(1);
+      byte[] value = context.rows.require(key, Row.Raw::read).bytes();
+      switch (id.u8()) {
+        case NODE -> digestByNode.put((int) id.i64(), new Input(value).i64());
+        case BUILD -> manifests.put(id.i64(), Json.read(value, Manifest.class));
+        case AGREEMENT -> agreement = Agreement.read(new Input(value));
+        case HISTORY -> history = Json.read(value, Schema.class);
+        case NEXT -> next = Json.read(value, Next.class);
+        default -> throw new MalformedException("unknown kind of row about builds");
+      }
+    }
+    record(context.env.node(), context.env.catalog().digest(), context.env.catalog().manifest());
+    if (context.shard.nodes().size() == 1) {
+      update(Set.of(context.env.node())); // Alone, it need not wait for any report.
+    }
+    Agreement latest = agreement;
+    context.afterEventualCommit(() -> context.env.atlas().learn(latest));
+  }
+
+  BuildReport.Reply receive(int node, BuildReport report) {
+    revisionByNode.put(node, report.revision());
+    Manifest manifest = manifests.get(report.digest());
+    if (manifest == null && report.manifest().length > 0) {
+      manifest = parse(report);
+    }
+    if (manifest != null) {
+      record(node, report.digest(), manifest);
+    }
+    Agreement committed = context.env.atlas().agreement();
+    return new BuildReport.Reply(
+        manifest == null, report.revision() < committed.revision() ? committed : null);
+  }
+
+  private static Manifest parse(BuildReport report) {
+    try {
+      if (Bytes.hash(report.manifest(), 0, report.manifest().length) == report.digest()) {
+        return MANIFEST.fromStore(report.manifest());
+      }
+      throw new MalformedException("a manifest does not match its digest");
+    } catch (BadJsonException bad) {
+      throw new MalformedException("a manifest can't be read: " + bad.getMessage());
+    }
+  }
+
+  private void record(int node, long digest, Manifest manifest) {
+    Long before = digestByNode.put(node, digest);
+    if (before != null && before == digest) {
+      return;
+    }
+    changed = true;
+    put(NODE, node, new Output(8).i64(digest).toBytes());
+    if (manifests.put(digest, manifest) == null) {
+      put(BUILD, digest, manifest.toJson());
+      setHistory(history.union(manifest.schema()));
+    }
+    if (before != null && !digestByNode.containsValue(before)) {
+      manifests.remove(before);
+      context.rows.delete(key(BUILD, before));
+    }
+    if (next != null) {
+      expect(next.build(), next.firm());
+    }
+  }
+
+  /** Brings the agreement up to date. {@code nodes} are those that may yet lead a shard. */
+  void update(Set<Integer> nodes) {
+    if (next != null && (next.lapsesAt() <= context.passed() || allRun(nodes, next.digest()))) {
+      withdraw();
+    }
+    if (!changed && nodes.equals(counted)) {
+      return;
+    }
+    changed = false;
+    counted = nodes;
+    List<Manifest> builds = buildsOf(nodes);
+    int format = agreement.format();
+    if (digestByNode.keySet().containsAll(nodes)) {
+      format = Math.max(format, builds.stream().mapToInt(Manifest::format).min().orElse(format));
+    }
+    if (next != null) {
+      builds.add(next.build());
+    }
+    Set<String> everywhere = new HashSet<>(context.env.catalog().manifest().parts());
+    builds.forEach(build -> everywhere.retainAll(build.parts()));
+    Set<String> staying = next != null && next.firm() ? new HashSet<>(next.build().parts()) : null;
+    if (!agreement.equals(new Agreement(agreement.revision(), format, everywhere, staying))) {
+      agree(new Agreement(agreement.revision() + 1, format, everywhere, staying));
+    }
+  }
+
+  private void agree(Agreement later) {
+    if (later.format() > agreement.format()) {
+      LOG.info("Every node knows format {}, so the cluster now writes it.", later.format());
+    }
+    agreement = later;
+    put(AGREEMENT, 0, later.writeTo(new Output(1024)).toBytes());
+    context.afterCommit(() -> context.env.atlas().learn(later));
+  }
+
+  private boolean allRun(Set<Integer> nodes, long digest) {
+    return nodes.stream().allMatch(node -> Long.valueOf(digest).equals(digestByNode.get(node)));
+  }
+
+  private List<Manifest> buildsOf(Collection<Integer> nodes) {
+    List<Manifest> builds = new ArrayList<>();
+    for (long digest : new HashSet<>(digestsOf(nodes))) {
+      builds.add(requireNonNull(manifests.get(digest)));
+    }
+    return builds;
+  }
+
+  private List<Long> digestsOf(Collection<Integer> nodes) {
+    return nodes.stream().filter(digestByNode::containsKey).map(digestByNode::get).toList();
+  }
+
+  /** Takes an {@link Announcement}. */
+  void announce(byte[] body) throws Failure {
+    Announcement word;
+    try {
+      word = ANNOUNCEMENT.fromClient(body);
+    } catch (BadJsonException bad) {
+      throw new Failure(ResultCode.INVALID, String.valueOf(bad.getMessage()));
+    }
+    if (word.build().format() < agreement.format()) {
+      throw new Failure(
+          ResultCode.CONFLICT,
+          "Its release of Skald can't read format " + agreement.format() + ", which is in use.");
+    }
+    List<String> obstacles = history.unreadableBy(word.build().schema());
+    if (!obstacles.isEmpty() && !word.force()) {
+      throw new Failure(ResultCode.CONFLICT, String.join(" ", obstacles));
+    } else if (!obstacles.isEmpty()) {
+      setHistory(word.build().schema()); // The operator is not asked about the same data again.
+    }
+    expect(word.build(), word.firm());
+  }
+
+  private void expect(Manifest build, boolean firm) {
+    next = new Next(build, build.digest(), firm, context.now() + ANNOUNCED_MILLIS);
+    changed = true;
+    put(NEXT, 0, Json.write(next));
+  }
+
+  void withdraw() {
+    next = null;
+    changed = true;
+    context.rows.delete(key(NEXT, 0));
+  }
+
+  /** {@code live} are the nodes that must have heard of the agreement, or null if not yet known. */
+  BuildsView view(@Nullable Set<Integer> live) {
+    revisionByNode.put(context.env.node(), context.env.atlas().agreement().revision());
+    Set<String> leaving = new TreeSet<>();
+    if (next != null) {
+      buildsOf(counted).forEach(build -> leaving.addAll(build.parts()));
+      leaving.removeAll(next.build().parts());
+    }
+    List<BuildsView.Node> nodes = new ArrayList<>();
+    digestByNode.forEach(
+        (node, digest) -> {
+          if (counted.contains(node)) {
+            int format = requireNonNull(manifests.get(digest)).format();
+            nodes.add(new BuildsView.Node(node, HexFormat.of().toHexDigits(digest), format));
+          }
+        });
+    boolean heard =
+        live != null
+            && live.stream()
+                .allMatch(n -> revisionByNode.getOrDefault(n, 0L) >= agreement.revision());
+    String announced = next == null ? null : HexFormat.of().toHexDigits(next.digest());
+    return new BuildsView(agreement.format(), heard, nodes, announced, List.copyOf(leaving));
+  }
+
+  private void setHistory(Schema later) {
+    history = later;
+    put(HISTORY, 0, Json.write(later));
+  }
+
+  private void put(int kind, long id, byte[] value) {
+    context.rows.put(key(kind, id), new Row.Raw(value));
+  }
+
+  private static Key key(int kind, long id) {
+    return Key.of(Table.BUILDS.key().u8(kind).i64(id));
+  }
+}

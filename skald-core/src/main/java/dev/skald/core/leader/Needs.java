@@ -1,0 +1,88 @@
+package dev.skald.core.leader;
+
+import dev.skald.core.call.Calls;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.object.StoredWork;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Cursors;
+import dev.skald.core.routing.JsonObject;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
+import dev.skald.core.saga.SagaEngine;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Counts the handlers, actions and plans that a shard's stored work refers to, a page of rows at a
+ * time. A cursor is the shard's id and a row's key. After a split, some rows may be counted twice.
+ */
+final class Needs {
+  private static final int ROWS_PER_PAGE = 1000;
+
+  /** In order of id. */
+  private static final List<Table> TABLES =
+      List.of(
+          Table.SCHEDULE_TIMER, Table.STEP_KEY, Table.SAGA_INPUT, Table.CALL, Table.PARKED_EVENT);
+
+  private final Context context;
+  private final SagaEngine sagas;
+  private final Calls calls;
+
+  Needs(Context context, SagaEngine sagas, Calls calls) {
+    this.context = context;
+    this.sagas = sagas;
+    this.calls = calls;
+  }
+
+  Response page(String cursor) throws Failure {
+    Key from = keyIn(cursor);
+    Map<String, Integer> counts = new TreeMap<>();
+    byte[] next = Cursors.before(context.shard.end());
+    int left = ROWS_PER_PAGE;
+    for (int i = 0; i < TABLES.size() && left > 0; i++) {
+      Table table = TABLES.get(i);
+      Key start = Key.of(table.key());
+      Key end = start.endOfPrefix();
+      if (from.compareTo(end) >= 0) {
+        continue;
+      }
+      for (Key key : context.rows.keys(from.compareTo(start) > 0 ? from : start, end, left)) {
+        visit(table, key, part -> counts.merge(part, 1, Integer::sum));
+        if (--left == 0) {
+          next = new Output(64).i32(context.shard.id()).raw(key.next().bytes()).toBytes();
+        }
+      }
+    }
+    List<JsonObject> items = new ArrayList<>();
+    counts.forEach((part, n) -> items.add(new JsonObject().text("part", part).number("count", n)));
+    return Response.ok(Cursors.page("needs", items, next));
+  }
+
+  private static Key keyIn(String cursor) throws Failure {
+    try {
+      byte[] place = Cursors.decode(cursor);
+      return place.length <= Integer.BYTES
+          ? Key.of(Table.META.key())
+          : new Key(Arrays.copyOfRange(place, Integer.BYTES, place.length));
+    } catch (MalformedException notOurs) {
+      throw new Failure(ResultCode.INVALID, "the cursor is not one of this list's");
+    }
+  }
+
+  private void visit(Table table, Key key, Consumer<String> needed) {
+    switch (table) {
+      case SAGA_INPUT -> sagas.partsNeeded(Address.read(key.from(Table.OWNER_AT)), needed);
+      case CALL -> calls.partsNeeded(key, needed);
+      default -> StoredWork.partsNeeded(context.rows, table, key, needed);
+    }
+  }
+}
