@@ -199,6 +199,7 @@ final class Node {
         alone(config),
         new StorageLimits(
             config.memory().stores(),
+            config.filesPerStore(),
             config.retainedLog(),
             config.retention(),
             config.eraseWithin(),

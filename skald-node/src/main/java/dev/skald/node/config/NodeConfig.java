@@ -141,10 +141,19 @@ public record NodeConfig(
 
   /** Each replica may hold three checkpoints' worth of batches. */
   public Settings settings() {
-    int founded = Math.ceilDiv(Math.min(3, founders) * shards, founders);
-    int replicas = founders == 1 ? founded : Math.max(founded, 3 * shardsPerNode);
-    long checkpoint = Math.clamp(memory.batches() / 3 / replicas, 1 << 20, 64 << 20);
+    long checkpoint = Math.clamp(memory.batches() / 3 / replicas(), 1 << 20, 64 << 20);
     return new Settings(retention, (int) checkpoint, Settings.DEFAULT.queueWindow());
+  }
+
+  /** The stores share a part of the open-file limit that clients and calls can't take. */
+  public int filesPerStore() {
+    return Math.clamp(ConfigReader.openFiles(15) / replicas(), 20, 512);
+  }
+
+  /** How many replicas a node is meant to hold. */
+  private int replicas() {
+    int founded = Math.ceilDiv(Math.min(3, founders) * shards, founders);
+    return founders == 1 ? founded : Math.max(founded, 3 * shardsPerNode);
   }
 
   /** How many connections the application's calls may have open. */

@@ -64,7 +64,7 @@ final class RocksSettings implements AutoCloseable {
     database =
         own(new DBOptions())
             .setCreateMissingColumnFamilies(false)
-            .setMaxOpenFiles(512)
+            .setMaxOpenFiles(limits.filesPerStore())
             .setTableCacheNumshardbits(2)
             .setMaxFileOpeningThreads(1)
             .setMaxBackgroundJobs(3)

@@ -314,6 +314,21 @@ class RocksStoreTest extends StoreContract {
     assertThat(store.get(key(4, 2))).isEqualTo(value(9, 8));
   }
 
+  @Test
+  void aStoreKeepsToItsShareOfOpenFiles() throws IOException {
+    int files = 3 * Rows.FILES;
+    for (int retention = 0; retention < files; retention++) {
+      save(store, new Rows().put(journalKey(retention, 1), value(NEVER, 100)), 0);
+      assertThat(store.get(journalKey(retention, 1))).isNotNull();
+    }
+    Path folder = data.toRealPath().resolve("stores/0");
+    int open = 0;
+    for (File descriptor : new File("/proc/self/fd").listFiles()) {
+      open += descriptor.getCanonicalFile().toPath().startsWith(folder) ? 1 : 0;
+    }
+    assertThat(open).isBetween(1, Rows.FILES + 8);
+  }
+
   private List<Path> tables() throws IOException {
     Path folder = data.resolve("stores/0");
     return Folders.names(folder).stream()

@@ -10,11 +10,13 @@ import java.util.TreeMap;
 
 /** Changes for a checkpoint. A null value deletes. */
 final class Rows implements Store.Changes {
+  static final int FILES = Integer.getInteger("files", 32);
+
   final NavigableMap<byte[], byte[]> map = new TreeMap<>(Arrays::compareUnsigned);
 
   static StorageLimits limits(long memoryBytes, long retainedLogBytes) {
     return new StorageLimits(
-        memoryBytes, retainedLogBytes, Duration.ofSeconds(100), Duration.ofDays(1), false);
+        memoryBytes, FILES, retainedLogBytes, Duration.ofSeconds(100), Duration.ofDays(1), false);
   }
 
   static byte[] key(int table, long number) {
