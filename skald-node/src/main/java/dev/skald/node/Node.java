@@ -236,6 +236,9 @@ final class Node {
     chores.scheduleWithFixedDelay(chore(guard.clients()::reload), 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(chore(founding::check), 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(chore(guard.admins()::reload), 1, 1, TimeUnit.SECONDS);
+    Runnable trimmer = chore(new NativeHeapTrimmer(config.memory().total()));
+    chores.scheduleWithFixedDelay(
+        trimmer, 0, NativeHeapTrimmer.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     chores.scheduleWithFixedDelay(chore(() -> FileBudget.apply(server)), 0, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
         () -> {

@@ -61,14 +61,20 @@ public final class Cold extends Scenario {
     compare(
         trial,
         "checkout",
-        flatOut(trial, CHECKOUT_CLIENTS, new Checkouts(cached, items).alwaysAwaited()),
-        flatOut(trial, CHECKOUT_CLIENTS, new Checkouts(cold, items).alwaysAwaited()));
+        flatOut(
+            trial,
+            "cached checkouts",
+            CHECKOUT_CLIENTS,
+            new Checkouts(cached, items).alwaysAwaited()),
+        flatOut(
+            trial, "cold checkouts", CHECKOUT_CLIENTS, new Checkouts(cold, items).alwaysAwaited()));
     compare(
         trial,
         "events",
-        flatOut(trial, BATCH_CLIENTS, Jobs.deposits("events", cached, BATCH)),
-        flatOut(trial, BATCH_CLIENTS, Jobs.deposits("events", cold, BATCH)));
+        flatOut(trial, "cached events", BATCH_CLIENTS, Jobs.deposits("events", cached, BATCH)),
+        flatOut(trial, "cold events", BATCH_CLIENTS, Jobs.deposits("events", cold, BATCH)));
 
+    mark(trial, "a steady rate");
     Span besideCached = watch(trial, cached, cached);
     Span besideCold = watch(trial, cached, cold);
     afterAudit(
@@ -84,7 +90,8 @@ public final class Cold extends Scenario {
         });
   }
 
-  private Span flatOut(Trial trial, int clients, Job job) {
+  private Span flatOut(Trial trial, String name, int clients, Job job) {
+    mark(trial, name);
     trial.engine().flatOut(clients, job);
     return measure(trial);
   }

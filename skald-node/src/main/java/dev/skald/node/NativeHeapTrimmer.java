@@ -1,0 +1,66 @@
+package dev.skald.node;
+
+import com.sun.jna.Function;
+import com.sun.jna.Platform;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.LongSupplier;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives freed native memory back to the kernel when the process nears its limit. The C library
+ * keeps what each thread frees for that thread's later use, and the stores' cache is filled by many
+ * threads in turn, so the process can otherwise hold several times the cache's size.
+ */
+final class NativeHeapTrimmer implements Runnable {
+  static final long PERIOD_MILLIS = 200;
+
+  private static final Path STATUS = Path.of("/proc/self/status");
+
+  private final long limit;
+  private final LongSupplier resident;
+  private final Runnable trim;
+  private long afterLastTrim;
+
+  NativeHeapTrimmer(long limit) {
+    this(limit, NativeHeapTrimmer::residentBytes, NativeHeapTrimmer::mallocTrim);
+  }
+
+  NativeHeapTrimmer(long limit, LongSupplier resident, Runnable trim) {
+    this.limit = limit;
+    this.resident = resident;
+    this.trim = trim;
+  }
+
+  /** Call it every {@link #PERIOD_MILLIS}. Trimming takes time, so it waits for some growth. */
+  @Override
+  public void run() {
+    long now = resident.getAsLong();
+    afterLastTrim = Math.min(afterLastTrim, now);
+    if (now > limit - limit / 10 && now > afterLastTrim + limit / 64) {
+      trim.run();
+      afterLastTrim = resident.getAsLong();
+    }
+  }
+
+  /** Gives 0 on a system that does not say. */
+  static long residentBytes() {
+    try {
+      return Files.readAllLines(STATUS).stream()
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+          .sum();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  private static void mallocTrim() {
+    try {
+      Function.getFunction(Platform.C_LIBRARY_NAME, "malloc_trim").invokeInt(new Object[] {0L});
+    } catch (LinkageError notGlibc) {
+      LoggerFactory.getLogger(NativeHeapTrimmer.class).debug("malloc can't be trimmed", notGlibc);
+    }
+  }
+}
