@@ -63,6 +63,13 @@ final class Shop {
       this.at = at;
     }
 
+    /**
+     * A refusal reads as an unknown outcome if its gateway had meanwhile sent the request again.
+     */
+    boolean refused() {
+      return code == ResultCode.BUSY || answer.contains("the next was not taken");
+    }
+
     boolean finished() {
       return code == ResultCode.OK;
     }
@@ -96,14 +103,28 @@ final class Shop {
             Math.round(random.nextExponential() * 1e6 / rate),
             () -> {
               if (change == changes) {
-                send();
+                send(() -> {});
                 awaitNext(change);
               }
             });
       }
     }
 
-    void send() {
+    /** Has that many clients send their requests back to back, until the rate is next set. */
+    void flatOut(int clients) {
+      int change = ++changes;
+      for (int i = 0; i < clients; i++) {
+        time.afterMillis(random.nextInt(500), () -> sendOnAndOn(change));
+      }
+    }
+
+    private void sendOnAndOn(int change) {
+      if (change == changes) {
+        send(() -> sendOnAndOn(change));
+      }
+    }
+
+    private void send(Runnable then) {
       Visit visit = new Visit(now());
       String id = "v" + ids++;
       visits.add(visit);
@@ -116,6 +137,7 @@ final class Shop {
                 visit.endedAt = now();
                 visit.code = answers.getFirst().code();
                 visit.answer = new String(answers.getFirst().body(), UTF_8);
+                then.run();
               });
     }
 
@@ -138,7 +160,7 @@ final class Shop {
     }
 
     double refusedShare(Period period) {
-      return share(period, visit -> visit.code == ResultCode.BUSY);
+      return share(period, visit -> visit.refused());
     }
 
     /** Of all that were sent, so that refusals count as endless waits. */
@@ -148,10 +170,7 @@ final class Shop {
 
     long p99OfAccepted(Period period) {
       return Shop.p99(
-          sentIn(period).stream()
-              .filter(v -> v.code != ResultCode.BUSY)
-              .map(Visit::waited)
-              .toList());
+          sentIn(period).stream().filter(v -> !v.refused()).map(Visit::waited).toList());
     }
 
     /** From the provider's answer to the client's. For a declined checkout, that is its undos. */
@@ -170,7 +189,7 @@ final class Shop {
       for (long from = 0; from < now(); from += 1000) {
         Period second = new Period(from, from + 1000);
         List<Visit> sent = visits.stream().filter(visit -> second.holds(visit.at)).toList();
-        long refused = sent.stream().filter(visit -> visit.code == ResultCode.BUSY).count();
+        long refused = sent.stream().filter(visit -> visit.refused()).count();
         long p99 = refused == sent.size() ? 0 : p99OfAccepted(second);
         text.append(
             " %d: %d/%d/%s"
@@ -204,7 +223,11 @@ final class Shop {
     while (!cluster.healthy()) {
       time.runFor(10);
     }
-    cluster.nodes().forEach(node -> node.setCosts(Costs.TYPICAL.times(slowness)));
+    cluster.nodes().forEach(node -> node.setCosts(costs(slowness)));
+  }
+
+  static Costs costs(double slowness) {
+    return Costs.TYPICAL.times(slowness);
   }
 
   static long p99(List<Long> waits) {

@@ -3,6 +3,7 @@ package dev.skald.node;
 import dev.skald.api.Http;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Loop;
+import dev.skald.core.port.SideJob;
 import dev.skald.node.loop.LoopThread;
 import dev.skald.node.loop.Reactor;
 import dev.skald.node.outbound.Blocking;
@@ -90,6 +91,11 @@ final class NodeLoop implements Loop {
   @Override
   public void exitUserCode() {
     LoopThread.exitUserCode();
+  }
+
+  @Override
+  public void runAside(SideJob job) {
+    reactor.runAside(job);
   }
 
   @Override

@@ -18,6 +18,8 @@ public final class Ops {
           RunningCommand.class,
           StalledCommand.class,
           RetryCommand.class,
+          PauseCommand.class,
+          ResumeCommand.class,
           CancelCommand.class,
           ResolveCommand.class,
           AssumeLostCommand.class);

@@ -26,6 +26,7 @@ public final class Context {
   public final Sweep sweep;
   public final Counters counters;
   public final Troubles troubles;
+  public final Pauses pauses;
   public final UserCode user;
   public final TimeSlice slice;
   public final OpenBatch batch;
@@ -60,7 +61,8 @@ public final class Context {
     batch = new OpenBatch(loop, rows);
     slice = new TimeSlice(loop);
     troubles = new Troubles(rows, () -> now);
-    user = new UserCode(loop, slice, rows, troubles, counters);
+    pauses = new Pauses(rows, env.slowCode(), () -> now);
+    user = new UserCode(loop, slice, rows, troubles, counters, env.slowCode(), pauses);
   }
 
   /** Called at the start of each round of work. */

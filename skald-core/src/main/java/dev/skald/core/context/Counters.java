@@ -35,6 +35,8 @@ public final class Counters {
   private final long[] counts = new long[Count.values().length];
   private final Map<Address, Long> sampled = new LinkedHashMap<>();
   private Map<String, Long> hot = Map.of();
+  private Map<String, String> restraining = new LinkedHashMap<>();
+  private Map<String, String> restrained = Map.of();
 
   public void add(Count count, long amount) {
     counts[count.ordinal()] += amount;
@@ -48,7 +50,27 @@ public final class Counters {
     }
   }
 
+  /** A handler or an action has been started off the loop, because it is slow. */
+  public void ranAside(CodeName code) {
+    restraining.put(code.toString(), "slow");
+  }
+
+  public void demoted(CodeName code) {
+    restraining.put(code.toString(), "demoted");
+  }
+
+  public void paused(CodeName code) {
+    restraining.put(code.toString(), "paused");
+  }
+
+  /** The code that was restrained in the last second, and how: slow, demoted or paused. */
+  public Map<String, String> restrained() {
+    return restrained;
+  }
+
   public void endSecond() {
+    restrained = restraining;
+    restraining = new LinkedHashMap<>();
     hot = new LinkedHashMap<>();
     sampled.entrySet().stream()
         .filter(entry -> entry.getValue() > SAMPLE_EVERY)

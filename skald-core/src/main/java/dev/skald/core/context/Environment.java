@@ -17,6 +17,7 @@ public record Environment(
     Growth growth,
     Leaders leaders,
     Readiness readiness,
+    SlowCode slowCode,
     Observer observer) {
 
   /** The latest known. A later call may give another. */

@@ -14,9 +14,7 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +29,8 @@ public final class UserCode {
   private static final Logger LOG = LoggerFactory.getLogger(UserCode.class);
   private static final String HUNG =
       "its code did not return, or took too much memory; it is not run again until an operator retries it";
-  private static final long SLOW_NANOS = 10_000_000;
-  private static final long SECOND_NANOS = 1_000_000_000;
 
-  /** A slow object rests this many times as long as it ran, which leaves the loop to others. */
-  private static final int REST_FACTOR = 4;
+  private static final long SECOND_NANOS = 1_000_000_000;
 
   /** Some of the application's code, with the encoding and decoding around it. */
   public interface Code<T extends @Nullable Object> {
@@ -47,8 +42,10 @@ public final class UserCode {
   private final Rows rows;
   private final Troubles troubles;
   private final Counters counters;
+  private final SlowCode slowCode;
+  private final Pauses pauses;
   private final Set<Address> quarantined = new HashSet<>();
-  private final Map<Address, Long> restsUntil = new HashMap<>();
+
   private final Object shardInUse = new Object();
   private volatile boolean closed;
 
@@ -56,26 +53,70 @@ public final class UserCode {
   private @Nullable OutOfMemoryError brokeShard;
 
   private @Nullable Address running;
-  private long lastReturn;
+  private @Nullable CodeName runningCode;
+
+  /** What the running code has spent on reading the shard, which is not its own doing. */
+  private long shardNanos;
+
   private long quietUntil;
 
-  UserCode(Loop loop, TimeSlice slice, Rows rows, Troubles troubles, Counters counters) {
+  UserCode(
+      Loop loop,
+      TimeSlice slice,
+      Rows rows,
+      Troubles troubles,
+      Counters counters,
+      SlowCode slowCode,
+      Pauses pauses) {
+    this.slowCode = slowCode;
+    this.pauses = pauses;
     this.loop = loop;
     this.slice = slice;
     this.rows = rows;
     this.troubles = troubles;
     this.counters = counters;
-    lastReturn = quietUntil = loop.nanos();
+    quietUntil = loop.nanos();
     rows.forEachKey(
         Table.QUARANTINE, key -> quarantined.add(Address.read(key.from(Table.OWNER_AT))));
   }
 
   /** Runs code on behalf of an object or a saga. */
   public <T extends @Nullable Object> T run(Address owner, Code<T> code) throws Refusal, Failure {
+    return run(owner, new CodeName(owner.type(), ""), false, code);
+  }
+
+  /** Runs a handler or an action, and notes whether it is slow. */
+  public <T extends @Nullable Object> T run(Address owner, CodeName name, Code<T> code)
+      throws Refusal, Failure {
+    return run(owner, name, true, code);
+  }
+
+  /** Fails unless that code may run for that owner. */
+  public void check(Address owner, CodeName name) throws Failure {
     if (!quarantined.isEmpty() && quarantined.contains(owner)) {
       throw new Failure(ResultCode.FAILED, HUNG);
     }
+    pauses.check(name);
+  }
+
+  /** Takes in what code that ran off the loop has returned or thrown, as if it had run here. */
+  public <T extends @Nullable Object> T conclude(Address owner, CodeName name, Code<T> outcome)
+      throws Refusal, Failure {
+    return run(owner, name, false, outcome);
+  }
+
+  /** Code that ran off the loop has been abandoned. */
+  public void hungAside(Address owner, CodeName name) {
+    slowCode.hung(name, owner);
+    quarantine(owner);
+  }
+
+  private <T extends @Nullable Object> T run(
+      Address owner, CodeName name, boolean timed, Code<T> code) throws Refusal, Failure {
+    check(owner, name);
     long began = loop.nanos();
+    shardNanos = 0;
+    runningCode = name;
     running = owner;
     loop.enterUserCode();
     try {
@@ -100,10 +141,10 @@ public final class UserCode {
       loop.exitUserCode();
       requireSoundShard();
       running = null;
-      lastReturn = loop.nanos();
-      slice.note(lastReturn);
-      if (lastReturn - began > SLOW_NANOS) {
-        noteSlow(owner, lastReturn - began);
+      long ended = loop.nanos();
+      slice.note(ended);
+      if (timed) {
+        slowCode.ran(name, owner, ended - began - shardNanos);
       }
     }
     // Only now is it certain that this thread still has the loop.
@@ -121,11 +162,14 @@ public final class UserCode {
       if (closed) {
         throw new IllegalStateException("The turn is over: it took too long, and was given up");
       }
+      long began = loop.nanos();
       try {
         return use.get();
       } catch (OutOfMemoryError exhausted) {
         brokeShard = exhausted;
         throw exhausted;
+      } finally {
+        shardNanos += loop.nanos() - began;
       }
     }
   }
@@ -134,6 +178,9 @@ public final class UserCode {
   public void close() {
     closed = true;
     synchronized (shardInUse) {
+      if (running != null && runningCode != null) {
+        slowCode.hung(runningCode, running);
+      }
       running = null;
       requireSoundShard();
     }
@@ -147,8 +194,13 @@ public final class UserCode {
 
   /** Runs code that has no right to refuse. */
   public <T extends @Nullable Object> T runFirmly(Address owner, Code<T> code) throws Failure {
+    return runFirmly(owner, new CodeName(owner.type(), ""), code);
+  }
+
+  public <T extends @Nullable Object> T runFirmly(Address owner, CodeName name, Code<T> code)
+      throws Failure {
     try {
-      return run(owner, code);
+      return run(owner, name, false, code);
     } catch (Refusal refusal) {
       throw new Failure(ResultCode.FAILED, "it refused, which it may not: " + refusal.getMessage());
     }
@@ -159,8 +211,14 @@ public final class UserCode {
 
   /** Reads a client's body, which runs the checks in the application's constructors. */
   public <T> Parsed<T> parse(Address owner, Codec<T> codec, byte[] body, int limit) throws Failure {
+    return parse(owner, new CodeName(owner.type(), ""), codec, body, limit);
+  }
+
+  public <T> Parsed<T> parse(Address owner, CodeName name, Codec<T> codec, byte[] body, int limit)
+      throws Failure {
     return runFirmly(
         owner,
+        name,
         () -> {
           try {
             T value = codec.fromClient(body);
@@ -185,18 +243,6 @@ public final class UserCode {
     }
   }
 
-  /** One slow turn may be a pause of the whole process, so only a second one earns a rest. */
-  private void noteSlow(Address owner, long nanos) {
-    restsUntil.values().removeIf(until -> lastReturn - until > nanos + SECOND_NANOS);
-    restsUntil.put(owner, lastReturn + (restsUntil.containsKey(owner) ? REST_FACTOR * nanos : 0));
-  }
-
-  /** How much longer a slow object's events should wait, or 0. */
-  public long restMillis(Address object) {
-    Long until = restsUntil.isEmpty() ? null : restsUntil.get(object);
-    return until == null ? 0 : Math.max(0, (until - loop.nanos()) / 1_000_000);
-  }
-
   /** Whose code is running now, if any. */
   public @Nullable Address running() {
     return running;
@@ -217,5 +263,6 @@ public final class UserCode {
 
   public void resume(Address owner) {
     quarantined.remove(owner);
+    slowCode.forgetHangs(owner);
   }
 }

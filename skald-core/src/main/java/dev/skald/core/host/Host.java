@@ -3,6 +3,7 @@ package dev.skald.core.host;
 import dev.skald.api.App;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.Readiness;
+import dev.skald.core.context.SlowCode;
 import dev.skald.core.directory.Agent;
 import dev.skald.core.directory.Order;
 import dev.skald.core.model.Catalog;
@@ -57,6 +58,7 @@ public final class Host {
             growth,
             new Leaders(atlas),
             new Readiness(),
+            new SlowCode(),
             observer);
     MapKeeper map =
         new MapKeeper(

@@ -471,7 +471,8 @@ final class Shard implements Replica.Owner {
         trouble(),
         counters.totals(),
         office == null ? Map.of() : office.leader().gauges(),
-        counters.hot());
+        counters.hot(),
+        counters.restrained());
   }
 
   void close() {

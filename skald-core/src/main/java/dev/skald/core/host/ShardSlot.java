@@ -196,6 +196,7 @@ final class ShardSlot {
             "its store is damaged",
             counters.totals(),
             Map.of(),
+            Map.of(),
             Map.of());
   }
 }

@@ -24,4 +24,5 @@ public record ShardStatus(
     String trouble,
     Map<String, Long> counters,
     Map<String, Long> gauges,
-    Map<String, Long> hot) {}
+    Map<String, Long> hot,
+    Map<String, String> restrained) {}

@@ -2,24 +2,38 @@ package dev.skald.core.leader;
 
 import dev.skald.core.channel.Inbox;
 import dev.skald.core.context.Context;
+import dev.skald.core.object.ObjectEngine;
+import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Request;
+import dev.skald.core.scheduler.Congestion;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Sorts clients' requests into queues, so that a flood of one kind gets only that kind refused. */
 final class Admission {
+  private static final int MAX_HEAVY_OBJECTS = 64;
+
   final RequestQueue control;
   final RequestQueue starts;
   final RequestQueue calls;
+
+  /** Calls to the objects that have congested {@link #calls}, so that only those are refused. */
+  final RequestQueue heavyCalls;
+
+  private final Set<Address> heavy = new HashSet<>();
+  private long heavyWaitedAt;
   private final List<RequestQueue> all;
   private final Inbox inbox;
 
-  Admission(Context context, Dispatcher dispatcher, Inbox inbox) {
+  Admission(Context context, Dispatcher dispatcher, ObjectEngine objects, Inbox inbox) {
     this.inbox = inbox;
-    control = new RequestQueue(context, dispatcher, false);
-    starts = new RequestQueue(context, dispatcher, true);
-    calls = new RequestQueue(context, dispatcher, true);
-    all = List.of(control, starts, calls);
+    control = new RequestQueue(context, dispatcher, objects, false);
+    starts = new RequestQueue(context, dispatcher, objects, true);
+    calls = new RequestQueue(context, dispatcher, objects, true);
+    heavyCalls = new RequestQueue(context, dispatcher, objects, true);
+    all = List.of(control, starts, calls, heavyCalls);
   }
 
   void add(Exchange.Caller caller, List<Request> requests, int bytes) {
@@ -27,7 +41,8 @@ final class Admission {
     if (first.isControl()) {
       control.add(caller, requests, bytes);
     } else if (!(first instanceof Request.Start)) {
-      calls.add(caller, requests, bytes);
+      (!heavy.isEmpty() && requests.stream().allMatch(this::isHeavy) ? heavyCalls : calls)
+          .add(caller, requests, bytes);
     } else if (inbox.excessMillis() > 0) {
       // Every saga needs its own shard's inbox, whatever else it needs.
       starts.refuse(caller, requests);
@@ -36,7 +51,18 @@ final class Admission {
     }
   }
 
+  private boolean isHeavy(Request request) {
+    return request instanceof Request.Call call && heavy.contains(call.address());
+  }
+
   void tick(long now) {
+    Address heaviest = calls.takeHeaviest();
+    if ((heaviest != null && heavy.size() < MAX_HEAVY_OBJECTS && heavy.add(heaviest))
+        || heavyCalls.hasWork()) {
+      heavyWaitedAt = now;
+    } else if (!heavy.isEmpty() && now - heavyWaitedAt > Congestion.LIMIT_MILLIS) {
+      heavy.clear();
+    }
     all.forEach(queue -> queue.tick(now));
   }
 

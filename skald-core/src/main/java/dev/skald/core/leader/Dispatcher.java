@@ -4,11 +4,13 @@ import dev.skald.core.call.Call;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.journal.Entry;
+import dev.skald.core.model.ObjectModel;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Cursors;
@@ -102,6 +104,7 @@ final class Dispatcher implements Calls.Listener {
         answer.accept(directory.run(command));
       }
       case Request.Retry retry -> answer.accept(retry(retry.address()));
+      case Request.Pause pause -> answer.accept(pause(pause));
       case Request.Resolve resolve -> {
         calls.resolve(resolve.address(), resolve.callKey(), resolve.body(), this);
         answer.accept(DONE);
@@ -136,7 +139,24 @@ final class Dispatcher implements Calls.Listener {
     }
   }
 
-  private Response retry(Address address) {
+  private Response pause(Request.Pause request) throws Failure {
+    CodeName code = new CodeName(request.type(), request.handler());
+    switch (request.verb()) {
+      case LIST -> {}
+      case PAUSE -> {
+        ObjectModel model = context.env.catalog().object(code.type());
+        if (model == null || model.handler(code.name()) == null) {
+          throw new Failure(ResultCode.NOT_FOUND, "there is no handler " + code);
+        }
+        context.pauses.pause(code, "an operator paused it");
+      }
+      case RESUME -> context.pauses.resume(code);
+    }
+    JsonObject answer = new JsonObject().array("paused", context.pauses.describe());
+    return Response.ok(answer.number("end", context.shard.end()).toBytes());
+  }
+
+  Response retry(Address address) {
     int retried = 0;
     for (Troubles.Trouble trouble : context.troubles.of(address, MAX_PAGE)) {
       if (!context.batch.hasRoomFor(WorkClass.CONTROL)) {

@@ -61,7 +61,7 @@ public final class Leader {
     sagas = new SagaEngine(context, journal, outbox, calls);
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
     dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, directory);
-    admission = new Admission(context, dispatcher, inbox);
+    admission = new Admission(context, dispatcher, objects, inbox);
     tasks =
         List.of(
             messages(WorkClass.URGENT, Lane.URGENT),
@@ -69,7 +69,12 @@ public final class Leader {
             requests(WorkClass.CONTROL, admission.control),
             task(WorkClass.RUNNING, sagas::anyDue, sagas::runDue),
             messages(WorkClass.RUNNING, Lane.ORDINARY),
+            task(
+                WorkClass.NEW,
+                objects::anySlowTurnReady,
+                () -> objects.runSlowTurns(dispatcher::retry)),
             requests(WorkClass.NEW, admission.calls),
+            requests(WorkClass.NEW, admission.heavyCalls),
             requests(WorkClass.NEW, admission.starts),
             task(WorkClass.SCHEDULED, objects::anyScheduleDue, objects::fireSchedules),
             task(WorkClass.BACKGROUND, objects::anyEventDue, objects::runParkedEvents),
@@ -215,8 +220,10 @@ public final class Leader {
   public void tick() {
     context.batch.tick();
     maySweep = true;
+    context.pauses.all().forEach(context.counters::paused);
     outbox.tick();
     inbox.tick();
+    objects.tick(inbox.excessMillis() > 0);
     calls.tick();
     sagas.tick();
     buildChange.tick();
@@ -245,6 +252,7 @@ public final class Leader {
     gauges.put("queuedRequests", (long) admission.size());
     long now = context.loop.millis();
     gauges.put("queueDelayMillis", Math.max(admission.delayMillis(now), inbox.delayMillis(now)));
+    gauges.put("slowTurns", (long) objects.slowTurns());
     gauges.put("callsInFlight", (long) calls.inFlight());
     gauges.put("callsPaced", calls.pacing() ? 1L : 0L);
     gauges.put("sweeping", context.sweep.underWay() ? 1L : 0L);

@@ -18,10 +18,11 @@ import dev.skald.core.state.Table;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ final class RequestQueue {
 
   private static final Response BUSY =
       Response.problem(ResultCode.BUSY, "the shard has more work than it can take");
+  private static final Response SLOW =
+      Response.problem(ResultCode.BUSY, "too many calls are waiting for a slow handler");
   private static final Response BEHIND =
       Response.problem(
           ResultCode.BUSY, "an earlier call of the batch to this object was not handled");
@@ -53,8 +56,8 @@ final class RequestQueue {
     int answered;
     long answerBytes;
 
-    /** Objects whose later calls must not pass one that has to be repeated. */
-    @Nullable Set<Address> blocked;
+    /** By object, the first call that has to be repeated. Later ones must not pass it. */
+    @Nullable Map<Address, Integer> blocked;
 
     Group(Exchange.Caller caller, List<Request> requests, int bytes) {
       this.caller = caller;
@@ -72,6 +75,15 @@ final class RequestQueue {
       }
     }
 
+    void block(Address object, int position) {
+      blocked = blocked == null ? new HashMap<>() : blocked;
+      blocked.merge(object, position, Math::min);
+    }
+
+    boolean isBlocked(@Nullable Address object, int position) {
+      return blocked != null && blocked.getOrDefault(object, position) < position;
+    }
+
     private void send() {
       begun.remove(this);
       caller.answer(context.loop, Arrays.asList(responses));
@@ -83,13 +95,16 @@ final class RequestQueue {
   private final boolean sheds;
 
   private final Dispatcher dispatcher;
+  private final ObjectEngine objects;
+  private final HeaviestObject heaviest = new HeaviestObject();
   private final ArrayDeque<Group> waiting = new ArrayDeque<>();
   private final Set<Group> begun = new LinkedHashSet<>();
   private long waitingBytes;
   private int waitingRequests;
 
   /** A queue that never {@code sheds} is bounded only by its bytes. */
-  RequestQueue(Context context, Dispatcher dispatcher, boolean sheds) {
+  RequestQueue(Context context, Dispatcher dispatcher, ObjectEngine objects, boolean sheds) {
+    this.objects = objects;
     this.context = context;
     this.dispatcher = dispatcher;
     this.sheds = sheds;
@@ -184,7 +199,7 @@ final class RequestQueue {
         dispatcher.prepare(group.requests.subList(group.next, end));
       }
 
-      run(group, group.next++);
+      take(group, group.next++);
       waitingRequests--;
       congestion.served(1);
       if (group.next == group.requests.size()) {
@@ -194,11 +209,35 @@ final class RequestQueue {
     }
   }
 
+  private void take(Group group, int position) {
+    if (!(group.requests.get(position) instanceof Request.Call call)) {
+      run(group, position);
+    } else if (objects.mustQueue(call)) {
+      objects.enqueue(call, () -> run(group, position), () -> refuse(group, position, call));
+    } else if (congestion.congested()) {
+      long began = context.loop.nanos();
+      run(group, position);
+      heaviest.charge(call.address(), context.loop.nanos() - began);
+    } else {
+      run(group, position);
+    }
+  }
+
+  /** While the queue is congested, an object whose calls have lately taken most of its time. */
+  @Nullable Address takeHeaviest() {
+    return heaviest.take();
+  }
+
+  private void refuse(Group group, int position, Request.Call call) {
+    context.counters.add(Counters.Count.REFUSED_AS_BUSY, 1);
+    group.block(call.address(), position);
+    group.answer(position, SLOW);
+  }
+
   private void run(Group group, int position) {
     Request request = group.requests.get(position);
     Address address = request instanceof Request.Addressed to ? to.address() : null;
-    if (group.answerBytes > OpenBatch.MAX_ANSWER_BYTES
-        || (group.blocked != null && group.blocked.contains(address))) {
+    if (group.answerBytes > OpenBatch.MAX_ANSWER_BYTES || group.isBlocked(address, position)) {
       group.answer(position, group.answerBytes > OpenBatch.MAX_ANSWER_BYTES ? BUSY : BEHIND);
       return;
     }
@@ -210,8 +249,7 @@ final class RequestQueue {
       boolean mustBeRepeated =
           code.isTransient() || (group.caller.repeat() && !request.isSettledBy(code));
       if (address != null && mustBeRepeated) {
-        group.blocked = group.blocked == null ? new HashSet<>() : group.blocked;
-        group.blocked.add(address);
+        group.block(address, position);
         context.counters.add(Counters.Count.REFUSED_AS_BUSY, code == ResultCode.BUSY ? 1 : 0);
       }
       group.answer(position, failure.toResponse());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Recurrence;
 import dev.skald.api.Refusal;
+import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
@@ -21,11 +22,15 @@ final class Alarms {
   private final Context context;
   private final Turns turns;
   private final ScheduleBook schedules;
+  private final SlowTurns slow;
+  private final Spacing spacing;
 
   /** How many more firings have had their objects read. */
   private int readAhead;
 
-  Alarms(Context context, Turns turns, ScheduleBook schedules) {
+  Alarms(Context context, Turns turns, ScheduleBook schedules, SlowTurns slow, Spacing spacing) {
+    this.slow = slow;
+    this.spacing = spacing;
     this.context = context;
     this.turns = turns;
     this.schedules = schedules;
@@ -49,6 +54,15 @@ final class Alarms {
       schedules.replace(timer, schedule, null);
       return;
     }
+    CodeName code = new CodeName(timer.object().type(), schedule.handler());
+    if (slow.mustQueue(timer.object(), code)) {
+      if (slow.enqueue(timer.object(), code, () -> fireIfTaken(timer), null)) {
+        schedules.take(timer, schedule);
+      } else {
+        putOff(timer, schedule, code, schedule.failures());
+      }
+      return;
+    }
     Recurrence recurrence = null;
     try {
       recurrence = schedule.recurrence();
@@ -64,10 +78,7 @@ final class Alarms {
           entry(timer, schedule, Entry.Verdict.REFUSED, Failure.shorten(refusal.getMessage())));
     } catch (Failure failure) {
       int failures = schedule.failures() + 1;
-      schedules.replace(
-          timer,
-          schedule,
-          schedule.at(schedule.occurrence(), context.retryTime(failures), failures));
+      putOff(timer, schedule, code, failures);
       context.troubles.report(
           timer.object(),
           Troubles.Kind.SCHEDULE,
@@ -76,6 +87,18 @@ final class Alarms {
           failures,
           Bytes.EMPTY);
     }
+  }
+
+  private void fireIfTaken(ScheduleBook.Timer timer) {
+    Schedule schedule = schedules.getTaken(timer);
+    if (schedule != null) {
+      fire(timer, schedule);
+    }
+  }
+
+  private void putOff(ScheduleBook.Timer timer, Schedule schedule, CodeName code, int failures) {
+    long due = spacing.next(code, context.passed(), context.retryTime(Math.max(1, failures)));
+    schedules.replace(timer, schedule, schedule.at(schedule.occurrence(), due, failures));
   }
 
   private void consume(

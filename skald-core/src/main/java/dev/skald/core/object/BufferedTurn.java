@@ -24,6 +24,7 @@ import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.model.UnavailableCodeException;
+import dev.skald.core.port.SideJob;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
 import dev.skald.core.state.Key;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,11 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
   private final Catalog catalog;
   private final ObjectRow object;
   private final List<Effect> effects = new ArrayList<>(0);
+  private final long now;
+
+  /** Set if the turn runs off the loop. */
+  private SideJob.@Nullable LoopAccess loop;
+
   private long effectBytes;
   private boolean deletes;
   private boolean over;
@@ -65,6 +72,15 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
     this.context = context;
     this.object = object;
     catalog = context.env.catalog();
+    now = context.now();
+  }
+
+  void readShardThrough(SideJob.LoopAccess loop) {
+    this.loop = loop;
+  }
+
+  private <T extends @Nullable Object> T useShard(Supplier<T> use) {
+    return loop == null ? context.user.useShard(use) : loop.call(use);
   }
 
   /** Ends the turn: a handler that kept it can no longer use it. */
@@ -102,7 +118,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
 
   @Override
   public Instant now() {
-    return Instant.ofEpochMilli(context.now());
+    return Instant.ofEpochMilli(now);
   }
 
   @Override
@@ -133,10 +149,8 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
   public void schedule(String name, Recurrence given, Event<Object> event) {
     Recurrence recurrence =
         Occurrences.settled(
-            given,
-            (low, high) ->
-                context.user.useShard(() -> context.loop.random().nextInt(low, high + 1)));
-    long first = Occurrences.next(recurrence, context.now(), context.now());
+            given, (low, high) -> useShard(() -> context.loop.random().nextInt(low, high + 1)));
+    long first = Occurrences.next(recurrence, now, now);
     if (first == Occurrences.NEVER) {
       throw new IllegalArgumentException(recurrence + " never occurs");
     }
@@ -172,7 +186,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
   private void invoke(Action<?, ?> action, @Nullable ReplyTo replyTo) {
     ActionModel model = catalog.actionOf(action);
     requireStaying(Parts.action(model.service(), model.name()));
-    StepKey key = new StepKey(context.user.useShard(() -> context.loop.random().nextLong()), 0);
+    StepKey key = new StepKey(useShard(() -> context.loop.random().nextLong()), 0);
     add(
         new Effect.Invoke(
             model.service(),
@@ -255,6 +269,10 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
   }
 
   private byte @Nullable [] find(Keyed<?> collection, String key) {
+    return this.<byte @Nullable []>useShard(() -> lookUp(collection, key));
+  }
+
+  private byte @Nullable [] lookUp(Keyed<?> collection, String key) {
     for (Effect effect : effects.reversed()) {
       if (effect instanceof Effect.SetEntry entry
           && entry.key().equals(key)
@@ -265,8 +283,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
     Row.Raw stored =
         object.life == 0
             ? null
-            : context.user.<Row.@Nullable Raw>useShard(
-                () -> context.rows.get(entryKey(object, collection.name(), key), Row.Raw::read));
+            : context.rows.get(entryKey(object, collection.name(), key), Row.Raw::read);
     return stored == null ? null : stored.bytes();
   }
 
@@ -276,30 +293,40 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
     if (limit < 1 || limit > MAX_PAGE) {
       throw new IllegalArgumentException("A page has 1 to " + MAX_PAGE + " entries");
     }
+    List<Map.Entry<String, V>> page = new ArrayList<>();
+    for (Map.Entry<String, byte[]> stored : useShard(() -> readPage(collection, after, limit))) {
+      String key = stored.getKey();
+      decode(collection, key, stored.getValue())
+          .ifPresent(value -> page.add(Map.entry(key, value)));
+    }
+    return List.copyOf(page);
+  }
+
+  private List<Map.Entry<String, byte[]>> readPage(Keyed<?> collection, String after, int limit) {
     Key prefix = entryKey(object, collection.name(), "");
     Key from = entryKey(object, collection.name(), after).next();
     // This turn's own changes may add keys, and may hide as many stored ones.
     int wanted = limit + effects.size();
-    TreeSet<Key> keys =
-        new TreeSet<>(
-            context.user.useShard(() -> context.rows.keys(from, prefix.endOfPrefix(), wanted)));
+    TreeSet<Key> keys = new TreeSet<>(context.rows.keys(from, prefix.endOfPrefix(), wanted));
     for (Effect effect : effects) {
       if (effect instanceof Effect.SetEntry entry && entry.collection().equals(collection.name())) {
         keys.add(entryKey(object, entry.collection(), entry.key()));
       }
     }
     int skip = prefix.bytes().length;
-    List<Map.Entry<String, V>> page = new ArrayList<>();
+    List<Map.Entry<String, byte[]>> page = new ArrayList<>();
     long bytes = 0;
     for (Key row : keys.tailSet(from)) {
       String key = new String(row.bytes(), skip, row.bytes().length - skip, UTF_8);
-      byte[] json = find(collection, key);
+      byte[] json = lookUp(collection, key);
       bytes += json == null ? 0 : json.length;
       if (bytes > MAX_PAGE_BYTES) {
         throw new IllegalStateException(
             "A page may have up to " + MAX_PAGE_BYTES + " bytes; ask for fewer entries");
       }
-      decode(collection, key, json).ifPresent(value -> page.add(Map.entry(key, value)));
+      if (json != null) {
+        page.add(Map.entry(key, json));
+      }
       if (page.size() == limit) {
         break;
       }

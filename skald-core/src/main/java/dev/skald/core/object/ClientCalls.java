@@ -7,6 +7,7 @@ import dev.skald.api.Event;
 import dev.skald.api.Query;
 import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
+import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
@@ -117,7 +118,12 @@ final class ClientCalls {
     ObjectRow object = ObjectRow.load(context.rows, address);
     boolean query = handler.kind() == Handler.Kind.QUERY;
     UserCode.Parsed<Object> message =
-        context.user.parse(address, handler.codec(), request.body(), Request.MAX_BODY);
+        context.user.parse(
+            address,
+            new CodeName(handler.owner(), handler.name()),
+            handler.codec(),
+            request.body(),
+            Request.MAX_BODY);
     byte[] body = message.json();
     try {
       Turns.Done done =

@@ -7,6 +7,7 @@ import dev.skald.api.Outcome;
 import dev.skald.api.Refusal;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
@@ -45,9 +46,14 @@ final class Events {
   private final Context context;
   private final Turns turns;
   private final Outbox outbox;
+  private final SlowTurns slow;
+  private final Spacing spacing;
+  private final Cascades cascades = new Cascades();
   private final DueQueue timers;
 
-  Events(Context context, Turns turns, Outbox outbox) {
+  Events(Context context, Turns turns, Outbox outbox, SlowTurns slow, Spacing spacing) {
+    this.slow = slow;
+    this.spacing = spacing;
     this.context = context;
     this.turns = turns;
     this.outbox = outbox;
@@ -61,14 +67,15 @@ final class Events {
             ? null
             : context.rows.get(queueKey(event.to(), event.from()), Parked::read);
     if (parked == null) {
-      long rest = context.user.restMillis(event.to());
-      Failure failure = rest > 0 ? null : handle(object, event);
-      if (rest == 0 && failure == null) {
+      CodeName code = codeOf(event);
+      boolean mustWait = cascades.isDemoted(code) || slow.mustQueue(event.to(), code);
+      Failure failure = mustWait ? null : handle(object, event);
+      if (!mustWait && failure == null) {
         return;
       }
       parked =
           failure == null
-              ? new Parked(0, 0, context.after(rest), 0)
+              ? new Parked(0, 0, dueTime(code), 0)
               : failed(event, new Parked(0, 0, 0, 0), failure);
       timers.add(timerKey(event.to(), event.from(), parked), Row.Raw.EMPTY);
     }
@@ -80,6 +87,16 @@ final class Events {
       outbox.post(new Envelope.Crowded(event.from().hash(), event.to()));
     }
     object.save(context.rows);
+  }
+
+  private static CodeName codeOf(Envelope.Event event) {
+    return new CodeName(event.to().type(), event.handler());
+  }
+
+  /** When to run a parked event that has not failed. */
+  private long dueTime(CodeName code) {
+    long now = context.passed();
+    return cascades.multiplies(code) ? spacing.next(code, now, now) : now;
   }
 
   /** Runs the event's turn, and returns null, unless it fails. A refusal consumes it too. */
@@ -95,6 +112,7 @@ final class Events {
           object,
           done,
           new Entry(sender, event.handler(), "", event.body(), Entry.Verdict.APPLIED, Bytes.EMPTY));
+      cascades.handled(codeOf(event), done.turn().effects());
     } catch (Refusal refusal) {
       turns.record(
           object,
@@ -136,7 +154,8 @@ final class Events {
         event.handler() + ": " + failure.reason(),
         failures,
         event.from().writeTo(new Output(32)).toBytes());
-    return new Parked(before.head(), before.tail(), context.retryTime(failures), failures);
+    long due = spacing.next(codeOf(event), context.passed(), context.retryTime(failures));
+    return new Parked(before.head(), before.tail(), due, failures);
   }
 
   boolean anyDue() {
@@ -146,25 +165,28 @@ final class Events {
   /** Tries the parked events whose time has come. */
   void run() {
     for (Key timer; (timer = timers.firstDue(context.passed())) != null && context.hasRoom(); ) {
-      Input in = timers.rest(timer);
-
-      unpark(Address.read(in), Address.read(in));
+      unpark(timer);
     }
   }
 
-  private void unpark(Address to, Address from) {
+  private void unpark(Key timer) {
+    Input in = timers.rest(timer);
+    Address to = Address.read(in);
+    Address from = Address.read(in);
     Parked parked = context.rows.require(queueKey(to, from), Parked::read);
-    long rest = context.user.restMillis(to);
-    if (rest > 0) {
-      replace(
-          to,
-          from,
-          parked,
-          new Parked(parked.head(), parked.tail(), context.after(rest), parked.failures()));
+    Key first = eventKey(to, from, parked.head());
+    Envelope.Event event = context.rows.require(first, row -> (Envelope.Event) Envelope.read(row));
+    CodeName code = codeOf(event);
+    if (slow.mustQueue(to, code)) {
+      if (slow.enqueue(to, code, () -> unparkIfTaken(timer), null)) {
+        timers.take(timer);
+      } else {
+        long later = spacing.next(code, context.passed(), context.retryTime(1));
+        replace(
+            to, from, parked, new Parked(parked.head(), parked.tail(), later, parked.failures()));
+      }
       return;
     }
-    Key first = eventKey(to, from, parked.head());
-    Envelope.Event event = context.rows.require(first, in -> (Envelope.Event) Envelope.read(in));
     ObjectRow object = ObjectRow.load(context.rows, to);
     Failure failure = handle(object, event);
     if (failure != null) {
@@ -177,7 +199,25 @@ final class Events {
     context.rows.delete(first);
     object.parkedEvents--;
     object.save(context.rows);
-    replace(to, from, parked, new Parked(parked.head() + 1, parked.tail(), context.passed(), 0));
+    long next = parked.head() + 1;
+    replace(
+        to,
+        from,
+        parked,
+        new Parked(next, parked.tail(), next < parked.tail() ? dueTime(code) : 0, 0));
+  }
+
+  /** An operator's retry may have replaced the timer while it waited in line. */
+  private void unparkIfTaken(Key timer) {
+    if (timers.isTaken(timer)) {
+      unpark(timer);
+    }
+  }
+
+  void tick(boolean inboxCongested) {
+    cascades.tick(
+        inboxCongested, code -> !anyDue() && !spacing.hasBookings(code, context.passed()));
+    cascades.demoted().forEach(context.counters::demoted);
   }
 
   /** Makes one sender's parked events due now. */

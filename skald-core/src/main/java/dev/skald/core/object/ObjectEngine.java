@@ -3,6 +3,7 @@ package dev.skald.core.object;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
@@ -28,22 +29,60 @@ public final class ObjectEngine {
   private final Steps steps;
   private final Events events;
   private final Alarms alarms;
+  private final SlowTurns slow;
 
   public ObjectEngine(Context context, Journal journal, Outbox outbox, Calls calls) {
     this.context = context;
     this.journal = journal;
     schedules = new ScheduleBook(context);
     purger = new Purger(context, schedules);
+    slow = new SlowTurns(context);
+    Spacing spacing = new Spacing();
     StepKeys stepKeys = new StepKeys(context);
-    Turns turns = new Turns(context, journal, outbox, calls, schedules, purger, stepKeys);
+    Turns turns = new Turns(context, journal, outbox, calls, schedules, purger, stepKeys, slow);
     clients = new ClientCalls(context, turns);
     steps = new Steps(context, turns, outbox, stepKeys);
-    events = new Events(context, turns, outbox);
-    alarms = new Alarms(context, turns, schedules);
+    events = new Events(context, turns, outbox, slow, spacing);
+    alarms = new Alarms(context, turns, schedules, slow, spacing);
   }
 
   public Response call(Address address, Request.Call request) throws Failure {
     return clients.call(address, request);
+  }
+
+  /** Whether the call must wait in line for a slow handler, its own or an earlier one's. */
+  public boolean mustQueue(Request.Call call) {
+    return slow.mustQueue(call.address(), new CodeName(call.address().type(), call.handler()));
+  }
+
+  /**
+   * Has {@code attempt} make the call when its turn comes, perhaps more than once, or runs {@code
+   * refuse} if there is no room or the wait is too long.
+   */
+  public void enqueue(Request.Call call, Runnable attempt, Runnable refuse) {
+    ObjectModel model = context.env.catalog().object(call.address().type());
+    // Clients choose these names, so those that are unknown must not each be remembered.
+    String name = model != null && model.handler(call.handler()) != null ? call.handler() : "";
+    if (!slow.enqueue(call.address(), new CodeName(call.address().type(), name), attempt, refuse)) {
+      refuse.run();
+    }
+  }
+
+  public boolean anySlowTurnReady() {
+    return slow.hasWork();
+  }
+
+  /** {@code retry} does as an operator's retry of an object would. */
+  public void runSlowTurns(Consumer<Address> retry) {
+    slow.run(retry);
+  }
+
+  public int slowTurns() {
+    return slow.size();
+  }
+
+  public void tick(boolean inboxCongested) {
+    events.tick(inboxCongested);
   }
 
   public Response read(Address address) throws Failure {

@@ -64,6 +64,17 @@ final class ScheduleBook {
     }
   }
 
+  /** Passes over a schedule that is due, until it is replaced. Another leader would not. */
+  void take(Timer timer, Schedule schedule) {
+    timers.take(timerKey(timer, schedule.due()));
+  }
+
+  /** The schedule, unless it has been replaced or cancelled since it was taken. */
+  @Nullable Schedule getTaken(Timer timer) {
+    Schedule schedule = get(timer);
+    return schedule != null && timers.isTaken(timerKey(timer, schedule.due())) ? schedule : null;
+  }
+
   boolean anyDue() {
     return timers.firstDue(context.passed()) != null;
   }

@@ -7,6 +7,7 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.journal.Entry;
@@ -42,6 +43,7 @@ final class Turns {
   private final ScheduleBook schedules;
   private final Purger purger;
   private final StepKeys stepKeys;
+  private final SlowTurns slow;
 
   Turns(
       Context context,
@@ -50,7 +52,9 @@ final class Turns {
       Calls calls,
       ScheduleBook schedules,
       Purger purger,
-      StepKeys stepKeys) {
+      StepKeys stepKeys,
+      SlowTurns slow) {
+    this.slow = slow;
     this.context = context;
     this.journal = journal;
     this.outbox = outbox;
@@ -99,29 +103,29 @@ final class Turns {
     ObjectModel model = model(object);
     BufferedTurn turn = new BufferedTurn(context, object);
     context.counters.turn(object.address);
-    try {
-      return context.user.run(
-          object.address,
-          () -> {
-            Object returned =
-                invocation.invoke(model.read(object.version, object.state, turn), turn);
-            byte[] result = Bytes.EMPTY;
-            if (returned instanceof Reply<?, ?> reply) {
-              result =
-                  Failure.checkSize("the result", encodeResult(handler, reply), Request.MAX_BODY);
-              returned = reply.state();
-            }
-            return new Done(
-                Failure.checkSize(
-                    "the object's state",
-                    turn.withUnknownFields(model.write(returned)),
-                    Request.MAX_BODY),
-                result,
-                turn);
-          });
-    } finally {
-      turn.close();
-    }
+    // Off the loop, the row may change under it.
+    int version = object.version;
+    byte[] state = object.state;
+    return slow.run(
+        object.address,
+        new CodeName(handler.owner(), handler.name()),
+        turn,
+        () -> {
+          Object returned = invocation.invoke(model.read(version, state, turn), turn);
+          byte[] result = Bytes.EMPTY;
+          if (returned instanceof Reply<?, ?> reply) {
+            result =
+                Failure.checkSize("the result", encodeResult(handler, reply), Request.MAX_BODY);
+            returned = reply.state();
+          }
+          return new Done(
+              Failure.checkSize(
+                  "the object's state",
+                  turn.withUnknownFields(model.write(returned)),
+                  Request.MAX_BODY),
+              result,
+              turn);
+        });
   }
 
   /** A step's undo reads its result back. Any other result only goes to a client. */
@@ -142,6 +146,7 @@ final class Turns {
   }
 
   void apply(ObjectRow object, Done done, Entry entry) {
+    slow.changed(object.address);
     boolean deletes = done.turn().deletes();
     for (Effect effect : done.turn().effects()) {
       if (!deletes || effect instanceof Effect.Post || effect instanceof Effect.Invoke) {

@@ -40,6 +40,9 @@ public interface Loop {
   /** Ends {@link #enterUserCode}. It never returns to a thread that the watchdog has abandoned. */
   void exitUserCode();
 
+  /** Starts a job on a thread of its own, which yields to the loops. */
+  void runAside(SideJob job);
+
   /** Sends an HTTP request. The stage completes on this loop, at the time-out at the latest. */
   CompletionStage<Http.Response> http(Http.Request request, long timeoutMillis);
 

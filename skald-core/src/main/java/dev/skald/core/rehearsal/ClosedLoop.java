@@ -2,6 +2,7 @@ package dev.skald.core.rehearsal;
 
 import dev.skald.api.Http;
 import dev.skald.core.port.Loop;
+import dev.skald.core.port.SideJob;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -61,6 +62,11 @@ final class ClosedLoop implements Loop {
 
   @Override
   public void exitUserCode() {}
+
+  @Override
+  public void runAside(SideJob job) {
+    throw new UnsupportedOperationException();
+  }
 
   @Override
   public CompletionStage<Http.Response> http(Http.Request request, long timeoutMillis) {

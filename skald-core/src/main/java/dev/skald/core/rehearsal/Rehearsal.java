@@ -5,6 +5,7 @@ import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.Readiness;
 import dev.skald.core.context.ShardClock;
+import dev.skald.core.context.SlowCode;
 import dev.skald.core.leader.Leader;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Growth;
@@ -57,6 +58,7 @@ public final class Rehearsal {
             new Growth(0, Growth.DEFAULT_REBUILD_AFTER),
             new Leaders(atlas),
             new Readiness(),
+            new SlowCode(),
             Observer.NONE);
     gateway = new Gateway(loop, 0, atlas, env.leaders());
     for (ShardSpec shard : atlas.topology().shards()) {

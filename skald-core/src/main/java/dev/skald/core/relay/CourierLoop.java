@@ -2,6 +2,7 @@ package dev.skald.core.relay;
 
 import dev.skald.api.Http;
 import dev.skald.core.port.Loop;
+import dev.skald.core.port.SideJob;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 import java.util.random.RandomGenerator;
@@ -46,6 +47,11 @@ public record CourierLoop(Loop loop, Courier courier) implements Loop {
   @Override
   public void exitUserCode() {
     loop.exitUserCode();
+  }
+
+  @Override
+  public void runAside(SideJob job) {
+    loop.runAside(job);
   }
 
   @Override

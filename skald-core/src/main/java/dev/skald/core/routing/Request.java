@@ -241,6 +241,30 @@ public sealed interface Request {
   record Retry(Address address) implements Addressed {}
 
   /**
+   * Pauses or resumes a handler on one shard, or does neither. Gives {@code {"paused": [{"type",
+   * "handler", "reason", "since"}], "end"}}, where {@code end} is the end of the shard's range.
+   */
+  record Pause(int hash, Verb verb, String type, String handler) implements Request {
+    /** Sent by position: add only at the end. */
+    public enum Verb {
+      LIST,
+      PAUSE,
+      RESUME
+    }
+
+    @Override
+    public boolean writes() {
+      return verb != Verb.LIST;
+    }
+
+    @Override
+    public void check() {
+      checkName(type);
+      checkName(handler);
+    }
+  }
+
+  /**
    * Settles an object's or a saga's outside call whose outcome is unknown.
    *
    * @param callKey the call's idempotency key

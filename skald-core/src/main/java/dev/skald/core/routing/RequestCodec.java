@@ -15,6 +15,7 @@ public final class RequestCodec {
     SIGNAL,
     CANCEL,
     RETRY,
+    PAUSE,
     RESOLVE,
     LIST_RUNNING,
     LIST_STALLED,
@@ -49,6 +50,12 @@ public final class RequestCodec {
           begin(Tag.SIGNAL, r, out).string(r.name()).bytes(r.body()).string(r.caller());
       case Request.Cancel r -> begin(Tag.CANCEL, r, out).string(r.caller());
       case Request.Retry r -> begin(Tag.RETRY, r, out);
+      case Request.Pause r ->
+          out.u8(Tag.PAUSE.ordinal())
+              .i32(r.hash())
+              .u8(r.verb().ordinal())
+              .string(r.type())
+              .string(r.handler());
       case Request.Resolve r -> begin(Tag.RESOLVE, r, out).string(r.callKey()).bytes(r.body());
       case Request.ListRunning r -> listing(Tag.LIST_RUNNING, r, out);
       case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);
@@ -77,6 +84,9 @@ public final class RequestCodec {
       case SIGNAL -> new Request.Signal(Address.read(in), in.string(), in.bytes(), in.string());
       case CANCEL -> new Request.Cancel(Address.read(in), in.string());
       case RETRY -> new Request.Retry(Address.read(in));
+      case PAUSE ->
+          new Request.Pause(
+              in.i32(), in.oneOf(Request.Pause.Verb.values()), in.string(), in.string());
       case RESOLVE -> new Request.Resolve(Address.read(in), in.string(), in.bytes());
       case LIST_RUNNING -> new Request.ListRunning(in.i32(), in.string(), in.varint());
       case LIST_NEEDS -> new Request.ListNeeds(in.i32(), in.string(), in.varint());

@@ -61,7 +61,9 @@ public enum Table {
   /** The builds that nodes run, in the shard that holds the directory. */
   BUILDS(30),
   /** The build that last went through the shard's stalled work and running sagas. */
-  LAST_BUILD(31);
+  LAST_BUILD(31),
+  /** A handler that the shard does not run for any key. */
+  PAUSE(35);
 
   /** Where the address starts in a key made by {@link #key(Address)}. */
   public static final int OWNER_AT = 5;

@@ -3,6 +3,7 @@ package dev.skald.core.replication;
 import dev.skald.api.Http;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
+import dev.skald.core.port.SideJob;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Output;
 import java.util.ArrayDeque;
@@ -216,6 +217,11 @@ final class Run implements Loop, Replica.Owner {
 
   @Override
   public void enterUserCode() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void runAside(SideJob job) {
     throw new UnsupportedOperationException();
   }
 

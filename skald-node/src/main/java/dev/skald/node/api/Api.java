@@ -19,6 +19,7 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Request.Pause.Verb;
 import dev.skald.core.routing.Topology;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.node.console.Console;
@@ -127,6 +128,14 @@ public final class Api implements Router {
     add(GET, "v1/admin/stalled", INSPECT, in -> list(in, Request.ListStalled::new, "stalled"));
     add(GET, "v1/admin/locate/*/*", INSPECT, this::locate);
     add(POST, "v1/admin/retry/*/*", ADMIN, in -> ask(new Request.Retry(in.address(3))));
+    add(GET, "v1/admin/paused", INSPECT, in -> pausing(Verb.LIST, "", ""));
+    add(POST, "v1/admin/pause/*/*", ADMIN, in -> pausing(Verb.PAUSE, in.segment(3), in.segment(4)));
+    add(
+        POST,
+        "v1/admin/resume/*/*",
+        ADMIN,
+        in -> pausing(Verb.RESUME, in.segment(3), in.segment(4)));
+    add(POST, "v1/admin/resume/*", ADMIN, in -> pausing(Verb.RESUME, in.segment(3), ""));
     add(POST, "v1/admin/resolve/*/*/*", ADMIN, this::resolve);
     add(POST, "v1/admin/assume-lost/*", ADMIN, in -> later(() -> views.assumeLost(in.segment(3))));
   }
@@ -275,6 +284,11 @@ public final class Api implements Router {
     } catch (MalformedException notOurs) {
       throw new Rejection(400, "The cursor must be the \"next\" of an earlier page");
     }
+  }
+
+  private Action pausing(Verb verb, String type, String handler) {
+    Pausing all = new Pausing(topology.get(), verb, type, handler);
+    return (body, done) -> core.submit(all.requests, parts -> done.accept(all.answer(parts)));
   }
 
   private Action locate(Incoming in) {

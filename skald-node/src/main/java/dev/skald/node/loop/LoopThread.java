@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** The thread that runs a loop until it stops, or until the watchdog abandons it. */
+/** The thread that runs a loop or a job beside it, until that ends or the watchdog abandons it. */
 public final class LoopThread extends FastThreadLocalThread {
   private static final long ABANDONED = -1;
 
@@ -33,10 +33,7 @@ public final class LoopThread extends FastThreadLocalThread {
 
   /** Either this or the watchdog wins the turn, so two threads never run one loop. */
   public static void exitUserCode() {
-    AtomicLong turn = ((LoopThread) currentThread()).turn;
-    long entered = turn.get();
-    if (entered == ABANDONED || !turn.compareAndSet(entered, entered + 1)) {
-      ((LoopThread) currentThread()).returned = true;
+    if (!((LoopThread) currentThread()).leaveUserCode()) {
       // Throwing would run the core's catch and finally blocks beside the successor.
       while (true) {
         try {
@@ -47,6 +44,16 @@ public final class LoopThread extends FastThreadLocalThread {
         }
       }
     }
+  }
+
+  /** Returns false if the thread has been abandoned. */
+  boolean leaveUserCode() {
+    long entered = turn.get();
+    if (entered != ABANDONED && turn.compareAndSet(entered, entered + 1)) {
+      return true;
+    }
+    returned = true;
+    return false;
   }
 
   /** Whether the caller is a handler that has outlived its turn. */

@@ -1,5 +1,6 @@
 package dev.skald.node.loop;
 
+import dev.skald.core.port.SideJob;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
@@ -75,6 +76,10 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private volatile @Nullable LoopThread thread;
   private volatile boolean stopping;
   private final AtomicInteger abandoned = new AtomicInteger();
+
+  /** Side threads that have started, and that the watchdog has yet to see. */
+  final Queue<SideThread> unwatched = new ConcurrentLinkedQueue<>();
+
   private @Nullable Job job;
   private boolean moreWork = true;
   private long usualWorkNanos;
@@ -151,6 +156,26 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     }
   }
 
+  /**
+   * As {@link #execute}, for a {@link LoopThread} that has no end of a round at which to wake it.
+   */
+  void executeFromOutside(Runnable task) {
+    tasks.add(task);
+    wake();
+  }
+
+  /** Starts a job on a thread of its own. Call it on this loop. */
+  public void runAside(SideJob job) {
+    SideThread side = new SideThread(this, job);
+    side.thread.start();
+    unwatched.add(side);
+  }
+
+  void countAbandoned(LoopThread stuck) {
+    abandoned.incrementAndGet();
+    stuck.setName(stuck.getName() + "-abandoned");
+  }
+
   @Nullable LoopThread thread() {
     return thread;
   }
@@ -161,8 +186,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     if (current == null || !stuck.abandon(turn)) {
       return false;
     }
-    abandoned.incrementAndGet();
-    stuck.setName(stuck.getName() + "-abandoned");
+    countAbandoned(stuck);
     moreWork = true;
     launch(current, () -> stuck.pardon = current.abandonTurn());
     return true;

@@ -42,6 +42,9 @@ public final class Watchdog implements AutoCloseable {
   private static final long GLANCES =
       Math.clamp((8L << 30) / Runtime.getRuntime().maxMemory(), 5, 25);
 
+  /** A node with more abandoned threads than this halts, since only a restart can end them. */
+  private static final int MAX_STRAGGLERS = 256;
+
   /** How far down a stack to look for what a thread is waiting on. */
   private static final int FRAMES = 48;
 
@@ -58,15 +61,24 @@ public final class Watchdog implements AutoCloseable {
   public Watchdog(List<Reactor> loops, Duration timeout) {
     this.timeout = timeout;
     period = Duration.ofMillis(Math.clamp(timeout.toMillis() / 10, 1, 100));
-    List<Watch> watches = loops.stream().map(Watch::new).toList();
-    thread = Thread.ofPlatform().name("skald-watchdog").daemon().start(() -> run(watches));
+    List<Watch> watches =
+        loops.stream()
+            .map(loop -> new Watch(loop, null))
+            .collect(Collectors.toCollection(ArrayList::new));
+    thread = Thread.ofPlatform().name("skald-watchdog").daemon().start(() -> run(loops, watches));
   }
 
-  private void run(List<Watch> watches) {
+  private void run(List<Reactor> loops, List<Watch> watches) {
     try {
       while (true) {
         Thread.sleep(period.dividedBy(GLANCES));
         stragglers.removeIf(Straggler::settle);
+        for (Reactor loop : loops) {
+          for (SideThread side; (side = loop.unwatched.poll()) != null; ) {
+            watches.add(new Watch(loop, side));
+          }
+        }
+        watches.removeIf(watch -> watch.side != null && !watch.side.thread.isAlive());
         watches.forEach(watch -> watch.loop.guarded(watch::look));
       }
     } catch (InterruptedException closed) {
@@ -143,8 +155,10 @@ public final class Watchdog implements AutoCloseable {
     }
   }
 
+  /** Watches a side thread if it is given one, and otherwise the loop. */
   private final class Watch {
     final Reactor loop;
+    final @Nullable SideThread side;
     long turn;
     long glances;
     long charged;
@@ -152,14 +166,15 @@ public final class Watchdog implements AutoCloseable {
     long loaded;
     long allocated;
 
-    Watch(Reactor loop) {
+    Watch(Reactor loop, @Nullable SideThread side) {
+      this.side = side;
       this.loop = loop;
     }
 
     void look() {
-      LoopThread running = loop.thread();
+      LoopThread running = side == null ? loop.thread() : side.thread;
       long now = running == null ? 0 : running.turn();
-      if (running == null || !LoopThread.inUserCode(now)) {
+      if (running == null || now < 0 || !LoopThread.inUserCode(now)) {
         turn = 0;
       } else if (now != turn) {
         turn = now;
@@ -191,7 +206,7 @@ public final class Watchdog implements AutoCloseable {
       if (info == null) {
         return 0;
       }
-      if (isIn(info, CommittedState.class)) {
+      if (isIn(info, CommittedState.class) || isIn(info, SideThread.class, "call")) {
         // Its successor would wait for the same read, so abandoning it could gain nothing.
         return 0;
       }
@@ -205,9 +220,17 @@ public final class Watchdog implements AutoCloseable {
           .anyMatch(frame -> frame.getClassName().equals(code.getName()));
     }
 
+    private static boolean isIn(ThreadInfo info, Class<?> code, String method) {
+      return Arrays.stream(info.getStackTrace())
+          .anyMatch(
+              frame ->
+                  frame.getClassName().equals(code.getName())
+                      && frame.getMethodName().equals(method));
+    }
+
     private void abandon(LoopThread running, String offence) {
       StackTraceElement[] stack = running.getStackTrace();
-      if (loop.replace(running, turn)) {
+      if (side == null ? loop.replace(running, turn) : side.abandon(turn)) {
         Straggler straggler = new Straggler(running, allocated);
         stragglers.add(straggler);
         straggler.stopPromptlyIfGreedy();
@@ -217,6 +240,10 @@ public final class Watchdog implements AutoCloseable {
             loop.index(),
             offence,
             Arrays.stream(stack).limit(40).map(String::valueOf).collect(Collectors.joining(" < ")));
+        if (stragglers.size() > MAX_STRAGGLERS) {
+          throw new IllegalStateException(
+              "The application's code has kept over " + MAX_STRAGGLERS + " threads for ever");
+        }
       }
       turn = 0;
     }

@@ -111,6 +111,11 @@ public final class Metrics implements Observer, AutoCloseable {
     level(out, "checkpointedIndex", tags, shard.checkpointed());
     shard.gauges().forEach((name, value) -> level(out, name, tags, value));
     shard.hot().forEach((key, turns) -> level(out, "hotTurns", tags.and("object", key), turns));
+    shard
+        .restrained()
+        .forEach(
+            (code, how) ->
+                level(out, "restrainedHandler", tags.and("handler", code, "how", how), 1));
     shard.counters().forEach((name, n) -> out.counter(nameOf(name), tags).increment((double) n));
   }
 

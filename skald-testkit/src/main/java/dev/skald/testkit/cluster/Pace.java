@@ -27,6 +27,7 @@ public final class Pace {
           "outboxBytes",
           "inboxBytes",
           "queuedRequests",
+          "slowTurns",
           "callsInFlight",
           "uncommittedBytes",
           "sweeping");

@@ -3,12 +3,14 @@ package dev.skald.testkit.cluster;
 import dev.skald.api.Http;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Loop;
+import dev.skald.core.port.SideJob;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -213,6 +215,26 @@ final class SimLoop implements Loop {
     }
     spend(node.costs().turn() + Delay.takeMicros());
     Hang.throwIfWanted();
+  }
+
+  @Override
+  public void runAside(SideJob job) {
+    time.afterMicros(leadMicros() + random.nextInt(50, 500), () -> take(() -> runNow(job)));
+  }
+
+  /**
+   * It runs between two of the loop's events, and the time that it would take passes afterwards.
+   */
+  private void runNow(SideJob job) {
+    job.run(Supplier::get);
+    long micros = Delay.takeMicros();
+    try {
+      Hang.throwIfWanted();
+      time.afterMicros(micros, () -> take(() -> job.ended(micros * 1000)));
+    } catch (Hang e) {
+      cluster.trace().note(() -> node + " hangs in a handler, beside its loop");
+      time.afterMillis(WATCHDOG_MILLIS, () -> take(job::abandoned));
+    }
   }
 
   @Override

@@ -1,0 +1,87 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.ResultCode;
+import dev.skald.simulation.Shop.Period;
+import dev.skald.simulation.load.Operator;
+import dev.skald.testkit.cluster.Node;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What is refused when there is too much work, and what is not. */
+class AdmissionTest {
+  /** Checkouts a second that a node of the usual speed takes with a little to spare. */
+  private static final double NODE_RATE = 3500;
+
+  @ParameterizedTest(name = "{0} nodes, {1} times slower, round trips of {2} us")
+  @CsvSource({"3, 4, 100", "3, 16, 1000", "3, 8, 20000", "7, 16, 3000"})
+  void anOverloadCostsLittleAndEndsWithItsCause(int nodes, int slowness, int roundTripMicros) {
+    Overloads.Outcome outcome = Overloads.run(nodes, slowness, roundTripMicros, nodes + slowness);
+
+    assertThat(outcome.faults()).as("%s", outcome).isEmpty();
+  }
+
+  @Test
+  void aPauseBelowCapacityGetsNothingRefused() {
+    Shop shop = new Shop(3, 8, 500, 1);
+    Shop.Stream checkouts = shop.checkouts().rate(3 * NODE_RATE / 8);
+    long from = shop.run(1).from();
+    for (Node node : shop.cluster.nodes()) {
+      node.pause();
+      shop.run(0.3);
+      node.resume();
+      shop.run(2);
+    }
+
+    assertThat(checkouts.refusedShare(new Period(from, shop.now()))).as("%s", checkouts).isZero();
+  }
+
+  @Test
+  void undosAndCommandsPassAFloodOfStarts() {
+    Shop shop = new Shop(3, 4, 300, 1);
+    Shop.Stream flood = shop.checkouts(() -> "hot", shop::anyKey, 0).rate(6 * NODE_RATE / 4);
+    Shop.Stream declined = shop.checkouts(() -> "hot", shop::anyKey, 1).rate(200);
+    Shop.Stream cancels = shop.stream(id -> Request.cancel("checkout", id)).rate(50);
+    Shop.Stream listings =
+        shop.stream(id -> Operator.listStalled(shop.cluster.topology().shards().getFirst()));
+    listings.rate(20);
+    shop.run(2);
+    Period period = shop.run(2);
+    shop.run(1);
+
+    assertThat(flood.refusedShare(period)).isGreaterThan(0.25);
+    assertThat(declined.p99AfterCharge(period)).as("three commits, and two hops").isLessThan(120);
+    assertThat(cancels.sentIn(period))
+        .allMatch(visit -> visit.code == ResultCode.NOT_FOUND && visit.endedAt - visit.at < 100);
+    assertThat(listings.p99(period)).isLessThan(100);
+  }
+
+  @Test
+  void onlySagasThatNeedACongestedShardAreRefusedAtWhateverStageTheyNeedIt() {
+    Shop shop = new Shop(7, 16, 500, 1);
+    shop.cluster.node(0).setCosts(Shop.costs(200));
+    Shop.Stream needy = checkoutsOff(shop, 0, true).rate(400);
+    Shop.Stream others = checkoutsOff(shop, 0, false).rate(100);
+    shop.run(4);
+    Period period = shop.run(2);
+    shop.run(2);
+
+    assertThat(needy.refusedShare(period)).as("%s", needy).isGreaterThan(0.3);
+    assertThat(needy.finishedPerSecond(period)).isPositive();
+    assertThat(others.refusedShare(period)).as("%s", others).isZero();
+  }
+
+  /** Checkouts that need nothing of that shard, except perhaps their wallets. */
+  private static Shop.Stream checkoutsOff(Shop shop, int shard, boolean walletThere) {
+    return shop.stream(
+        id ->
+            Shop.checkout(
+                shop.keyWhere(id, other -> other != shard),
+                shop.keyWhere("item", other -> other != shard),
+                shop.keyWhere("customer", other -> (other == shard) == walletThere),
+                false));
+  }
+}

@@ -1,0 +1,21 @@
+package dev.skald.cli.ops;
+
+import dev.skald.client.HttpCall;
+import dev.skald.client.Transport;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+
+@CommandLine.Command(name = "resume", description = "Run a paused handler again.")
+final class ResumeCommand extends PauseCommand {
+  @Override
+  JsonNode ask(Transport cluster) {
+    if (type.isEmpty()) {
+      throw new IllegalArgumentException("Name what to resume, as skald pause lists it");
+    }
+    HttpCall resume =
+        handler.isEmpty()
+            ? HttpCall.of("POST", "v1", "admin", "resume", type)
+            : HttpCall.of("POST", "v1", "admin", "resume", type, handler);
+    return cluster.send(resume).join();
+  }
+}

@@ -1,0 +1,245 @@
+package dev.skald.core.object;
+
+import dev.skald.api.Refusal;
+import dev.skald.core.context.CodeName;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.UserCode;
+import dev.skald.core.routing.Address;
+import dev.skald.core.scheduler.Congestion;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps slow handlers off the loop. Such a turn waits in its object's line, and so do the calls,
+ * events and schedules that come for that object after it.
+ *
+ * <p>A turn at the head of a line is attempted in the ordinary way. When the attempt reaches a slow
+ * handler, that is started as a {@link SideTurn} and the attempt is unwound. Once it has ended the
+ * attempt is made again, and this time is given the outcome. So an attempt must change nothing
+ * before it reaches its handler.
+ *
+ * <p>Steps and undos can't wait, since they hold up their channel. They overtake a side turn, which
+ * is then run again.
+ */
+final class SlowTurns implements SideTurn.Listener {
+  /** The most threads that one handler has for one shard. */
+  private static final int MAX_RUNNING = 4;
+
+  /** The most turns of one handler that wait in memory. */
+  private static final int MAX_WAITING = 1024;
+
+  /** A turn that has been overtaken this often runs on the loop, or it might never end. */
+  private static final int MAX_RUNS_ASIDE = 3;
+
+  /**
+   * An object whose handler returned late is retried without an operator only once in this time.
+   */
+  private static final long LATE_RETRY_GAP_MILLIS = 600_000;
+
+  /** Unwinds an attempt whose handler has been started off the loop. */
+  private static final class Suspended extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Suspended() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** {@code refuse} is null for work that has been accepted, and so must wait however long. */
+  private record Waiter(CodeName code, Runnable attempt, @Nullable Runnable refuse, long since) {}
+
+  private static final class Line {
+    final Address object;
+    final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+    /** The run of the first waiter's handler, from its start until its outcome is taken. */
+    @Nullable SideTurn side;
+
+    int runsAside;
+
+    Line(Address object) {
+      this.object = object;
+    }
+  }
+
+  /** One handler's part in all the lines. */
+  private static final class Usage {
+    int waiting;
+    int running;
+    final ArrayDeque<Line> needThreads = new ArrayDeque<>();
+  }
+
+  private final Context context;
+  private final Map<Address, Line> lines = new LinkedHashMap<>();
+  private final Map<CodeName, Usage> usages = new LinkedHashMap<>();
+  private final ArrayDeque<Line> ready = new ArrayDeque<>();
+  private final ArrayDeque<Address> returnedLate = new ArrayDeque<>();
+  private final Map<Address, Long> retriedAt = new HashMap<>();
+
+  /** The line whose first waiter is being attempted. */
+  private @Nullable Line attempting;
+
+  SlowTurns(Context context) {
+    this.context = context;
+  }
+
+  /** Whether a turn of that handler must go through {@link #enqueue}. */
+  boolean mustQueue(Address object, CodeName code) {
+    return !isAttempting(object)
+        && ((!lines.isEmpty() && lines.containsKey(object))
+            || context.env.slowCode().isSlow(code, object));
+  }
+
+  private boolean isAttempting(Address object) {
+    return attempting != null && attempting.object.equals(object);
+  }
+
+  /**
+   * Returns false if too many turns of that handler wait already, or a client would wait too long.
+   */
+  boolean enqueue(Address object, CodeName code, Runnable attempt, @Nullable Runnable refuse) {
+    Usage usage = usage(code);
+    Line existing = lines.get(object);
+    if (usage.waiting >= MAX_WAITING
+        || (refuse != null && existing != null && isLate(existing.waiters.element()))) {
+      return false;
+    }
+    usage.waiting++;
+    Line line = lines.computeIfAbsent(object, Line::new);
+    if (line.waiters.isEmpty()) {
+      ready.add(line);
+    }
+    line.waiters.add(new Waiter(code, attempt, refuse, context.loop.millis()));
+    return true;
+  }
+
+  private Usage usage(CodeName code) {
+    return usages.computeIfAbsent(code, unused -> new Usage());
+  }
+
+  /** Runs a handler here, or gives what it did off the loop, or starts it there and unwinds. */
+  Turns.Done run(Address object, CodeName name, BufferedTurn turn, UserCode.Code<Turns.Done> code)
+      throws Refusal, Failure {
+    Line line = isAttempting(object) ? attempting : null;
+    if (line != null) {
+      SideTurn side = line.side;
+      line.side = null;
+      if (side != null && side.readTooMuch()) {
+        line.runsAside = MAX_RUNS_ASIDE;
+      } else if (side != null && !side.overtaken && !side.hung) {
+        return context.user.conclude(object, name, side::outcome);
+      }
+      if (line.runsAside < MAX_RUNS_ASIDE && context.env.slowCode().isSlow(name, object)) {
+        context.user.check(object, name);
+        startOrWait(line, new SideTurn(context, object, name, turn, code, this));
+        throw new Suspended();
+      }
+    }
+    try {
+      return context.user.run(object, name, code);
+    } finally {
+      turn.close();
+    }
+  }
+
+  private void startOrWait(Line line, SideTurn side) {
+    Usage usage = usage(side.name);
+    if (hasThread(side.name, usage)) {
+      usage.running++;
+      line.runsAside++;
+      line.side = side;
+      context.counters.ranAside(side.name);
+      context.loop.runAside(side);
+    } else {
+      usage.needThreads.add(line);
+    }
+  }
+
+  private boolean hasThread(CodeName code, Usage usage) {
+    return usage.running < (context.env.slowCode().hasHung(code) ? 1 : MAX_RUNNING);
+  }
+
+  @Override
+  public void over(SideTurn side) {
+    usage(side.name).running--;
+    ready.add(lines.get(side.object));
+  }
+
+  @Override
+  public void returnedLate(Address object) {
+    long now = context.loop.millis();
+    retriedAt.values().removeIf(at -> now - at > LATE_RETRY_GAP_MILLIS);
+    if (retriedAt.putIfAbsent(object, now) == null) {
+      returnedLate.add(object);
+    }
+  }
+
+  /** A turn has changed the object. */
+  void changed(Address object) {
+    Line line = lines.isEmpty() ? null : lines.get(object);
+    if (line != null && line.side != null) {
+      line.side.overtaken = true;
+    }
+  }
+
+  boolean hasWork() {
+    return !ready.isEmpty() || !returnedLate.isEmpty();
+  }
+
+  /** Attempts the turns that can go on. {@code retry} ends an object's quarantine. */
+  void run(Consumer<Address> retry) {
+    while (!ready.isEmpty() && context.hasRoom()) {
+      attempt(ready.remove());
+      usages.forEach(this::offerThread);
+    }
+    while (ready.isEmpty() && !returnedLate.isEmpty()) {
+      retry.accept(returnedLate.remove());
+    }
+  }
+
+  private void offerThread(CodeName code, Usage usage) {
+    if (!usage.needThreads.isEmpty() && hasThread(code, usage)) {
+      // It goes first, or the line that has just had the thread would take it again.
+      ready.addFirst(usage.needThreads.remove());
+    }
+  }
+
+  /** A client that has waited this long will soon give up, or send its call again. */
+  private boolean isLate(Waiter waiter) {
+    return context.loop.millis() - waiter.since() > Congestion.LIMIT_MILLIS / 2;
+  }
+
+  private void attempt(Line line) {
+    Waiter first = line.waiters.element();
+    if (line.side != null && line.side.hung) {
+      context.user.hungAside(line.object, line.side.name);
+    }
+    Runnable refuse = line.runsAside == 0 && isLate(first) ? first.refuse() : null;
+    attempting = line;
+    try {
+      (refuse != null ? refuse : first.attempt()).run();
+    } catch (Suspended suspended) {
+      return;
+    } finally {
+      attempting = null;
+    }
+    usage(line.waiters.remove().code()).waiting--;
+    line.side = null;
+    line.runsAside = 0;
+    if (line.waiters.isEmpty()) {
+      lines.remove(line.object);
+    } else {
+      ready.add(line);
+    }
+  }
+
+  /** How many turns are waiting, or running off the loop. */
+  int size() {
+    return lines.values().stream().mapToInt(line -> line.waiters.size()).sum();
+  }
+}

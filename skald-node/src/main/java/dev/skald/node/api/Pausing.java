@@ -1,0 +1,49 @@
+package dev.skald.node.api;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.routing.Topology;
+import dev.skald.node.http.Answer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Pauses or resumes a handler on every shard, and lists those that are then paused. */
+final class Pausing {
+  final List<Request> requests;
+  private final List<ShardSpec> shards;
+
+  Pausing(Topology topology, Request.Pause.Verb verb, String type, String handler) {
+    shards = topology.shards();
+    requests =
+        shards.stream().<Request>map(s -> new Request.Pause(s.id(), verb, type, handler)).toList();
+  }
+
+  Answer answer(List<Response> responses) {
+    Map<String, ObjectNode> paused = new TreeMap<>();
+    for (int i = 0; i < responses.size(); i++) {
+      Response response = responses.get(i);
+      if (response.code() == ResultCode.NOT_FOUND || response.code() == ResultCode.INVALID) {
+        return Answer.of(response);
+      }
+      JsonNode part = Json.tree(response.body());
+      // A shard that ends early has split, and its upper half was not asked.
+      if (response.code() != ResultCode.OK || part.path("end").asInt() != shards.get(i).end()) {
+        return Answer.problem(503, "Not every shard has answered; repeat the request");
+      }
+      for (JsonNode row : part.path("paused")) {
+        String name = row.path("type").asString() + "/" + row.path("handler").asString("");
+        ObjectNode merged = paused.computeIfAbsent(name, unused -> (ObjectNode) row);
+        merged.put("shards", merged.path("shards").asInt(0) + 1);
+      }
+    }
+    ObjectNode page = Json.mapper().createObjectNode();
+    paused.values().forEach(page.putArray("paused")::add);
+    return Answer.json(page);
+  }
+}
