@@ -17,10 +17,12 @@ import dev.skald.testkit.storage.SimStorage;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A node's health is the word on which the next disk may be lost, so it must never come early. It
- * also steers clients, so it must not fail while the node serves.
+ * A node's word that it is whole is what lets the next disk be lost, so it must never come early.
+ * Its health also steers clients, so that must not fail while the node serves.
  */
 class HealthTest {
   private static final Layout FIVE_NODES =
@@ -41,7 +43,7 @@ class HealthTest {
           node.start();
           tell(stage, node, 0);
 
-          assertUnhealthyUntilOpened(stage, node, trap);
+          assertUnhealthyUntilOpened(stage, node, trap, true);
         });
   }
 
@@ -51,7 +53,7 @@ class HealthTest {
   }
 
   @Test
-  void aNodeWithAnOldMapIsNotHealthy() {
+  void aNodeWithAnOldMapIsNotWhole() {
     playOnFiveNodes(false);
   }
 
@@ -130,6 +132,42 @@ class HealthTest {
         });
   }
 
+  /** Shards have three nodes in a row, and the first shard holds the directory. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aShardThatHasLostTwoNodesFailsNobodysHealth(int firstLost) {
+    Stage.play(
+        new Layout(7, 1, 7, FIVE_NODES.settings()),
+        stage -> {
+          stage.time.runFor(3000);
+          stage.cluster.node(firstLost).losePower();
+          stage.cluster.node(firstLost + 1).losePower();
+          List<Node> live = stage.cluster.nodes().stream().filter(Node::up).toList();
+          assertThat(stage.time.runUntil(() -> !live.stream().allMatch(Node::saysHealthy), 10_000))
+              .isFalse();
+          assertThat(stage.cluster.node(firstLost + 2).host().health().safeToStop()).isFalse();
+
+          Node restarted = stage.cluster.node(firstLost + 4);
+          assertThat(restarted.host().health().safeToStop()).isTrue();
+          restarted.crash();
+          restarted.start();
+          assertThat(stage.time.runUntil(restarted::saysHealthy, 3500)).isTrue();
+        });
+  }
+
+  @Test
+  void aNodeWhoseOwnShardsAreAllDownIsHealthyWhileItCanForwardToOthers() {
+    Stage.play(
+        new Layout(7, 1, 4, FIVE_NODES.settings()),
+        stage -> {
+          stage.cluster.node(3).losePower();
+          stage.cluster.node(4).losePower();
+          Node node = stage.cluster.node(5);
+          assertThat(stage.time.runUntil(() -> !node.saysHealthy(), 15_000)).isFalse();
+          assertThat(stage.cluster.status(node)).allMatch(replica -> replica.leader() < 0);
+        });
+  }
+
   private static boolean allSayHealthy(Stage stage) {
     return stage.cluster.nodes().stream().allMatch(Node::saysHealthy);
   }
@@ -156,7 +194,7 @@ class HealthTest {
           node.start();
           tell(stage, node, UPPER);
 
-          assertUnhealthyUntilOpened(stage, node, trap);
+          assertUnhealthyUntilOpened(stage, node, trap, wiped);
         });
   }
 
@@ -187,12 +225,15 @@ class HealthTest {
     stage.network.deliver(new Network.Frame(1, node.index(), Frames.Kind.NEWS, news.toFrame()));
   }
 
-  private static void assertUnhealthyUntilOpened(Stage stage, Node node, Network.Trap trap) {
-    assertThat(stage.time.runUntil(node.host()::healthy, 10_000)).isFalse();
+  private static void assertUnhealthyUntilOpened(
+      Stage stage, Node node, Network.Trap trap, boolean wiped) {
+    // To a node with a map, this is no different from another shard's having no leader.
+    assertThat(stage.time.runUntil(node::saysHealthy, wiped ? 10_000 : 2500)).isFalse();
+    assertThat(stage.time.runUntil(node::saysWhole, 10_000)).isFalse();
     assertThat(stage.cluster.status(node)).filteredOn(ShardStatus::caughtUp).hasSize(1);
 
     trap.open();
-    assertThat(stage.time.runUntil(node.host()::healthy, 10_000)).isTrue();
+    assertThat(stage.time.runUntil(node.host()::steady, 10_000)).isTrue();
     assertThat(stage.cluster.status(node)).filteredOn(ShardStatus::caughtUp).hasSize(2);
   }
 }

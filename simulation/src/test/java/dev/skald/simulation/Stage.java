@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.api.Message;
 import dev.skald.api.Saga;
 import dev.skald.core.channel.Lane;
+import dev.skald.core.host.ShardStatus;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.routing.Address;
@@ -33,7 +34,9 @@ import dev.skald.tidewell.Stock;
 import dev.skald.tidewell.Wallet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -101,8 +104,13 @@ final class Stage {
   }
 
   Node leader(int shard) {
-    await(() -> cluster.leaders().containsKey(id(shard)));
-    return cluster.node(cluster.leaders().get(id(shard)).leader());
+    Map<Integer, ShardStatus> seen = new HashMap<>();
+    await(
+        () -> {
+          seen.putAll(cluster.leaders());
+          return seen.containsKey(id(shard));
+        });
+    return cluster.node(seen.get(id(shard)).leader());
   }
 
   List<Node> others(Node node) {

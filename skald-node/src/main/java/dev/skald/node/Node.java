@@ -254,6 +254,7 @@ final class Node {
 
   private void addMeters(Transport.Counters peers, Instant certificateEnd) {
     metrics.gauge("skald.healthy", () -> healthy() ? 1 : 0);
+    metrics.gauge("skald.slow", () -> host.health().slow() ? 1 : 0);
     metrics.gauge("skald.steady", () -> steady() ? 1 : 0);
     metrics.gauge("skald.http.connections", server::connections);
     metrics.gauge("skald.http.open.requests", server::openRequests);

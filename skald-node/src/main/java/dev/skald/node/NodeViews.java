@@ -75,7 +75,7 @@ final class NodeViews implements Views {
   public String whyUnhealthy() {
     return node.founding.waiting()
         ? Founding.ADVICE
-        : "This node is catching up, cut off or stopping";
+        : "This node is catching up, cut off, slow or stopping";
   }
 
   @Override
@@ -86,6 +86,16 @@ final class NodeViews implements Views {
   @Override
   public boolean steady() {
     return node.steady();
+  }
+
+  @Override
+  public boolean alive() {
+    return node.host.health().alive();
+  }
+
+  @Override
+  public boolean safeToStop() {
+    return node.host.health().safeToStop();
   }
 
   @Override
@@ -107,6 +117,7 @@ final class NodeViews implements Views {
         shards -> {
           var latency = node.metrics.requests().latency();
           ObjectNode view = heading(self, true).put("healthy", healthy()).put("steady", steady());
+          view.put("slow", node.host.health().slow()).put("safeToStop", safeToStop());
           Runtime runtime = Runtime.getRuntime();
           Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
           view.putObject("stats")

@@ -26,7 +26,11 @@ class NodesCommand extends ClusterCommand {
         Column.field("MACHINE", "machine"),
         Column.field("ZONE", "zone"),
         Column.field("REPLICAS", "replicas"),
-        Column.field("LEADS", "leads"),
+        new Column(
+            "LEADS",
+            node ->
+                node.path("leads").asInt()
+                    + (node.path("leadsNothing").asBoolean() ? " (barred)" : "")),
         new Column(
             "OF ALL DATA",
             node -> String.format(Locale.ROOT, "%.1f%%", 100 * node.path("share").asDouble())));

@@ -10,6 +10,7 @@ public final class Ops {
           FoundCommand.class,
           NodesCommand.class,
           DrainCommand.class,
+          LeadNothingCommand.class,
           SplitCommand.class,
           CallCommand.class,
           GetCommand.class,

@@ -37,6 +37,8 @@ public final class Counters {
   private Map<String, Long> hot = Map.of();
   private Map<String, String> restraining = new LinkedHashMap<>();
   private Map<String, String> restrained = Map.of();
+  private long workBefore;
+  private long load;
 
   public void add(Count count, long amount) {
     counts[count.ordinal()] += amount;
@@ -68,9 +70,17 @@ public final class Counters {
     return restrained;
   }
 
+  /** The turns of objects, and the sagas started, in the last second. */
+  public long load() {
+    return load;
+  }
+
   public void endSecond() {
     restrained = restraining;
     restraining = new LinkedHashMap<>();
+    long work = counts[Count.TURNS.ordinal()] + counts[Count.SAGAS_STARTED.ordinal()];
+    load = work - workBefore;
+    workBefore = work;
     hot = new LinkedHashMap<>();
     sampled.entrySet().stream()
         .filter(entry -> entry.getValue() > SAMPLE_EVERY)

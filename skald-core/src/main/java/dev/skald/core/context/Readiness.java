@@ -35,6 +35,11 @@ public final class Readiness {
     nextClaim = Math.max(nextClaim, now + LEVEL_MILLIS);
   }
 
+  /** The node has given up its leaderships, and will take them back as slowly as at first. */
+  public synchronized void startOver() {
+    claimGap = FIRST_CLAIM_GAP_MILLIS;
+  }
+
   /** Takes the node's turn at claiming a leadership, if one is due. */
   public synchronized boolean mayClaim(long now) {
     if (now < nextClaim) {

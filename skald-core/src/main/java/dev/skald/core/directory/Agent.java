@@ -8,6 +8,7 @@ import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -28,8 +29,8 @@ public final class Agent {
 
   /** What an agent needs from its node. */
   public interface Owner {
-    /** The shards that the node leads, and that are not about to regroup. */
-    List<ShardSpec> led();
+    /** The load of each shard that the node leads, and that is not about to regroup, by id. */
+    Map<Integer, Long> loads();
 
     void carryOut(Order order);
 
@@ -110,7 +111,11 @@ public final class Agent {
     byte[] manifest = manifestWanted ? env.catalog().manifest().toJson() : Bytes.EMPTY;
     BuildReport build =
         new BuildReport(env.catalog().digest(), manifest, env.atlas().agreement().revision());
-    loop.send(node, new Hello(version, vouched ? 0 : run, owner.led(), peers, build).toFrame());
+    Map<Integer, Long> loads = owner.loads();
+    List<ShardSpec> led = loads.keySet().stream().map(env.topology()::shardOf).toList();
+    Hello hello =
+        new Hello(version, vouched ? 0 : run, led, List.copyOf(loads.values()), peers, build);
+    loop.send(node, hello.toFrame());
   }
 
   /** Answers a {@link Hello} that came to this node though it does not lead the directory. */

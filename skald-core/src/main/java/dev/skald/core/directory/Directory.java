@@ -67,6 +67,7 @@ public final class Directory {
   private final Map<Integer, Report> reports = new HashMap<>();
   private final Map<Integer, Run> runs = new HashMap<>();
   private final Map<Integer, Order> orders = new TreeMap<>();
+  private final Heat heat = new Heat();
   private @Nullable Topology recorded;
   private @Nullable Survey planned;
   private long plannedAt;
@@ -95,6 +96,9 @@ public final class Directory {
     }
     context.env.atlas().learn(new News(List.of(), hello.led()));
     hello.led().forEach(shard -> reports.put(shard.id(), new Report(sender, now)));
+    for (int i = 0; i < Math.min(hello.led().size(), hello.loads().size()); i++) {
+      heat.report(hello.led().get(i).id(), hello.loads().get(i));
+    }
     List<Order> its =
         hello.led().stream().map(shard -> orders.get(shard.id())).filter(Objects::nonNull).toList();
     tell(
@@ -249,7 +253,9 @@ public final class Directory {
             led.add(shard);
           }
         });
-    return new Survey(context.env.topology(), List.copyOf(register.nodes()), live, dead, led);
+    Topology topology = context.env.topology();
+    return new Survey(
+        topology, List.copyOf(register.nodes()), live, dead, led, heat.of(topology.shards()));
   }
 
   private void plan(Survey survey) {

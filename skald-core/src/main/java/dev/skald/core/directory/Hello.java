@@ -12,14 +12,22 @@ import java.util.List;
  * @param version how much of the directory's record the node has seen
  * @param run names this run of the node's process until its map is vouched for, and is then 0
  * @param led the shards that it leads
+ * @param loads how many turns each of those ran in the last second
  * @param peers the nodes that its replicas have heard from since its last report
  */
-record Hello(long version, long run, List<ShardSpec> led, List<Integer> peers, BuildReport build) {
+record Hello(
+    long version,
+    long run,
+    List<ShardSpec> led,
+    List<Long> loads,
+    List<Integer> peers,
+    BuildReport build) {
   static Hello read(Input in) {
     return new Hello(
         in.varlong(),
         in.varlong(),
         in.list(ShardSpec::read),
+        in.list(Input::varlong),
         in.list(Input::varint),
         BuildReport.read(in));
   }
@@ -28,6 +36,8 @@ record Hello(long version, long run, List<ShardSpec> led, List<Integer> peers, B
     Output out = Frames.start(Frames.Kind.HELLO, Directory.SHARD, 128);
     out.varint(version).varint(run).varint(led.size());
     led.forEach(shard -> shard.writeTo(out));
+    out.varint(loads.size());
+    loads.forEach(out::varint);
     out.varint(peers.size());
     peers.forEach(out::varint);
     return build.writeTo(out).toBytes();

@@ -37,6 +37,7 @@ public record Overview(
       boolean alive,
       int replicas,
       int leads,
+      boolean leadsNothing,
       double share) {}
 
   static Overview of(Survey survey, List<Order> orders, boolean planning) {
@@ -75,6 +76,7 @@ public record Overview(
         survey.live().contains(node.id()),
         replicas,
         leads,
+        node.leadsNothing(),
         share);
   }
 }

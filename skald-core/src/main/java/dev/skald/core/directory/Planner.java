@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
 
 /**
  * Chooses the next few orders, most urgent first. A node's load is the range of hashes that it
- * holds. Every order lessens the replicas in danger, the clashes or the unevenness, so they end.
+ * holds, and for those that it leads, that range times the shard's {@link Heat}. Every order
+ * lessens the replicas in danger, the clashes or the unevenness, so they end.
  */
 final class Planner {
   /** The most copies and splits that a node takes part in at once. */
@@ -52,7 +53,7 @@ final class Planner {
     tasks = new int[nodes];
     allowance = Math.max(2, takers.size() / 2);
     shardCount = survey.topology().shards().size();
-    survey.topology().shards().forEach(shard -> weigh(shard.nodes(), width(shard)));
+    survey.topology().shards().forEach(shard -> weigh(shard, shard.nodes(), 1));
     underWay.forEach(this::count);
   }
 
@@ -163,7 +164,7 @@ final class Planner {
         }
         byNode.get(heavy).removeIf(shard -> ordered.contains(shard.id()) || !idle(source(shard)));
         for (ShardSpec shard : byNode.get(heavy)) {
-          if (evens(held[heavy] - held[light], shard)
+          if (evens(held[heavy] - held[light], width(shard))
               && !shard.nodes().contains(light)
               && survey.clashes(shard, heavy, light) <= survey.clashes(shard, heavy, heavy)) {
             move(shard, heavy, light);
@@ -176,8 +177,14 @@ final class Planner {
   private void evenLeaders() {
     for (ShardSpec shard : free()) {
       int first = shard.nodes().getFirst();
-      int least = Collections.min(shard.nodes(), Comparator.comparingLong(node -> leading[node]));
-      if (survey.takes(least) && evens(leading[first] - leading[least], shard)) {
+      int least =
+          shard.nodes().stream()
+              .filter(survey::mayLead)
+              .min(Comparator.comparingLong(node -> leading[node]))
+              .orElse(first);
+      if (least != first
+          && (survey.nodes().get(first).leadsNothing()
+              || evens(leading[first] - leading[least], work(shard)))) {
         List<Integer> next = new ArrayList<>(shard.nodes());
         Collections.swap(next, 0, next.indexOf(least));
         issue(new Order(shard.id(), shard.epoch(), next));
@@ -185,9 +192,9 @@ final class Planner {
     }
   }
 
-  /** Whether handing the shard across a gap in load narrows it by enough to be worth the work. */
-  private static boolean evens(long gap, ShardSpec shard) {
-    return 4 * gap > 5 * width(shard);
+  /** Whether handing a weight across a gap in load narrows it by enough to be worth the work. */
+  private static boolean evens(long gap, long weight) {
+    return 4 * gap > 5 * weight;
   }
 
   private void move(ShardSpec shard, int leaver, int newcomer) {
@@ -214,8 +221,8 @@ final class Planner {
       shard.nodes().forEach(node -> tasks[node]++);
       return;
     }
-    weigh(shard.nodes(), -width(shard));
-    weigh(order.nodes(), width(shard));
+    weigh(shard, shard.nodes(), -1);
+    weigh(shard, order.nodes(), 1);
     for (int node : order.nodes()) {
       if (!shard.nodes().contains(node)) {
         allowance--;
@@ -225,9 +232,13 @@ final class Planner {
     }
   }
 
-  private void weigh(List<Integer> nodes, long width) {
-    leading[nodes.getFirst()] += width;
-    nodes.forEach(node -> held[node] += width);
+  private void weigh(ShardSpec shard, List<Integer> nodes, int sign) {
+    leading[nodes.getFirst()] += sign * work(shard);
+    nodes.forEach(node -> held[node] += sign * width(shard));
+  }
+
+  private long work(ShardSpec shard) {
+    return width(shard) * survey.heats().getOrDefault(shard.id(), 1);
   }
 
   /** The node that most likely leads the shard, and so sends the copy. */

@@ -41,9 +41,12 @@ final class Roster {
       case "drain" -> set(name, State.DRAINING);
       case "remove" -> set(name, State.LEAVING);
       case "activate" -> set(name, State.ACTIVE);
+      case "lead-nothing" -> setLeadsNothing(name, true);
+      case "lead" -> setLeadsNothing(name, false);
       default ->
           throw new Failure(
-              ResultCode.NOT_FOUND, "a node can be told to drain, remove or activate");
+              ResultCode.NOT_FOUND,
+              "a node can be told to drain, remove, activate, lead or lead-nothing");
     }
   }
 
@@ -69,7 +72,16 @@ final class Roster {
     if (same != null
         && same.state() != State.REMOVED
         && same.equals(
-            new NodeSpec(id, name, peer, http, machine, zone, same.state(), same.revision()))) {
+            new NodeSpec(
+                id,
+                name,
+                peer,
+                http,
+                machine,
+                zone,
+                same.state(),
+                same.revision(),
+                same.leadsNothing()))) {
       return;
     }
     if (same != null) {
@@ -97,9 +109,20 @@ final class Roster {
     return value.asString();
   }
 
+  private void setLeadsNothing(String name, boolean nothing) throws Failure {
+    NodeSpec node = require(name);
+    if (node.leadsNothing() != nothing) {
+      register.put(node.leadingNothing(nothing));
+    }
+  }
+
+  private NodeSpec require(String name) throws Failure {
+    return named(name)
+        .orElseThrow(() -> new Failure(ResultCode.NOT_FOUND, "no node has that name"));
+  }
+
   private void set(String name, State state) throws Failure {
-    NodeSpec node =
-        named(name).orElseThrow(() -> new Failure(ResultCode.NOT_FOUND, "no node has that name"));
+    NodeSpec node = require(name);
     if (node.state() == state || (node.state() == State.REMOVED && state == State.LEAVING)) {
       return;
     }

@@ -5,6 +5,7 @@ import dev.skald.core.routing.NodeSpec.State;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.routing.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -14,13 +15,15 @@ import java.util.Set;
  * @param live the nodes heard from just now
  * @param dead those that neither it nor their peers have heard for so long that they are replaced
  * @param led the shards whose leaders have just reported
+ * @param heats how many times its share of the work each hot shard does, by id
  */
 record Survey(
     Topology topology,
     List<NodeSpec> nodes,
     Set<Integer> live,
     Set<Integer> dead,
-    Set<Integer> led) {
+    Set<Integer> led,
+    Map<Integer, Integer> heats) {
 
   /** More than this share of the nodes silent at once is an outage, not a failed machine. */
   private static final int MASS_LOSS_DIVISOR = 5;
@@ -28,6 +31,11 @@ record Survey(
   /** Whether {@code node} may be given replicas. */
   boolean takes(int node) {
     return live.contains(node) && nodes.get(node).state() == State.ACTIVE;
+  }
+
+  /** Whether {@code node} may be made a shard's preferred leader. */
+  boolean mayLead(int node) {
+    return takes(node) && !nodes.get(node).leadsNothing();
   }
 
   /** Whether so many nodes are silent that rebuilding them would do more harm than waiting. */

@@ -6,6 +6,7 @@ import dev.skald.core.context.Readiness;
 import dev.skald.core.context.SlowCode;
 import dev.skald.core.directory.Agent;
 import dev.skald.core.directory.Order;
+import dev.skald.core.health.NodeHealth;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Loop;
@@ -19,13 +20,12 @@ import dev.skald.core.relay.Grid;
 import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
-import dev.skald.core.routing.NodeSpec;
-import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
 import dev.skald.core.wire.Input;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class Host {
   private final Environment env;
   private final Agent agent;
+  private final NodeHealth health;
   private final List<Worker> workers = new ArrayList<>();
   private volatile Grid grid;
 
@@ -75,13 +76,14 @@ public final class Host {
       routedLoops.add(new CourierLoop(loops.get(i), courier));
     }
     agent = new Agent(env, routedLoops.getFirst(), new AgentsOwner());
+    health = new NodeHealth(node, atlas, loops, map.found(), agent::vouched);
     for (int i = 0; i < loops.size(); i++) {
       int loop = i;
       CourierLoop routed = routedLoops.get(i);
       Replicas replicas =
           new Replicas(
               env, routed, storage, slot -> slot % loops.size() == loop, map::saved, this::deliver);
-      workers.add(new Worker(env, routed, i, routed.courier(), replicas, this::stranded, agent));
+      workers.add(new Worker(env, routed, i, routed.courier(), replicas, health, agent));
     }
   }
 
@@ -106,35 +108,18 @@ public final class Host {
     return Math.floorMod(forLoop ? target : env.topology().shardOf(target).slot(), workers.size());
   }
 
-  /** Whether it has all the replicas that it should, each caught up, and serves their shards. */
+  public NodeHealth health() {
+    return health;
+  }
+
+  /** What {@code /health} answers. */
   public boolean healthy() {
-    // Until then, an empty or old disk could be missing anything. The map must be read after this.
-    if (!agent.vouched()) {
-      return false;
-    }
-    Topology topology = env.topology();
-    NodeSpec self = env.atlas().node(env.node());
-    return (self == null || self.state() != NodeSpec.State.REMOVED)
-        && workers.stream().allMatch(Worker::healthy)
-        && topology.shards().stream().allMatch(this::accountsFor);
+    return health.ready();
   }
 
-  /** Whether it is healthy and each replica hears its leader, so that a peer may be stopped. */
+  /** What {@code /health/steady} answers. */
   public boolean steady() {
-    return healthy() && workers.stream().allMatch(Worker::allLed);
-  }
-
-  /** Whether it has replicas, and none of them reaches a leader. */
-  private boolean stranded() {
-    return workers.stream().anyMatch(Worker::anyOutOfTouch)
-        && workers.stream().allMatch(Worker::allOutOfTouch);
-  }
-
-  /** A count would not do: a replica just dropped could stand in for one not yet opened. */
-  private boolean accountsFor(ShardSpec shard) {
-    return !shard.nodes().contains(env.node())
-        || (shard.epoch() != ShardSpec.GUESS
-            && workers.stream().anyMatch(worker -> worker.holds(shard)));
+    return health.steady();
   }
 
   /** The node believed to lead a shard. */
@@ -223,11 +208,10 @@ public final class Host {
 
   private final class AgentsOwner implements Agent.Owner {
     @Override
-    public List<ShardSpec> led() {
-      return workers.stream()
-          .flatMap(worker -> worker.takingOrders().stream())
-          .map(env.topology()::shardOf)
-          .toList();
+    public Map<Integer, Long> loads() {
+      Map<Integer, Long> loads = new TreeMap<>();
+      workers.forEach(worker -> loads.putAll(worker.loads()));
+      return loads;
     }
 
     @Override

@@ -28,6 +28,7 @@ final class MapKeeper {
   private final Loop loop;
   private final Runnable onSaved;
   private final AtomicBoolean changed = new AtomicBoolean();
+  private final boolean found;
   private volatile Topology saved;
   private boolean saving;
 
@@ -38,6 +39,7 @@ final class MapKeeper {
     this.loop = loop;
     this.onSaved = onSaved;
     byte[] map = storage.loadMap();
+    found = map != null;
     if (map != null) {
       load(map);
     }
@@ -48,6 +50,11 @@ final class MapKeeper {
             loop.execute(this::save);
           }
         });
+  }
+
+  /** Whether the disk had a map at the start. */
+  boolean found() {
+    return found;
   }
 
   /** Any thread may ask. */

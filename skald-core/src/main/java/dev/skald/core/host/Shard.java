@@ -4,6 +4,7 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.ShardClock;
+import dev.skald.core.health.ReplicaHealth;
 import dev.skald.core.host.Tenure.Office;
 import dev.skald.core.leader.Leader;
 import dev.skald.core.port.DamagedException;
@@ -46,7 +47,7 @@ final class Shard implements Replica.Owner {
   private final Counters counters;
   private final Birth.Nursery nursery;
   private final Consumer<DamagedException> onDamage;
-  private final Preference preference;
+  private final LeaderPlacement placement;
   private final Hangs hangs = new Hangs();
   private ShardSpec spec;
   private ShardClock clock;
@@ -57,6 +58,7 @@ final class Shard implements Replica.Owner {
   private @Nullable Tenure tenure;
   private @Nullable Birth birth;
   private int term;
+  private boolean rejoined;
   private boolean closed;
 
   Shard(
@@ -76,7 +78,7 @@ final class Shard implements Replica.Owner {
     this.store = store;
     this.counters = counters;
     this.nursery = nursery;
-    preference = new Preference(env, loop);
+    placement = new LeaderPlacement(env, loop);
     clock = new ShardClock(loop, spec, env.node());
     state = new CommittedState(store);
     checkpointer = newCheckpointer(state);
@@ -189,7 +191,7 @@ final class Shard implements Replica.Owner {
         inOffice(office -> office.leader().redirected(shard, node));
       }
       case ROLL_CALL, PRESENT -> succession.receive(node, kind, frame);
-      case CLAIM -> preference.claimedBy(node);
+      case CLAIM -> placement.claimedBy(node);
       case SPLIT_NOTICE -> checkpointer.hurry();
       default -> throw new MalformedException("a frame of kind " + kind + " is not for a shard");
     }
@@ -334,7 +336,7 @@ final class Shard implements Replica.Owner {
   @Override
   public void leaderChanged(int term, int node) {
     this.term = term;
-    preference.leaderChanged();
+    placement.leaderChanged();
     env.leaders().observe(spec.id(), node);
     if (tenure != null && (term != tenure.term() || node != env.node())) {
       stopLeading(node);
@@ -401,7 +403,7 @@ final class Shard implements Replica.Owner {
         });
   }
 
-  void tick(boolean retiring) {
+  void tick(Willingness willingness) {
     if (birth != null && birth.over(env.atlas())) {
       endBirth();
     } else if (birth != null) {
@@ -414,38 +416,39 @@ final class Shard implements Replica.Owner {
     if (replica.fetching()) {
       env.readiness().mayFetch(spec.id(), loop.millis());
     }
-    if (!retiring && trouble().isEmpty()) {
-      preference.tick(spec, replica, checkpointer);
+    replica.setReluctant(willingness != Willingness.WILLING);
+    if (willingness == Willingness.WILLING && trouble().isEmpty()) {
+      placement.tick(spec, replica, checkpointer);
     }
     hangs.forgetOld(loop.millis());
     if (tenure != null) {
       // A split is not over until its upper half has committed an entry.
-      tenure.tick(birth == null && !retiring, () -> chooseSuccessor(retiring));
+      tenure.tick(
+          birth == null && willingness != Willingness.LEAVING, () -> chooseSuccessor(willingness));
     }
   }
 
-  private int chooseSuccessor(boolean retiring) {
-    if (retiring || (checkpointer.backlogged() && store.trouble() != null)) {
-      return spec.nodes().stream()
-          .filter(node -> node != env.node() && replica.canHandOverTo(node))
-          .findFirst()
-          .orElse(Replica.NOBODY);
+  private int chooseSuccessor(Willingness willingness) {
+    boolean failing = checkpointer.backlogged() && store.trouble() != null;
+    return placement.successor(spec, replica, failing ? Willingness.LEAVING : willingness);
+  }
+
+  /** Call it at each tick, on a voting member. */
+  ReplicaHealth health() {
+    boolean level = replica.caughtUp() && !replica.excluded();
+    // Being left out later is its peers' doing, and it is taken back as soon as they hear it.
+    rejoined |= level;
+    boolean led = replica.leader() != Replica.NOBODY;
+    ReplicaHealth.Pace pace = ReplicaHealth.Pace.UNKNOWN;
+    if (level && led && !leads() && !replica.behind()) {
+      pace = replica.lagging() ? ReplicaHealth.Pace.LAGGING : ReplicaHealth.Pace.NORMAL;
     }
-    return preference.successor(spec, replica);
-  }
-
-  /** Whether it holds all that it should, and can take more. A learner owes nothing. */
-  boolean sound() {
-    return !spec.isOn(env.node())
-        || (replica.caughtUp()
-            && !replica.excluded()
-            && log.trouble() == null
-            && !succession.ended());
-  }
-
-  /** Whether it knows its leader, if it needs one. */
-  boolean led() {
-    return !spec.isOn(env.node()) || replica.leader() != Replica.NOBODY;
+    return new ReplicaHealth(
+        spec,
+        rejoined && replica.caughtUp() && log.trouble() == null && !succession.ended(),
+        led && !replica.excluded(),
+        replica.allInSync(),
+        pace);
   }
 
   boolean leads() {

@@ -2,6 +2,7 @@ package dev.skald.core.host;
 
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
+import dev.skald.core.health.ReplicaHealth;
 import dev.skald.core.port.BeyondRepairException;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Log;
@@ -9,7 +10,6 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
 import dev.skald.core.replication.Replica;
-import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.ShardSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +38,7 @@ final class ShardSlot {
   private final Birth.Nursery nursery;
   private final Counters counters = new Counters();
   private final Set<Integer> assumedLost = new TreeSet<>();
-  private final Contact contact;
+
   private ShardSpec spec;
   private @Nullable Shard shard;
 
@@ -55,7 +55,7 @@ final class ShardSlot {
     this.loop = loop;
     log = storage.openLog(spec.id(), loop);
     store = storage.openStore(spec.id(), loop);
-    contact = new Contact(loop, spec.id());
+
     invitedAt = loop.millis();
   }
 
@@ -137,19 +137,24 @@ final class ShardSlot {
     }
   }
 
-  void tick(boolean retiring) {
+  void tick(Willingness willingness) {
     if (shard != null && store.damaged()) {
       rebuild(new DamagedException("its store failed a checksum", null));
     }
     if (pending != null) {
       follow(pending);
     }
-    with(open -> open.tick(retiring));
+    with(open -> open.tick(willingness));
   }
 
-  /** Call it at each tick. Whether the replica is sound, and its shard's requests are served. */
-  boolean checkHealth(Gateway gateway) {
-    return test(Shard::sound) && contact.check(test(Shard::led), gateway);
+  /** Call it at each tick, on a voting member. */
+  ReplicaHealth health() {
+    return shard == null || pending != null ? ReplicaHealth.absent(spec()) : shard.health();
+  }
+
+  /** How many turns it ran in the last second. */
+  long load() {
+    return counters.load();
   }
 
   void endSecond() {

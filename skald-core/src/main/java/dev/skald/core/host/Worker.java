@@ -4,6 +4,8 @@ import dev.skald.core.context.Environment;
 import dev.skald.core.directory.Agent;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.directory.Order;
+import dev.skald.core.health.NodeHealth;
+import dev.skald.core.health.ReplicaHealth;
 import dev.skald.core.port.Loop;
 import dev.skald.core.relay.Courier;
 import dev.skald.core.routing.Address;
@@ -12,6 +14,7 @@ import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.News;
+import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ShardSpec;
@@ -23,7 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -43,7 +46,7 @@ public final class Worker {
   private final Courier courier;
   private final Replicas replicas;
   private final Scheduler scheduler;
-  private final BooleanSupplier nodeStranded;
+  private final NodeHealth health;
   private final Map<Address, Long> pardonedAt = new HashMap<>();
 
   /** It runs on the first loop, and the directory's frames come there. */
@@ -54,13 +57,8 @@ public final class Worker {
   private boolean retiring;
 
   // For other threads, as of the last tick.
-  private volatile boolean healthy;
-  private volatile boolean allLed;
-  private volatile boolean anyOutOfTouch;
-  private volatile boolean allOutOfTouch;
   private volatile int leading;
-  private volatile List<ShardSpec> sound = List.of();
-  private volatile List<Integer> takingOrders = List.of();
+  private volatile Map<Integer, Long> loads = Map.of();
 
   Worker(
       Environment env,
@@ -68,7 +66,7 @@ public final class Worker {
       int index,
       Courier courier,
       Replicas replicas,
-      BooleanSupplier nodeStranded,
+      NodeHealth health,
       Agent agent) {
     this.agent = agent;
     this.env = env;
@@ -77,7 +75,7 @@ public final class Worker {
     this.courier = courier;
     this.replicas = replicas;
     scheduler = new Scheduler(loop);
-    this.nodeStranded = nodeStranded;
+    this.health = health;
   }
 
   /** Opens and starts this loop's replicas. Call it before anything else. */
@@ -236,29 +234,23 @@ public final class Worker {
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
     courier.tick();
     gateway().tick();
-    if (nodeStranded.getAsBoolean()) {
+    if (health.stranded()) {
       gateway().stranded();
     }
     replicas.newborns().tick();
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
-    boolean allHealthy = true;
-    boolean leaderless = false;
-    int lost = 0;
+    Willingness willingness = willingness();
     int led = 0;
-    List<ShardSpec> held = new ArrayList<>();
-    List<Integer> taking = new ArrayList<>();
+    List<ReplicaHealth> members = new ArrayList<>();
+    Map<Integer, Long> taking = new TreeMap<>();
     for (ShardSlot slot : replicas.all()) {
-      slot.tick(retiring);
-      boolean fit = slot.checkHealth(gateway());
-      allHealthy &= fit;
-      lost += !fit && slot.test(Shard::sound) ? 1 : 0;
-      leaderless |= !slot.test(Shard::led);
+      slot.tick(willingness);
       led += slot.test(Shard::leads) ? 1 : 0;
-      if (fit && slot.spec().isOn(env.node())) {
-        held.add(slot.spec());
+      if (slot.spec().isOn(env.node())) {
+        members.add(slot.health());
       }
       if (slot.test(Shard::takesOrders)) {
-        taking.add(slot.spec().id());
+        taking.put(slot.spec().id(), slot.load());
       }
       if (secondEnds) {
         slot.endSecond();
@@ -267,45 +259,30 @@ public final class Worker {
     if (secondEnds) {
       replicas.tidy();
     }
-    healthy = allHealthy;
-    anyOutOfTouch = lost > 0;
-    allOutOfTouch = lost == replicas.all().size();
-    allLed = !leaderless;
+    health.report(index, members, loop.millis(), gateway());
     leading = led;
-    sound = held;
-    takingOrders = taking;
+    loads = taking;
   }
 
-  boolean healthy() {
-    return healthy;
-  }
-
-  /** Whether each of its replicas knows its leader. */
-  boolean allLed() {
-    return allLed;
-  }
-
-  /** Whether any of its replicas is sound, yet reaches no leader. */
-  boolean anyOutOfTouch() {
-    return anyOutOfTouch;
-  }
-
-  boolean allOutOfTouch() {
-    return allOutOfTouch;
+  private Willingness willingness() {
+    if (retiring) {
+      return Willingness.LEAVING;
+    }
+    NodeSpec self = env.atlas().node(env.node());
+    if (health.slow() || (self != null && self.leadsNothing())) {
+      env.readiness().startOver();
+      return Willingness.RELUCTANT;
+    }
+    return Willingness.WILLING;
   }
 
   int leading() {
     return leading;
   }
 
-  /** Whether it had a healthy member of that very group, as of the last tick. */
-  boolean holds(ShardSpec shard) {
-    return sound.stream()
-        .anyMatch(own -> own.id() == shard.id() && own.generation() == shard.generation());
-  }
-
-  List<Integer> takingOrders() {
-    return takingOrders;
+  /** The load of each shard that it leads and whose group is not about to end, by id. */
+  Map<Integer, Long> loads() {
+    return loads;
   }
 
   void carryOut(Order order) {

@@ -83,6 +83,9 @@ final class ElectionTimer {
 
   /** This replica's place in the order of preference, leaving out the leader being replaced. */
   private int turn() {
+    if (context.reluctant) {
+      return context.spec.nodes().size();
+    }
     int place = context.spec.nodes().indexOf(context.node);
     int replaced = context.spec.nodes().indexOf(lastLeader);
     return replaced >= 0 && replaced < place ? place - 1 : place;

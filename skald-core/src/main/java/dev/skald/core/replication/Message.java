@@ -32,9 +32,11 @@ sealed interface Message {
    * The follower has synced the leader's log up to {@code index}.
    *
    * @param full whether it takes no entries for now
-   * @param electable whether it would stand if asked
+   * @param electable whether it would campaign if asked
+   * @param reluctant whether it would rather not
    */
-  record AppendAccepted(int term, long round, long index, boolean full, boolean electable)
+  record AppendAccepted(
+      int term, long round, long index, boolean full, boolean electable, boolean reluctant)
       implements Message {}
 
   /** The follower lacks the previous entry, and suggests going on after {@code hint}. */

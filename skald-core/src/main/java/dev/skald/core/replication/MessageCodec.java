@@ -84,7 +84,8 @@ final class MessageCodec {
               .i64(m.round())
               .i64(m.index())
               .bool(m.full())
-              .bool(m.electable());
+              .bool(m.electable())
+              .bool(m.reluctant());
       case AppendRejected m -> start(out, Kind.REJECTED).i32(m.term()).i64(m.round()).i64(m.hint());
       case RequestVote m ->
           put(start(out, Kind.REQUEST_VOTE).i32(m.term()), m.last())
@@ -115,7 +116,7 @@ final class MessageCodec {
         switch (in.oneOf(KINDS)) {
           case APPEND -> append(in);
           case ACCEPTED ->
-              new AppendAccepted(term(in), number(in), number(in), in.bool(), in.bool());
+              new AppendAccepted(term(in), number(in), number(in), in.bool(), in.bool(), in.bool());
           case REJECTED -> new AppendRejected(term(in), number(in), number(in));
           case REQUEST_VOTE -> new RequestVote(term(in), position(in), in.bool(), in.bool());
           case VOTE -> new Vote(term(in), in.bool(), in.bool());

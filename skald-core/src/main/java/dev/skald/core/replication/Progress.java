@@ -60,6 +60,7 @@ final class Progress {
   private long heardAt;
   private boolean full;
   private boolean electable;
+  private boolean reluctant;
   private boolean reading;
   private boolean resting;
   private boolean closed;
@@ -110,6 +111,10 @@ final class Progress {
     return full;
   }
 
+  boolean reluctant() {
+    return reluctant;
+  }
+
   boolean electable() {
     return electable && !full && heardWithin(Timing.TRANSFER);
   }
@@ -132,6 +137,7 @@ final class Progress {
     }
     full = reply.full();
     electable = reply.electable();
+    reluctant = reply.reluctant();
     if (index > match) {
       match = index;
       lastHint = -1;

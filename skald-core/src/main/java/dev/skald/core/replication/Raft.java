@@ -171,14 +171,17 @@ final class Raft {
     if (log.has(request.previous())) {
       long match = log.accept(refusedEntries ? withoutEntries(request) : request);
       log.gate.send(
-          from, new AppendAccepted(term, request.round(), match, refusedEntries, electable()));
+          from,
+          new AppendAccepted(
+              term, request.round(), match, refusedEntries, electable(), context.reluctant));
     } else {
       log.gate.send(from, new AppendRejected(term, request.round(), log.hint(request.previous())));
     }
     long waited = log.gate.waitedMillis();
     if (waited >= Timing.TICK && waited < Timing.STUCK_SYNC) {
       // Promises nothing, but keeps a slow sync from looking like a dead follower.
-      context.send(from, new AppendAccepted(term, Message.NO_ROUND, 0, refusedEntries, false));
+      context.send(
+          from, new AppendAccepted(term, Message.NO_ROUND, 0, refusedEntries, false, true));
     }
   }
 
@@ -186,7 +189,7 @@ final class Raft {
   void hasRoom() {
     if (refusedEntries && role == Role.FOLLOWER && leader != NOBODY) {
       refusedEntries = false;
-      context.send(leader, new AppendAccepted(term, Message.NO_ROUND, 0, false, false));
+      context.send(leader, new AppendAccepted(term, Message.NO_ROUND, 0, false, false, true));
     }
   }
 

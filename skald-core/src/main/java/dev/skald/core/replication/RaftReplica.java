@@ -222,6 +222,17 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public void setReluctant(boolean reluctant) {
+    context.reluctant = reluctant;
+  }
+
+  @Override
+  public boolean reluctant(int node) {
+    LeaderState leading = leaderState();
+    return leading != null && leading.progress(node).reluctant();
+  }
+
+  @Override
   public boolean hears(int node) {
     LeaderState leading = leaderState();
     return context.peers.contains(node) || (leading != null && leading.isLearner(node));

@@ -141,6 +141,12 @@ public interface Replica {
   /** Whether this replica leads, and {@code node} is in touch, caught up and close behind. */
   boolean canHandOverTo(int node);
 
+  /** Says whether this node would rather not lead. It then campaigns last, and tells its leader. */
+  void setReluctant(boolean reluctant);
+
+  /** Whether this replica leads, and the follower {@code node} would rather not. */
+  boolean reluctant(int node);
+
   /** Asks {@code node} to take over. Call it with nothing in flight, and propose nothing after. */
   void handOver(int node);
 

@@ -17,6 +17,10 @@ final class ReplicaContext {
   final Loop loop;
   final Log log;
   final Store store;
+
+  /** See {@link Replica#setReluctant}. */
+  boolean reluctant;
+
   private final Replica.Owner owner;
 
   /** The room that the owner's frames have beyond what is asked for. */

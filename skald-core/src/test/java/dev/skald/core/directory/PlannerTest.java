@@ -8,6 +8,7 @@ import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.routing.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -91,7 +92,8 @@ class PlannerTest {
         nodes,
         nodes.stream().map(NodeSpec::id).collect(toSet()),
         Set.of(),
-        topology.shards().stream().map(ShardSpec::id).collect(toSet()));
+        topology.shards().stream().map(ShardSpec::id).collect(toSet()),
+        Map.of());
   }
 
   private static List<NodeSpec> nodes(int count, IntFunction<String> machine) {

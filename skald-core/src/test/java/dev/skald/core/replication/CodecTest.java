@@ -104,7 +104,7 @@ class CodecTest {
     return Arbitraries.oneOf(
         List.of(
             appends(),
-            Combinators.combine(terms(), numbers(), numbers(), flags, flags)
+            Combinators.combine(terms(), numbers(), numbers(), flags, flags, flags)
                 .as(AppendAccepted::new),
             Combinators.combine(terms(), numbers(), numbers()).as(AppendRejected::new),
             Combinators.combine(terms(), positions(), flags, flags).as(RequestVote::new),

@@ -105,6 +105,8 @@ public final class Api implements Router {
     add(GET, "v1/routes", TOKEN, in -> now(views.routes()));
 
     add(GET, "health", ANYONE, in -> now(health()));
+    add(GET, "health/alive", ANYONE, in -> now(liveness()));
+    add(GET, "health/safe-to-stop", ANYONE, in -> now(safetyToStop()));
     add(GET, "health/steady", ANYONE, in -> now(steadiness()));
     add(GET, "", ANYONE, in -> now(new Answer(302, new byte[0], Map.of("location", "/console"))));
     add(GET, "console", ANYONE, Api::console);
@@ -116,7 +118,7 @@ public final class Api implements Router {
     add(POST, "v1/admin/found", ADMIN, in -> later(views::found));
     add(GET, "v1/admin/nodes", INSPECT, in -> directory("list", ""));
     add(PUT, "v1/admin/nodes/*", ADMIN, in -> directory("add", in.segment(3)));
-    for (String verb : List.of("drain", "remove", "activate")) {
+    for (String verb : List.of("drain", "remove", "activate", "lead", "lead-nothing")) {
       add(POST, "v1/admin/nodes/*/" + verb, ADMIN, in -> directory(verb, in.segment(3)));
     }
     add(POST, "v1/admin/shards/*/split", ADMIN, in -> directory("split", in.segment(3)));
@@ -299,6 +301,18 @@ public final class Api implements Router {
     return views.healthy()
         ? Answer.json(Map.of("healthy", true))
         : Answer.problem(503, views.whyUnhealthy());
+  }
+
+  private Answer liveness() {
+    return views.alive()
+        ? Answer.json(Map.of("alive", true))
+        : Answer.problem(503, "One of this node's event loops is stuck");
+  }
+
+  private Answer safetyToStop() {
+    return views.safeToStop()
+        ? Answer.json(Map.of("safeToStop", true))
+        : Answer.problem(503, "One of this node's shards has a replica that is down or behind");
   }
 
   private Answer steadiness() {

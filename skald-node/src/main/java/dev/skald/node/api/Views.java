@@ -12,6 +12,10 @@ public interface Views {
 
   boolean steady();
 
+  boolean alive();
+
+  boolean safeToStop();
+
   CompletableFuture<Answer> openApi();
 
   CompletableFuture<Answer> node();

@@ -108,6 +108,8 @@ class RoutesTest extends ApiFixture {
       assertThat(reply.headers()).containsEntry("www-authenticate", "Bearer");
     }
     assertThat(ask("GET /health", token, "").status()).isEqualTo(200);
+    assertThat(ask("GET /health/alive", token, "").status()).isEqualTo(200);
+    assertThat(ask("GET /health/safe-to-stop", token, "").status()).isEqualTo(200);
     assertThat(ask("GET /health/steady", token, "").status()).isEqualTo(200);
     assertThat(ask("GET /", token, "").headers()).containsEntry("location", "/console");
     assertThat(seen).isEmpty();

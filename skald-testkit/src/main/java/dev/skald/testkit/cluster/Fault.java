@@ -40,6 +40,10 @@ public enum Fault {
   FALSE_ALARM,
   /** Calls to services are lost, come late, or lose their answers. */
   BAD_SERVICES,
+  /** A node is dead for long enough to be left out, and others then restart, with any disk. */
+  DEAD_THEN_RESTART,
+  /** A process runs for only part of each tenth of a second, for long enough to be found slow. */
+  SLOW_HOST,
   /** A shard is ordered to split, for no good reason. */
   SPLIT,
   /** Two of the directory's three nodes are killed. */
@@ -63,7 +67,8 @@ public enum Fault {
   /** Whether the promises hold through it with a single node. */
   boolean survivableAlone() {
     return switch (this) {
-      case EMPTY_DISK, OLD_DISK, FLIPPED_BIT, CLOCK_STEP, DIRECTORY_DOWN -> false;
+      case EMPTY_DISK, OLD_DISK, FLIPPED_BIT, CLOCK_STEP, DIRECTORY_DOWN, DEAD_THEN_RESTART ->
+          false;
       default -> !reshapes();
     };
   }

@@ -184,11 +184,14 @@ public final class Nemesis {
       case CLOCK_STEP -> stepClock(node);
       case FALSE_ALARM -> raiseAlarm(node);
       case BAD_SERVICES -> spoilServices();
+      case DEAD_THEN_RESTART -> restartOthersWithout(node);
+      case SLOW_HOST -> stutter(node, round, random.nextInt(20, 60));
       case DIRECTORY_DOWN -> killDirectory();
       case LONG_OUTAGE -> stayAway(node);
       case NEW_NODE -> grow();
       case DRAIN -> {
-        reshaper.tell(List.of("drain", "remove", "activate").get(random.nextInt(3)), node);
+        reshaper.tell(
+            List.of("drain", "remove", "activate", "lead-nothing").get(random.nextInt(4)), node);
         yield true;
       }
       case MOVE -> move();
@@ -203,6 +206,37 @@ public final class Nemesis {
     return holders.stream()
         .filter(index -> index != spared)
         .allMatch(index -> stop(cluster.node(index), Node::crash));
+  }
+
+  /** The restarts fall around the moments at which it is left out, and taken back. */
+  private boolean restartOthersWithout(Node dead) {
+    dead.losePower();
+    long away = random.nextLong(1500, 5000);
+    later(away, dead::start);
+    int ownRound = round;
+    for (long at : List.of(random.nextLong(1400, 2800), away + random.nextLong(150))) {
+      Node other = anyNode();
+      Fault fault =
+          List.of(Fault.POWER_LOSS, Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.PARTITION)
+              .get(random.nextInt(4));
+      time.afterMillis(
+          at,
+          () -> {
+            if (round == ownRound && inject(fault, other)) {
+              injected.merge(fault, 1, Integer::sum);
+            }
+          });
+    }
+    return true;
+  }
+
+  private boolean stutter(Node node, int ownRound, int periods) {
+    if (round == ownRound && periods > 0) {
+      node.pause();
+      later(70, node::resume);
+      time.afterMillis(100, () -> stutter(node, ownRound, periods - 1));
+    }
+    return true;
   }
 
   private boolean stayAway(Node node) {
@@ -404,7 +438,7 @@ public final class Nemesis {
   /** A node's health lags a tick behind its finding of damage, so it counts only a look later. */
   private void watchDisk(Node node, int ownRound, boolean wasDamaged) {
     boolean damaged = node.disk().holdsDamage();
-    if (!wasDamaged && !damaged && node.saysHealthy()) {
+    if (!wasDamaged && !damaged && node.saysWhole()) {
       badDisks.remove(node);
     } else if (round == ownRound) {
       time.afterMillis(DISK_WATCH_MILLIS, () -> watchDisk(node, ownRound, damaged));

@@ -80,6 +80,11 @@ public final class Node {
     return host != null && !paused && host.healthy();
   }
 
+  /** Whether it says that it holds all that it should, which {@code /health/steady} includes. */
+  public boolean saysWhole() {
+    return host != null && !paused && host.health().whole();
+  }
+
   /** Whether it says that it is steady, and has also heard of the very latest changes. */
   public boolean healthy() {
     return saysHealthy()

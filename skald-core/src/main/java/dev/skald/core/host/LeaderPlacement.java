@@ -5,12 +5,13 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.ShardSpec;
+import java.util.List;
 
 /**
- * Returns a shard to its preferred leader. That replica asks for it, since only its own node knows
- * whether it is ready for more work.
+ * Moves a shard's leadership away from a node that does not want it, and back to the preferred one.
+ * That replica asks for it, since only its own node knows whether it is ready for more work.
  */
-final class Preference {
+final class LeaderPlacement {
   /** How long a leader is left alone, after its election and after each claim. */
   private static final long REST_MILLIS = 2000;
 
@@ -24,7 +25,7 @@ final class Preference {
   private long claimedUntil;
   private int claimant = Replica.NOBODY;
 
-  Preference(Environment env, Loop loop) {
+  LeaderPlacement(Environment env, Loop loop) {
     this.env = env;
     this.loop = loop;
     leaderChanged();
@@ -66,7 +67,18 @@ final class Preference {
   }
 
   /** On the leader, the node to hand over to now, or nobody. */
-  int successor(ShardSpec spec, Replica replica) {
+  int successor(ShardSpec spec, Replica replica, Willingness own) {
+    return own == Willingness.WILLING ? claimant(spec, replica) : relief(spec, replica, own);
+  }
+
+  private static int relief(ShardSpec spec, Replica replica, Willingness own) {
+    List<Integer> able = spec.nodes().stream().filter(replica::canHandOverTo).toList();
+    int lastResort =
+        own == Willingness.LEAVING && !able.isEmpty() ? able.getFirst() : Replica.NOBODY;
+    return able.stream().filter(node -> !replica.reluctant(node)).findFirst().orElse(lastResort);
+  }
+
+  private int claimant(ShardSpec spec, Replica replica) {
     return claimant == spec.nodes().getFirst()
             && loop.millis() < claimedUntil
             && replica.canHandOverTo(claimant)

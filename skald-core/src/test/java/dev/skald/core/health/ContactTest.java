@@ -1,4 +1,4 @@
-package dev.skald.core.host;
+package dev.skald.core.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,9 +42,9 @@ class ContactTest {
     }
     assertThat(answers.getFirst().status()).isEqualTo(429);
 
-    Contact contact = new Contact(loop, 0);
+    Contact contact = new Contact(loop);
     for (; millis < 3000; millis += Leaders.TICK_MILLIS) {
-      assertThat(contact.check(false, gateway)).isFalse();
+      assertThat(contact.check(false, atlas.topology().shards(), gateway)).isFalse();
     }
   }
 }

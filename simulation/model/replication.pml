@@ -1,0 +1,498 @@
+/*
+ * One shard's replicas, with the rules that Skald adds to Raft. docs/replication.md explains them.
+ * Define GUARD for the restart guard alone, or EXCLUSION, MOVE or SPLIT to add to it. FLAW in the
+ * environment breaks one rule. simulation/model/check runs every combination that matters.
+ *
+ * A step reads its sender's present state, so no queue of messages is kept. What arrives late is
+ * kept where it arrives: a leader remembers an acknowledgement, and a candidate a vote, while the
+ * node that gave it restarts and forgets. An old disk holds any prefix of the log and any earlier
+ * term. Only one disk is behind at a time, as the promises assume.
+ */
+
+#define NO_BAR 1            /* A restarted replica votes by its own log. */
+#define NO_FLOOR 2          /* It keeps its own term and vote. */
+#define EARLY_CAMPAIGN 3    /* It campaigns before it has caught up. */
+#define NO_OWN_SYNC 4       /* A leader commits what it has not synced. */
+#define ONE_REPORT 5        /* One peer's report is always enough. */
+#define EXCLUDED_ACKS 6     /* A member that is out is sent everything, and helps to commit. */
+#define EXCLUDED_VOTES 7    /* A member that is out helps to elect. */
+#define UNCOMMITTED_PROOF 8 /* An exclusion is reported before it has committed. */
+#define EARLY_RETURN 9      /* A member counts as soon as its return is logged. */
+#define EXCLUDED_AHEAD 10   /* A member that is out is sent uncommitted entries. */
+#define ONE_HOLDER 11       /* A move is announced when one new member holds the last batch. */
+#define ANY_FOUNDER 12      /* A member that has restarted still founds the next group. */
+#define NO_TERM_GAP 13      /* Founders go on from their own terms. */
+#define COMMIT_AFTER_END 14 /* The old group commits entries after its last batch. */
+#define ALWAYS_WAIVED 15    /* A split's child skips the guard even when the split is replayed. */
+#define PARENT_NOT_HELD 16  /* The parent checkpoints past a split at once. */
+hidden byte FLAW;
+
+/* Bounds: the entries in a log, and the elections and restarts in a run. */
+#ifndef ENTRIES
+#define ENTRIES 3
+#endif
+#ifndef ELECTIONS
+#define ELECTIONS 2
+#endif
+#ifndef RESTARTS
+#define RESTARTS 2
+#endif
+
+/* In a move, node 3 replaces LEAVER. Node 0 leads at first. */
+#ifdef MOVE
+#define NODES 4
+#else
+#define NODES 3
+#endif
+#ifndef LEAVER
+#define LEAVER 2
+#endif
+#define END 2 /* The index of the last batch. */
+#define NEXT_FLOOR (ELECTIONS + 2)
+
+#define NOBODY 4
+
+/* An entry is its term * 16 + its kind. OUT and IN are followed by a node's number. */
+#define PLAIN 0 /* Plus the generation. */
+#define LAST 2
+#define OUT 4
+#define IN 8
+#define termOf(e) ((e) / 16)
+#define kindOf(e) ((e) % 16)
+
+mtype = { Starting, Follower, Candidate, Elected, Leader, Absent };
+
+typedef Replica {
+  mtype role;
+  byte term, length, commit;
+  bit voted;               /* In this term, or it may have and forgotten. */
+  byte entry[ENTRIES + 1]; /* From index 1. */
+  byte match;              /* The most that a follower that counts has acknowledged. */
+  bit caughtUp;
+  byte floor, heard, bar;  /* The restart guard. Peers that have reported are bits of `heard`. */
+  bit generation, founder; /* A move. */
+  bit predates, pastSplit; /* A split, as the parent's replica on this node sees it. */
+}
+
+Replica r[NODES];
+byte elections, restarts;
+byte spoilt = NOBODY; /* The node whose disk has gone back, until it has caught up. */
+bit announced, splitCommitted;
+
+/* What only the checker knows. */
+byte chosen[ENTRIES + 1], chosenLength, chosenTerm;
+short wonTerms; /* A bit for each term of each generation. */
+
+hidden byte i, k, out, changedAt, end, best;
+
+#define min(a, b) ((a) < (b) -> (a) : (b))
+#define max(a, b) ((a) > (b) -> (a) : (b))
+#define position(n) (termOf(r[n].entry[r[n].length]) * 8 + r[n].length)
+#define member(n, g) ((g) == 0 -> (n) < 3 : (n) != LEAVER)
+#define peers(n, p) \
+  ((p) < NODES && (p) != (n) && r[n].generation == r[p].generation && r[p].role != Absent)
+#define voters(n, p) \
+  (peers(n, p) && member(n, r[n].generation) && member(p, r[n].generation))
+#define joined(n) (r[n].role != Starting && r[n].role != Absent)
+#define holds(n, p) ((p) != (n) && member(p, 1) && r[p].commit >= END && kindOf(r[p].entry[END]) == LAST)
+#define bothPeers(n) ((r[n].generation == 0 -> 7 : 15 - (1 << LEAVER)) - (1 << (n)))
+
+/* Sets `out` to the member that n's log leaves out, and `changedAt` to the entry that decides. */
+inline findExcluded(n) {
+  out = NOBODY; changedAt = 0;
+  for (i : 1 .. r[n].length) {
+    if
+    :: kindOf(r[n].entry[i]) >= OUT ->
+       changedAt = i;
+       out = kindOf(r[n].entry[i]) % 4;
+       if
+       :: kindOf(r[n].entry[i]) >= IN && (i <= r[n].commit || FLAW == EARLY_RETURN) -> out = NOBODY
+       :: else
+       fi
+    :: else
+    fi
+  }
+}
+
+/* Sets `end` to the index of the old group's last batch in n's log, or to 0. */
+inline findEnd(n) {
+  end = 0;
+  for (i : 1 .. r[n].length) {
+    if :: kindOf(r[n].entry[i]) == LAST -> end = i :: else fi
+  }
+}
+
+inline truncate(n, to) {
+  do
+  :: r[n].length > to -> r[n].entry[r[n].length] = 0; r[n].length--
+  :: else -> break
+  od;
+  r[n].commit = min(r[n].commit, r[n].length)
+}
+
+inline append(n, kind) {
+  r[n].length++;
+  r[n].entry[r[n].length] = r[n].term * 16 + kind
+}
+
+inline follow(n, newTerm) {
+  if :: newTerm > r[n].term -> r[n].term = newTerm; r[n].voted = 0 :: else fi;
+  r[n].role = Follower;
+  r[n].match = 0
+}
+
+inline guard(n) {
+  r[n].role = Starting;
+  r[n].match = 0; r[n].caughtUp = 0; r[n].heard = 0; r[n].bar = 0;
+  r[n].floor = r[n].term
+}
+
+inline waive(n, least) {
+  follow(n, least);
+  r[n].voted = 1;
+  r[n].caughtUp = 1; r[n].heard = 0; r[n].bar = 0; r[n].floor = 0
+}
+
+/* A disk is trusted again once its node is healthy, which it is not in a group that has ended. */
+inline checkCaughtUp(n) {
+  if
+  :: r[n].length > 0 && position(n) >= r[n].bar ->
+     r[n].caughtUp = 1; r[n].bar = 0;
+     findEnd(n);
+     if
+     :: spoilt == n && (r[n].generation == 1 || (end == 0 && !announced)) -> spoilt = NOBODY
+     :: else
+     fi
+  :: else
+  fi
+}
+
+inline takeReport(n, p) {
+  findExcluded(p);
+  r[n].floor = max(r[n].floor, r[p].term);
+  if
+  :: FLAW == ONE_REPORT ||
+     (out != NOBODY && out != n && out != p &&
+         (changedAt <= r[p].commit || FLAW == UNCOMMITTED_PROOF)) ->
+     r[n].heard = bothPeers(n);
+     r[n].bar = position(p)
+  :: else ->
+     r[n].heard = r[n].heard | (1 << p);
+     r[n].bar = max(r[n].bar, position(p))
+  fi;
+  if
+  :: r[n].heard == bothPeers(n) ->
+     if
+     :: FLAW == NO_FLOOR -> follow(n, 0)
+     :: else -> follow(n, r[n].floor); r[n].voted = 1
+     fi;
+     r[n].heard = 0; r[n].floor = 0;
+     checkCaughtUp(n)
+  :: else
+  fi
+}
+
+inline campaign(n) {
+  elections++;
+  follow(n, r[n].term + 1);
+  r[n].voted = 1;
+  r[n].role = Candidate
+}
+
+/* p answers the candidate n. */
+inline requestVote(n, p) {
+  if :: r[n].term > r[p].term -> follow(p, r[n].term) :: else fi;
+  if
+  :: r[p].voted == 0 && position(n) >= position(p) ->
+     r[p].voted = 1;
+     findExcluded(n);
+     if :: out != p || FLAW == EXCLUDED_VOTES -> r[n].role = Elected :: else fi
+  :: else
+  fi
+}
+
+inline becomeLeader(n) {
+  k = r[n].generation * 7 + r[n].term;
+  assert((wonTerms & (1 << k)) == 0); /* A term has one leader. */
+  wonTerms = wonTerms | (1 << k);
+  findEnd(n);
+  if
+  :: r[n].term > chosenTerm && (r[n].generation == 1 || end == 0) ->
+     for (i : 1 .. chosenLength) {
+       assert(r[n].entry[i] == chosen[i]) /* A leader has every committed entry. */
+     }
+  :: else
+  fi;
+  r[n].role = Leader;
+  if :: r[n].length < ENTRIES -> append(n, PLAIN + r[n].generation) :: else fi
+}
+
+/* The leader n sends p its next entry, or a heartbeat. */
+inline appendEntries(n, p) {
+  follow(p, r[n].term);
+  findExcluded(n);
+  k = 0;
+  do
+  :: k < r[n].length && termOf(r[n].entry[k + 1]) == termOf(r[p].entry[k + 1]) ->
+     k++;
+     assert(r[n].entry[k] == r[p].entry[k]) /* A term and an index name one entry. */
+  :: else -> break
+  od;
+  if
+  :: k < (out == p && FLAW != EXCLUDED_AHEAD && FLAW != EXCLUDED_ACKS ->
+          r[n].commit : r[n].length) ->
+     assert(k >= r[p].commit); /* Nothing that was applied is replaced. */
+     truncate(p, k);
+     k++;
+     r[p].length = k;
+     r[p].entry[k] = r[n].entry[k]
+  :: else
+  fi;
+#ifndef GUARD
+  r[p].commit = max(r[p].commit, min(r[n].commit, k));
+#endif
+  if
+  :: member(p, r[n].generation) && (out != p || FLAW == EXCLUDED_ACKS) &&
+     k > r[n].commit && termOf(r[n].entry[k]) == r[n].term ->
+     r[n].match = max(r[n].match, k)
+  :: else
+  fi;
+  checkCaughtUp(p)
+}
+
+inline advanceCommit(n) {
+  findEnd(n);
+  k = (r[n].generation == 0 && end > 0 && FLAW != COMMIT_AFTER_END -> min(end, r[n].match) : r[n].match);
+  r[n].commit = max(r[n].commit, k);
+  r[n].match = 0;
+  for (i : 1 .. k) {
+    assert(i > chosenLength || chosen[i] == r[n].entry[i]); /* No two commits differ. */
+    chosen[i] = r[n].entry[i]
+  }
+  if
+  :: k > chosenLength -> chosenLength = k; chosenTerm = max(chosenTerm, r[n].term)
+  :: else
+  fi
+}
+
+/* Leaves a peer out, or takes it back, once the last change and this term have a commit. */
+inline changeSet(n, p) {
+  findExcluded(n);
+  if
+  :: changedAt > r[n].commit || termOf(r[n].entry[r[n].commit]) != r[n].term
+  :: else ->
+     if
+     :: out == NOBODY -> append(n, OUT + p)
+     :: out == p -> append(n, IN + p)
+     :: else
+     fi
+  fi
+}
+
+inline restart(n) {
+  restarts++;
+  r[n].match = 0;
+  r[n].founder = r[n].founder && FLAW == ANY_FOUNDER;
+#ifdef SPLIT
+  r[n].predates = !splitCommitted;
+#endif
+  if
+  :: r[n].role == Absent
+  :: else -> guard(n)
+  fi;
+#ifdef MOVE
+  /* A learner has no guard. Until its saved map has the next group, it deletes its copy. */
+  if
+  :: n == 3 && r[n].generation == 0 -> truncate(n, 0); follow(n, 0); r[n].floor = 0
+  :: else
+  fi
+#endif
+}
+
+/* n has saved a map with the next group. */
+inline regroup(n) {
+  findEnd(n);
+  if
+  :: n == LEAVER -> truncate(n, 0); waive(n, 0); r[n].role = Absent; r[n].term = 0
+  :: else ->
+     r[n].generation = 1;
+     if
+     :: r[n].founder && end > 0 && r[n].commit >= end ->
+        waive(n, (FLAW == NO_TERM_GAP -> 0 : NEXT_FLOOR)); checkCaughtUp(n)
+     :: else -> guard(n)
+     fi
+  fi
+}
+
+inline checkExclusion() {
+  best = max(position(0), max(position(1), position(2)));
+  end = 0;
+  for (k : 0 .. 2) {
+    findExcluded(k);
+    if :: position(k) == best && out != k -> end = 1 :: else fi;
+    /* Whoever can say that a member is out has had a part in every commit and election. */
+    if
+    :: out != NOBODY && out != k && changedAt <= r[k].commit && k != spoilt ->
+       assert(r[k].length >= chosenLength && (wonTerms >> (r[k].term + 1)) == 0)
+    :: else
+    fi
+  }
+  /* A best log may campaign, or those that wait to catch up with it would wait for ever. */
+  assert(end == 1 || spoilt != NOBODY)
+}
+
+#define mayCampaign(n) \
+  (joined(n) && r[n].role != Leader && member(n, r[n].generation) && elections < ELECTIONS && \
+   (r[n].caughtUp || FLAW == EARLY_CAMPAIGN))
+#define reachesBar(n, p) (voters(n, p) && joined(p) && (position(n) >= r[p].bar || FLAW == NO_BAR))
+
+/* Moves and splits have too many states to also try elections that fail, or are interrupted. */
+#if defined(MOVE) || defined(SPLIT)
+#define elects(n, p) \
+  :: d_step { mayCampaign(n) && reachesBar(n, p) && position(n) >= position(p) && \
+       r[n].term + 1 >= r[p].term + r[p].voted -> campaign(n); requestVote(n, p); becomeLeader(n) }
+#else
+#define elects(n, p) \
+  :: d_step { r[n].role == Candidate && reachesBar(n, p) && r[n].term >= r[p].term -> \
+       requestVote(n, p) }
+#endif
+
+#define exchanges(n, p) \
+  :: d_step { r[n].role == Starting && voters(n, p) && (r[n].heard & (1 << p)) == 0 -> \
+       takeReport(n, p) } \
+  elects(n, p) \
+  :: d_step { r[n].role == Leader && peers(n, p) && joined(p) && r[n].term >= r[p].term -> \
+       appendEntries(n, p) } \
+  :: d_step { EXCLUDES && r[n].role == Leader && peers(n, p) && r[n].length < ENTRIES -> \
+       changeSet(n, p) }
+
+#ifdef EXCLUSION
+#define EXCLUDES true
+#else
+#define EXCLUDES false
+#endif
+
+proctype Node(byte n) {
+  byte kept;
+end_:
+  do
+  exchanges(n, 0)
+  exchanges(n, 1)
+  exchanges(n, 2)
+#ifdef MOVE
+  exchanges(n, 3)
+#endif
+#if defined(GUARD) || defined(EXCLUSION)
+  :: d_step { mayCampaign(n) -> findExcluded(n); if :: out != n -> campaign(n) :: else fi }
+  :: d_step { r[n].role == Elected -> becomeLeader(n) }
+  :: d_step { r[n].role == Leader && r[n].length < ENTRIES -> append(n, PLAIN) }
+#endif
+  :: d_step { r[n].match > 0 -> advanceCommit(n) }
+
+  /* A restart. A leader sends before it syncs, so it may lose its own uncommitted entries. */
+  :: atomic {
+       restarts < RESTARTS ->
+       do
+       :: r[n].role == Leader && r[n].length > 1 && termOf(r[n].entry[r[n].length]) == r[n].term &&
+          (r[n].length > r[n].commit || FLAW == NO_OWN_SYNC) ->
+          kept = r[n].length - 1; truncate(n, kept); kept = 0
+       :: break
+       od;
+       restart(n)
+     }
+
+  /* A restart from an old or empty disk. */
+  :: atomic {
+       restarts < RESTARTS && (spoilt == NOBODY || spoilt == n) && r[n].role != Absent ->
+       spoilt = n;
+       select (kept : 0 .. r[n].length);
+       truncate(n, kept);
+       kept = 0;
+       r[n].term = termOf(r[n].entry[r[n].length]);
+       r[n].voted = 0;
+#ifdef MOVE
+       if
+       :: r[n].generation == 1 && r[n].term < NEXT_FLOOR && r[n].length <= 2 -> r[n].generation = 0
+       :: skip
+       fi;
+#endif
+#ifdef SPLIT
+       if
+       :: r[n].length == 0 -> r[n].role = Absent; r[n].pastSplit = 0 /* A copy from before it. */
+       :: skip
+       fi;
+#endif
+       restart(n)
+     }
+
+#ifdef MOVE
+  /* The newcomer counts as one of two holders only by saving its map, and then announces. */
+  :: d_step {
+       member(n, 1) && !announced && holds(NOBODY, n) &&
+       (FLAW == ONE_HOLDER || holds(n, 0) || holds(n, 1) || holds(n, 2)) ->
+       if :: n == 3 -> regroup(n) :: else fi;
+       announced = 1
+     }
+  :: d_step { announced && r[n].generation == 0 && r[n].role != Absent -> regroup(n) }
+#endif
+
+#ifdef SPLIT
+  /* Here the group is the split's child, and its first entry stands for the parent's rows. */
+  :: d_step { !splitCommitted -> splitCommitted = 1 }
+  :: d_step {
+       splitCommitted && !r[n].pastSplit && r[n].length == 0 ->
+       r[n].length = 1; r[n].entry[1] = 16; r[n].commit = 1;
+       if
+       :: r[n].term == 0 && (r[n].predates || FLAW == ALWAYS_WAIVED) -> waive(n, 1); checkCaughtUp(n)
+       :: else -> r[n].term = max(r[n].term, 1); guard(n)
+       fi
+     }
+  /* News of the split outruns the parent's replica, and the child starts empty. */
+  :: d_step { splitCommitted && r[n].role == Absent -> guard(n) }
+  /* The parent's store passes the split: by a checkpoint, or by a peer's snapshot. */
+  :: d_step {
+       !r[n].pastSplit &&
+       (r[n].commit > 1 || (r[n].length > 0 && FLAW == PARENT_NOT_HELD) ||
+           r[(n + 1) % 3].pastSplit || r[(n + 2) % 3].pastSplit) -> r[n].pastSplit = 1
+     }
+  :: d_step {
+       /* The upper half's rows are always somewhere. */
+       n == 0 -> assert(r[0].length + r[1].length + r[2].length > 0 ||
+                        r[0].pastSplit + r[1].pastSplit + r[2].pastSplit < 2)
+     }
+#endif
+
+#ifdef EXCLUSION
+  :: d_step { n == 0 -> checkExclusion() }
+#endif
+  od
+}
+
+init {
+  atomic {
+    d_step {
+      c_code { FLAW = getenv("FLAW") ? atoi(getenv("FLAW")) : 0; };
+      chosen[1] = 16; chosenLength = 1; chosenTerm = 1; wonTerms = 2;
+      for (i : 0 .. NODES - 1) {
+#ifdef SPLIT
+        r[i].role = Absent; r[i].voted = 0; r[i].predates = 1
+#else
+        r[i].role = Follower; r[i].term = 1; r[i].voted = 1; r[i].caughtUp = 1;
+        r[i].length = 1; r[i].entry[1] = 16; r[i].commit = 1
+#endif
+      }
+#ifndef SPLIT
+      r[0].role = Leader;
+#endif
+#ifdef MOVE
+      /* The leader has just proposed the last batch, which names the present runs. */
+      append(0, LAST);
+      for (i : 0 .. 3) { r[i].founder = member(i, 1) }
+#endif
+    }
+    run Node(0); run Node(1); run Node(2);
+#ifdef MOVE
+    run Node(3)
+#endif
+  }
+}

@@ -1,0 +1,210 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.host.ShardStatus;
+import dev.skald.core.port.Settings;
+import dev.skald.core.routing.Request;
+import dev.skald.core.wire.Bytes;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Network;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.tidewell.Stock;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Where leaders go when one host is slow, barred from leading, or has a hot shard. */
+class SlowHostTest {
+  private static final Settings SETTINGS = new Settings(Stage.RETENTION, 1 << 20, 64);
+  private static final int SHARDS = 10;
+
+  enum Cause {
+    DISK,
+    CPU,
+    DELAY,
+    LOSS
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSlowHostLeadsNothingWithinFiveSecondsAndThenReturnsGently(Cause cause) {
+    for (int nodes : List.of(3, 5)) {
+      Stage.play(
+          new Layout(nodes, 2, SHARDS, SETTINGS),
+          nodes,
+          stage -> {
+            writeToEveryShard(stage);
+            stage.time.runFor(3000);
+            Node slow = stage.cluster.node(1);
+            int own = slow.host().leading();
+            Runnable cure = slowDown(stage, slow, cause);
+            assertThat(stage.time.runUntil(() -> slow.host().leading() == 0, 5000)).isTrue();
+            assertThat(slow.host().healthy()).isFalse();
+            assertThat(slow.host().health().alive()).isTrue();
+            assertThat(stage.time.runUntil(() -> slow.host().leading() > 0, 15_000)).isFalse();
+            assertThat(stage.others(slow)).allMatch(Node::saysHealthy);
+
+            cure.run();
+            assertThat(stage.time.runUntil(() -> slow.host().leading() > 0, 8000)).isTrue();
+            assertThat(slow.saysHealthy()).isTrue();
+            assertThat(stage.time.runUntil(() -> slow.host().leading() > 1, 2500)).isFalse();
+            assertThat(stage.time.runUntil(() -> slow.host().leading() == own, 5000)).isTrue();
+          });
+    }
+  }
+
+  @Test
+  void nothingMovesWhenAllAreSlowOrWhenOnePausesNowAndThen() {
+    Stage.play(
+        new Layout(3, 2, SHARDS, SETTINGS),
+        1,
+        stage -> {
+          writeToEveryShard(stage);
+          stage.time.runFor(5000);
+          List<Integer> terms = terms(stage);
+          Node node = stage.cluster.node(1);
+          for (int pause = 0; pause < 5; pause++) {
+            node.pause();
+            stage.time.runFor(400);
+            node.resume();
+            assertThat(stage.time.runUntil(() -> !node.saysHealthy(), 4000)).isFalse();
+          }
+          List<Node> all = stage.cluster.nodes();
+          List<Runnable> cures =
+              all.stream().map(each -> slowDown(stage, each, Cause.CPU)).toList();
+          BooleanSupplier anySlow =
+              () -> all.stream().anyMatch(each -> each.host().health().slow());
+          assertThat(stage.time.runUntil(anySlow, 10_000)).isFalse();
+          cures.forEach(Runnable::run);
+          stage.time.runFor(100);
+          assertThat(terms(stage)).isEqualTo(terms);
+          all.forEach(each -> slowDown(stage, each, Cause.DISK));
+          assertThat(stage.time.runUntil(anySlow, 20_000)).isFalse();
+        });
+  }
+
+  @Test
+  void aSlowHostServesAndLeadsWhenItIsNeeded() {
+    Stage.play(
+        new Layout(3, 2, SHARDS, SETTINGS),
+        1,
+        stage -> {
+          writeToEveryShard(stage);
+          Node slow = stage.cluster.node(1);
+          slowDown(stage, slow, Cause.DISK);
+          stage.await(() -> slow.host().health().slow());
+          stage.cluster.node(0).losePower();
+          assertThat(stage.time.runUntil(slow::saysHealthy, 1500)).isTrue();
+          stage.time.runFor(1500);
+          assertThat(stage.cluster.leaders()).hasSize(SHARDS);
+        });
+  }
+
+  @Test
+  void aNodeThatIsToldToLeadNothingStaysSoThroughARestartUntilItIsToldOtherwise() {
+    Stage.play(
+        9,
+        stage -> {
+          Node node = stage.cluster.node(0);
+          stage.client.askOk(Request.cluster("lead-nothing", node.toString(), Bytes.EMPTY));
+          assertThat(stage.time.runUntil(() -> node.host().leading() == 0, 2000)).isTrue();
+          assertThat(node.saysHealthy()).isTrue();
+          stage.time.runFor(10_000);
+          node.losePower();
+          node.start();
+          assertThat(stage.time.runUntil(() -> node.host().leading() > 0, 20_000)).isFalse();
+          assertThat(stage.others(node)).allMatch(other -> other.host().leading() >= 4);
+
+          stage.client.askOk(Request.cluster("lead", node.toString(), Bytes.EMPTY));
+          assertThat(stage.time.runUntil(() -> node.host().leading() == 3, 20_000)).isTrue();
+        });
+  }
+
+  @Test
+  void theHostOfAHotShardIsRelievedOfItsOthersAndThenLeftAlone() {
+    Stage.play(
+        new Layout(3, 2, 9, SETTINGS),
+        1,
+        stage -> {
+          stage.time.runFor(5000);
+          Node host = stage.leader(4);
+          SplittableRandom random = new SplittableRandom(1);
+          write(stage, stage.keyOn(4, "stock"), () -> random.nextInt(40, 120));
+          assertThat(stage.time.runUntil(() -> host.host().leading() == 1, 25_000)).isTrue();
+          assertThat(stage.leader(4)).isEqualTo(host);
+          List<Integer> terms = terms(stage);
+          stage.time.runFor(20_000);
+          assertThat(terms(stage)).isEqualTo(terms);
+        });
+  }
+
+  private static List<Integer> terms(Stage stage) {
+    return stage.cluster.leaders().values().stream().map(ShardStatus::term).toList();
+  }
+
+  private static void writeToEveryShard(Stage stage) {
+    for (int shard = 0; shard < SHARDS; shard++) {
+      write(stage, stage.keyOn(shard, "stock"), () -> 1);
+    }
+  }
+
+  /** Sends that many writes every 50 ms. */
+  private static void write(Stage stage, String key, IntSupplier requests) {
+    List<Request> calls =
+        Stream.<Request>generate(() -> stage.client.call("stock", key, new Stock.Restock(1)))
+            .limit(requests.getAsInt())
+            .toList();
+    stage.cluster.node(2).submit(calls, answers -> {});
+    stage.time.afterMillis(50, () -> write(stage, key, requests));
+  }
+
+  /** Gives the cure. */
+  private static Runnable slowDown(Stage stage, Node node, Cause cause) {
+    SplittableRandom random = new SplittableRandom(1);
+    return switch (cause) {
+      case DISK -> {
+        node.disk().setSlowdown(60);
+        yield () -> node.disk().setSlowdown(1);
+      }
+      case CPU -> {
+        AtomicBoolean cured = new AtomicBoolean();
+        stutter(stage, node, cured);
+        yield () -> cured.set(true);
+      }
+      case DELAY -> hold(stage, node, () -> 50)::open;
+      // TCP sends a lost packet again, and what follows it waits.
+      case LOSS -> hold(stage, node, () -> random.nextInt(20) == 0 ? 200 : 0)::open;
+    };
+  }
+
+  private static void stutter(Stage stage, Node node, AtomicBoolean cured) {
+    if (!cured.get()) {
+      node.pause();
+      stage.time.afterMillis(70, node::resume);
+      stage.time.afterMillis(100, () -> stutter(stage, node, cured));
+    }
+  }
+
+  /** Delays what the node sends, and keeps the order on each link. */
+  private static Network.Trap hold(Stage stage, Node node, IntSupplier millis) {
+    long[] freeAt = new long[stage.cluster.nodes().size()];
+    return stage.network.trap(
+        frame -> {
+          if (frame.from() != node.index() || frame.to() == node.index()) {
+            return false;
+          }
+          long now = stage.time.micros();
+          freeAt[frame.to()] = Math.max(freeAt[frame.to()], now + 1000L * millis.getAsInt());
+          stage.time.afterMicros(
+              freeAt[frame.to()] - now + 500, () -> stage.network.deliver(frame));
+          return true;
+        });
+  }
+}

@@ -1,0 +1,165 @@
+package dev.skald.core.health;
+
+import dev.skald.core.health.ReplicaHealth.Pace;
+import dev.skald.core.port.Loop;
+import dev.skald.core.routing.Atlas;
+import dev.skald.core.routing.Gateway;
+import dev.skald.core.routing.NodeSpec;
+import dev.skald.core.routing.ShardSpec;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's answers to load balancers, orchestrators and operators. Any thread may ask. */
+public final class NodeHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeHealth.class);
+
+  /** A loop that has not ticked for this long is stuck, in a way that the watchdog can't mend. */
+  private static final long STUCK_MILLIS = 30_000;
+
+  /**
+   * How long a saved map waits for the directory's confirmation, which needs every shard to have a
+   * leader. Meanwhile the peers of any replica that the map lacks call on this node, and so tell
+   * it.
+   */
+  private static final long CONFIRMATION_MILLIS = 3000;
+
+  private record Report(List<ReplicaHealth> replicas, long at) {}
+
+  private final int node;
+  private final Atlas atlas;
+  private final BooleanSupplier mapConfirmed;
+  private final long trustsMapAt;
+  private final AtomicReferenceArray<Report> reports;
+
+  // These belong to the first loop.
+  private final Loop loop;
+  private final Contact contact;
+  private final Slowness slowness;
+
+  private volatile boolean alive = true;
+  private volatile boolean trustsMap;
+  private volatile boolean inContact;
+  private volatile boolean slow;
+
+  /** {@code hadMap} is false for an empty disk, which can't know what it ought to hold. */
+  public NodeHealth(
+      int node,
+      Atlas atlas,
+      List<? extends Loop> loops,
+      boolean hadMap,
+      BooleanSupplier mapConfirmed) {
+    this.node = node;
+    this.atlas = atlas;
+    this.mapConfirmed = mapConfirmed;
+    loop = loops.getFirst();
+    long now = loop.millis();
+    trustsMapAt = hadMap ? now + CONFIRMATION_MILLIS : Long.MAX_VALUE;
+    contact = new Contact(loop);
+    slowness = new Slowness(now);
+    reports = new AtomicReferenceArray<>(loops.size());
+    for (int i = 0; i < loops.size(); i++) {
+      reports.set(i, new Report(List.of(), now));
+    }
+  }
+
+  /** Each loop calls it at each tick, with its replicas and its gateway. */
+  public void report(int index, List<ReplicaHealth> replicas, long now, Gateway gateway) {
+    reports.set(index, new Report(replicas, now));
+    long oldest = now;
+    for (int i = 0; i < reports.length(); i++) {
+      oldest = Math.min(oldest, reports.get(i).at());
+    }
+    alive = now - oldest < STUCK_MILLIS;
+    if (index == 0) {
+      trustsMap = now >= trustsMapAt;
+      inContact = contact.check(count(ReplicaHealth::led) > 0, atlas.topology().shards(), gateway);
+      judgePace(now);
+    }
+  }
+
+  private void judgePace(long now) {
+    boolean lagging = count(r -> r.pace() == Pace.LAGGING) > count(r -> r.pace() == Pace.NORMAL);
+    if (slowness.update(lagging, now) != slow) {
+      slow = !slow;
+      if (slow) {
+        LOG.warn("This node is much slower than its peers, and hands over the shards it leads.");
+      } else {
+        LOG.info("This node keeps up with its peers again, and takes its shards back one by one.");
+      }
+    }
+  }
+
+  /** Whether all of its loops are running. Only if not could a restart help. */
+  public boolean alive() {
+    return alive;
+  }
+
+  /** Whether its replicas have caught up, it can serve, and no quicker node could do so instead. */
+  public boolean ready() {
+    return (mapConfirmed.getAsBoolean() || trustsMap)
+        && holdsItsShards()
+        && inContact
+        && !(slow && 2 * count(ReplicaHealth::allInSync) > count(replica -> true));
+  }
+
+  /** Whether it certainly holds all that it has ever acknowledged, so another disk may be lost. */
+  public boolean whole() {
+    // Until then, an empty or old disk could be missing anything. The map must be read after this.
+    return mapConfirmed.getAsBoolean() && holdsItsShards();
+  }
+
+  /** Whether it is whole and each replica hears its leader, so that a peer may be stopped. */
+  public boolean steady() {
+    return whole() && inContact && all(ReplicaHealth::led);
+  }
+
+  /** Whether each of its shards could go on without it. */
+  public boolean safeToStop() {
+    return holdsItsShards() && all(ReplicaHealth::allInSync);
+  }
+
+  /** Whether it is much slower than its peers. */
+  public boolean slow() {
+    return slow;
+  }
+
+  /** Whether it has caught up, yet reaches no leader at all. */
+  public boolean stranded() {
+    return !inContact && all(ReplicaHealth::sound);
+  }
+
+  private boolean holdsItsShards() {
+    NodeSpec self = atlas.node(node);
+    return (self == null || self.state() != NodeSpec.State.REMOVED)
+        && all(ReplicaHealth::sound)
+        && atlas.topology().shards().stream().allMatch(this::accountsFor);
+  }
+
+  /** A count would not do: a replica just dropped could stand in for one not yet opened. */
+  private boolean accountsFor(ShardSpec shard) {
+    return !shard.nodes().contains(node)
+        || (shard.epoch() != ShardSpec.GUESS && count(r -> r.sound() && isOf(r, shard)) > 0);
+  }
+
+  private static boolean isOf(ReplicaHealth replica, ShardSpec shard) {
+    return replica.group().id() == shard.id() && replica.group().generation() == shard.generation();
+  }
+
+  private boolean all(Predicate<ReplicaHealth> test) {
+    return count(test.negate()) == 0;
+  }
+
+  private int count(Predicate<ReplicaHealth> test) {
+    int count = 0;
+    for (int i = 0; i < reports.length(); i++) {
+      for (ReplicaHealth replica : reports.get(i).replicas()) {
+        count += test.test(replica) ? 1 : 0;
+      }
+    }
+    return count;
+  }
+}

@@ -1,0 +1,46 @@
+package dev.skald.core.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SlownessTest {
+  private final Slowness slowness = new Slowness(0);
+  private long now;
+
+  @Test
+  void aHostThatIsQuickOnlyWhileIdleIsTriedEverLessOften() {
+    for (long probation = 3000; probation < 200_000; probation *= 2) {
+      assertThat(timeUntil(true)).isEqualTo(2000);
+      assertThat(timeUntil(false)).isEqualTo(probation);
+    }
+    pass(false, 120_000);
+    timeUntil(true);
+    assertThat(timeUntil(false)).isEqualTo(3000);
+  }
+
+  @Test
+  void shortSpellsDoNotAddUp() {
+    for (int spell = 0; spell < 100; spell++) {
+      assertThat(pass(true, 1500)).isFalse();
+      pass(false, 1500);
+    }
+  }
+
+  private long timeUntil(boolean slow) {
+    long from = now;
+    while (pass(slow, 20) != slow) {
+      assertThat(now - from).isLessThan(1_000_000);
+    }
+    return now - from;
+  }
+
+  private boolean pass(boolean lagging, long millis) {
+    boolean slow = false;
+    for (long left = millis; left > 0; left -= 20) {
+      now += 20;
+      slow = slowness.update(lagging, now);
+    }
+    return slow;
+  }
+}
