@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -167,7 +168,7 @@ final class SlowTurns implements SideTurn.Listener {
   @Override
   public void over(SideTurn side) {
     usage(side.name).running--;
-    ready.add(lines.get(side.object));
+    ready.add(Objects.requireNonNull(lines.get(side.object)));
   }
 
   @Override
