@@ -1,5 +1,7 @@
 # The replication library
 
+[Our own Raft](own-raft.md) has since replaced the library chosen here.
+
 Every shard is a Raft group, a node has dozens of them, and a checkout waits for several commits in a row. So the
 library had to share one write-ahead log and one event loop among groups, and run in a seeded one-thread simulation.
 

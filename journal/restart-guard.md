@@ -66,6 +66,8 @@ disk. `RestartTest.anOldDiskDoesNotHelpADeposedLeaderCommit` arranges that meeti
 
 ## The price
 
+[Leaving a member out](leaving-a-member-out.md) has since removed most of it.
+
 A replica that restarts while a peer is down waits for that peer, even if its own disk is sound, and the shard is then
 unavailable. If the peer won't return, an operator says so. It then counts as having reported an empty log, and the floor
 jumps by 1,000 terms to pass any that it may have used. That is safe if the two remaining disks are sound. If one of them
