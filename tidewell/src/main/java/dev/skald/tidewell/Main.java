@@ -1,6 +1,9 @@
 package dev.skald.tidewell;
 
+import dev.skald.api.App;
 import dev.skald.node.Skald;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.tidewell.nuisance.Nuisance;
 import java.net.URI;
 import java.time.Duration;
 
@@ -9,14 +12,17 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    Skald.run(
-        args,
-        config ->
-            Tidewell.app(
-                URI.create(config.app("provider")),
-                Integer.parseInt(config.app().getOrDefault("providerMaxPerSecond", "0")),
-                Integer.parseInt(config.app().getOrDefault("providerMaxInFlight", "0")),
-                Duration.ofSeconds(
-                    Long.parseLong(config.app().getOrDefault("checkoutDeadlineSeconds", "30")))));
+    Skald.run(args, Main::app);
+  }
+
+  private static App app(NodeConfig config) {
+    App app =
+        Tidewell.app(
+            URI.create(config.app("provider")),
+            Integer.parseInt(config.app().getOrDefault("providerMaxPerSecond", "0")),
+            Integer.parseInt(config.app().getOrDefault("providerMaxInFlight", "0")),
+            Duration.ofSeconds(
+                Long.parseLong(config.app().getOrDefault("checkoutDeadlineSeconds", "30"))));
+    return Boolean.parseBoolean(config.app().get("nuisance")) ? Nuisance.addTo(app) : app;
   }
 }

@@ -37,6 +37,14 @@ final class Insight {
         - sum(metrics, "skald_shard_sagas_compensated_total");
   }
 
+  static double abandonedThreads(Trial trial) {
+    return metrics(trial).stream()
+        .flatMap(String::lines)
+        .filter(line -> line.startsWith("skald_abandoned_threads_total"))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
+  }
+
   private static double sum(String metrics, String name) {
     return metrics
         .lines()

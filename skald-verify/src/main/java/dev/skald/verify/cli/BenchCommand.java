@@ -13,6 +13,7 @@ import dev.skald.verify.bench.NineOClock;
 import dev.skald.verify.bench.Overload;
 import dev.skald.verify.bench.Rebuild;
 import dev.skald.verify.bench.RollingRestart;
+import dev.skald.verify.bench.Trouble;
 import dev.skald.verify.bench.Wide;
 import dev.skald.verify.trial.Checking;
 import dev.skald.verify.trial.Verdict;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Command;
       NineOClock.class,
       BrownOut.class,
       Overload.class,
+      Trouble.class,
       Cold.class,
       Day.class,
       Wide.class
