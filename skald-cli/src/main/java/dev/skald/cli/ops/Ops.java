@@ -23,6 +23,8 @@ public final class Ops {
           ResumeCommand.class,
           CancelCommand.class,
           ResolveCommand.class,
+          DismissCommand.class,
+          BulkCommand.class,
           AssumeLostCommand.class);
 
   private Ops() {}

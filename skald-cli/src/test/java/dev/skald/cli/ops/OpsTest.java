@@ -193,4 +193,67 @@ class OpsTest {
         .doesNotContain("secret\n", "secret'");
     assertThat(requests).isEmpty();
   }
+
+  @Test
+  void bulkActsOnlyOnWhatMatchesAndOnlyWhenConfirmed() {
+    String first =
+        """
+        {'stalled': [{'type': 'wallet', 'key': 'a/b', 'reason': 'closed', 'refused': 'm1'},
+                     {'type': 'wallet', 'key': 'a/b', 'reason': 'closed too'},
+                     {'type': 'wallet', 'key': 'c', 'reason': 'other'}], 'next': 'c1'}""";
+    answer(200, first);
+    answer(200, "{'stalled': [{'type': 'stock', 'key': 's', 'reason': 'closed'}]}");
+    assertThat(run("bulk", "retry", "--reason=closed").out()).contains("would retry 2 in all");
+    assertThat(requests).allMatch(request -> request.startsWith("GET"));
+
+    for (String verb : List.of("retry", "dismiss")) {
+      answers.clear();
+      answer(200, first);
+      answer(200, "{}");
+      assertThat(run("bulk", verb, "--type=wallet", "--reason=closed", "--yes").exit()).isZero();
+    }
+    assertThat(requests)
+        .filteredOn(request -> request.startsWith("POST"))
+        .containsExactly(
+            "POST /v1/admin/retry/wallet/a%2Fb", "POST /v1/admin/dismiss/wallet/a%2Fb/m1");
+  }
+
+  @Test
+  void bulkCancelReportsEachFailureAndAnyShardThatItMissed() {
+    answer(
+        200,
+        """
+        {'sagas': [{'type': 't', 'id': 'old', 'status': 'running', 'step': 'pay', 'startedAt': 1},
+          {'type': 't', 'id': 'new', 'status': 'running', 'step': 'pay', 'startedAt': NOW},
+          {'type': 't', 'id': 'ahead', 'status': 'running', 'step': 'ship', 'startedAt': 1}],
+         'unavailable': [7]}"""
+            .replace("NOW", Long.toString(System.currentTimeMillis())));
+    answer(409, "{'detail': 'it has been decided'}");
+
+    Run run = run("bulk", "cancel", "--type=t", "--step=pay", "--older-than=600", "--yes");
+
+    assertThat(requests).hasSize(2).endsWith("POST /v1/sagas/t/old/cancel");
+    assertThat(run.out()).contains("t/old", "it has been decided", "0 of 1", "Incomplete");
+    assertThat(run.exit()).isEqualTo(1);
+    assertThat(run("bulk", "cancel", "--yes").err()).contains("needs --type");
+  }
+
+  @Test
+  void bulkResolveSendsNothingUnlessEveryLineIsRight() throws IOException {
+    answer(200, "{}");
+    Path file = dir.resolve("outcomes.jsonl");
+    String good =
+        "\uFEFF{'type':'t','key':'1','call':'k1','reason':'x','applied':true,'result':'ch'}\r\n\r\n";
+    String bad = "{'type':'t','key':'2','call':'k2','applied':'no'}";
+    Files.writeString(file, (good + bad).replace('\'', '"'));
+    assertThat(run("bulk", "resolve", "--file=" + file, "--yes").err()).contains("line 3", "applied");
+    assertThat(requests).isEmpty();
+
+    Files.writeString(file, (good + bad.replace("'no'", "false")).replace('\'', '"'));
+    assertThat(run("bulk", "resolve", "--file=" + file, "--yes").out()).contains("2 of 2");
+    assertThat(requests)
+        .containsExactlyInAnyOrder(
+            "POST /v1/admin/resolve/t/1/k1 {\"applied\":true,\"result\":\"ch\"}",
+            "POST /v1/admin/resolve/t/2/k2 {\"applied\":false}");
+  }
 }

@@ -1,0 +1,36 @@
+package dev.skald.cli.ops;
+
+import dev.skald.client.HttpCall;
+import dev.skald.client.Transport;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@CommandLine.Command(
+    name = "dismiss",
+    description = "Discard a message that its receiver refused, once you have dealt with it.")
+final class DismissCommand extends ClusterCommand {
+  @Mixin private Subject owner = new Subject();
+
+  @Parameters(
+      index = "1",
+      paramLabel = "ID",
+      description = "Its id, which skald stalled shows as: refused ID")
+  private String id = "";
+
+  @Override
+  JsonNode ask(Transport cluster) {
+    return cluster
+        .send(HttpCall.of("POST", "v1", "admin", "dismiss", owner.type(), owner.key(), id))
+        .join();
+  }
+
+  @Override
+  void show(JsonNode answer, Screen screen) {
+    screen.line(
+        answer.path("dismissed").asInt(0) > 0
+            ? "Dismissed " + id + "."
+            : owner + " has no refused message " + id + " now.");
+  }
+}
