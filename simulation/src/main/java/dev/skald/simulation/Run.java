@@ -5,6 +5,7 @@ import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.check.Violation;
 import dev.skald.simulation.load.AlarmLoad;
+import dev.skald.simulation.load.ChallengeLoad;
 import dev.skald.simulation.load.CheckoutLoad;
 import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.CustomerLoad;
@@ -129,7 +130,8 @@ final class Run {
             () -> new CustomerLoad(client, dice, time),
             () -> new RelayLoad(client, dice),
             () -> new AlarmLoad(client, dice, time),
-            () -> new ShelfLoad(client, dice));
+            () -> new ShelfLoad(client, dice),
+            () -> new ChallengeLoad(client, dice, world.cluster()));
     int certain = random.nextInt(3);
     List<Load> loads = new ArrayList<>();
     for (int i = 0; i < kinds.size(); i++) {

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletionStage;
  * service's type, where Skald finds it. It runs only once the intent to run it is durable, and is
  * repeated under one idempotency key until it is applied or refused.
  */
-public interface Action<P, R> {
+public non-sealed interface Action<P, R> extends FinalWork<R> {
   /**
    * Starts one attempt, without blocking: use {@link Attempt#http} or {@link Attempt#blocking}. A
    * result means applied, and a {@link Refusal} means refused. Any other failure, or a time-out,

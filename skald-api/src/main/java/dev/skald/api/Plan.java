@@ -22,7 +22,15 @@ public final class Plan<I> {
     /** Any number, in parallel. */
     EACH,
     /** None: it waits for a signal. */
-    SIGNAL
+    SIGNAL,
+    /** As SIGNAL, but only if its maker gives anything. */
+    CONDITIONAL_SIGNAL,
+    /** As CONDITIONAL_SIGNAL, but its time-out leads on to the next step. */
+    OPTIONAL_SIGNAL;
+
+    public boolean waits() {
+      return this == SIGNAL || this == CONDITIONAL_SIGNAL || this == OPTIONAL_SIGNAL;
+    }
   }
 
   /** Makes a step's work, as the runtime calls it. A refusal undoes the saga. */
@@ -35,12 +43,16 @@ public final class Plan<I> {
    *
    * @param stage steps with the same number run in parallel
    * @param work makes its {@link Work}, or its {@link Action}s
-   * @param signalType what a {@code SIGNAL} step waits for, and for how long in {@code timeout}
+   * @param signalType what a step waits for, and for how long in {@code timeout}
    */
   public record Entry<I>(
       String name, Kind kind, int stage, Maker<I> work, Class<?> signalType, Duration timeout) {}
 
+  /** A result that clients may read while the saga runs. */
+  public record Published(String name, Result<?> result) {}
+
   private final List<Entry<I>> entries = new ArrayList<>();
+  private final List<Published> published = new ArrayList<>();
   private Duration deadline = Duration.ofSeconds(30);
   private boolean independentUndos;
   private boolean exposed = true;
@@ -65,7 +77,7 @@ public final class Plan<I> {
     return this;
   }
 
-  /** Lets only handlers start this saga, and not clients. */
+  /** Lets only handlers start, signal and cancel this saga, and not clients. */
   public Plan<I> internal() {
     exposed = false;
     return this;
@@ -107,16 +119,61 @@ public final class Plan<I> {
   }
 
   /**
-   * Waits for a client to send the signal {@code name}, and undoes the saga after {@code timeout}.
-   * A signal that comes early is kept. The saga's deadline grows by {@code timeout}.
+   * Waits for a client or a handler to send the signal {@code name}, and undoes the saga after
+   * {@code timeout}. A signal that comes early is kept. The saga's deadline grows by {@code
+   * timeout}.
    */
   public <R> Result<R> awaitSignal(String name, Class<R> type, Duration timeout) {
+    return addWait(name, Kind.SIGNAL, (input, done) -> true, type, timeout);
+  }
+
+  /** As {@link #awaitSignal}, if {@code condition} holds. Otherwise its result is empty. */
+  public <R> Result<Optional<R>> awaitSignalIf(
+      String name, BiPredicate<I, Progress> condition, Class<R> type, Duration timeout) {
+    return addWait(name, Kind.CONDITIONAL_SIGNAL, condition, type, timeout);
+  }
+
+  /**
+   * As {@link #awaitSignal}, but after {@code timeout} the saga goes on, with an empty result. It
+   * may come after {@link #pointOfNoReturn}.
+   */
+  public <R> Result<Optional<R>> awaitSignalOrContinue(
+      String name, Class<R> type, Duration timeout) {
+    return awaitSignalOrContinue(name, (input, done) -> true, type, timeout);
+  }
+
+  /** The same, but it waits only if {@code condition} holds. */
+  public <R> Result<Optional<R>> awaitSignalOrContinue(
+      String name, BiPredicate<I, Progress> condition, Class<R> type, Duration timeout) {
+    return addWait(name, Kind.OPTIONAL_SIGNAL, condition, type, timeout);
+  }
+
+  private <R> Result<R> addWait(
+      String name, Kind kind, BiPredicate<I, Progress> condition, Class<?> type, Duration timeout) {
     Names.checkPositive("The time-out", timeout);
-    if (firstFinalStage != Saga.NEVER) {
+    if (kind != Kind.OPTIONAL_SIGNAL && firstFinalStage != Saga.NEVER) {
       throw new IllegalStateException(
           "Step " + name + " may time out, so it must come before pointOfNoReturn()");
     }
-    return add(name, Kind.SIGNAL, (input, done) -> List.of(), type, timeout);
+    if (kind != Kind.SIGNAL && type == Void.class) {
+      throw new IllegalArgumentException(
+          "Step " + name + " could not tell a Void signal from none; use a record with no fields");
+    }
+    Maker<I> wanted = (input, done) -> condition.test(input, done) ? List.of(name) : List.of();
+    return add(name, kind, wanted, type, timeout);
+  }
+
+  /**
+   * Shows a result to clients, under {@code results} in the saga's status, from when it is known
+   * until the saga ends or begins to undo. A null or empty one is left out.
+   */
+  public Plan<I> publish(String name, Result<?> result) {
+    Names.check("published result", name);
+    if (published.stream().anyMatch(other -> other.name().equals(name))) {
+      throw new IllegalArgumentException("Two published results are named " + name);
+    }
+    published.add(new Published(name, result));
+    return this;
   }
 
   /**
@@ -153,13 +210,38 @@ public final class Plan<I> {
     return this;
   }
 
-  /** Adds an action that has no undo, which is allowed only after {@link #pointOfNoReturn}. */
+  /** Adds a step that needs no undo, which is allowed only after {@link #pointOfNoReturn}. */
+  public <R> Result<R> finish(String name, BiFunction<I, Progress, FinalWork<R>> work) {
+    return addFinal(name, Kind.ONE, (input, done) -> List.of(work.apply(input, done)));
+  }
+
+  /** As {@link #finish}, but only if {@code condition} holds. */
+  public <R> Result<Optional<R>> finishIf(
+      String name, BiPredicate<I, Progress> condition, BiFunction<I, Progress, FinalWork<R>> work) {
+    return addFinal(
+        name,
+        Kind.OPTIONAL,
+        (input, done) ->
+            condition.test(input, done) ? List.of(work.apply(input, done)) : List.of());
+  }
+
+  /** As {@link #finish}, for any number of pieces of work in parallel. */
+  public <R> Result<List<R>> finishAll(
+      String name, BiFunction<I, Progress, List<? extends FinalWork<R>>> work) {
+    return addFinal(name, Kind.EACH, work::apply);
+  }
+
+  /** As {@link #finish}, for an action. */
   public <R> Result<R> action(String name, BiFunction<I, Progress, Action<?, R>> action) {
+    return finish(name, action::apply);
+  }
+
+  private <R> Result<R> addFinal(String name, Kind kind, Maker<I> work) {
     if (firstFinalStage == Saga.NEVER) {
       throw new IllegalStateException(
           "Step " + name + " has no undo, so it must come after pointOfNoReturn()");
     }
-    return add(name, Kind.ONE, (input, done) -> List.of(action.apply(input, done)));
+    return add(name, kind, work);
   }
 
   private <R> Result<R> add(String name, Kind kind, Maker<I> work) {
@@ -190,6 +272,7 @@ public final class Plan<I> {
         deadline,
         independentUndos,
         firstFinalStage,
-        exposed);
+        exposed,
+        published);
   }
 }

@@ -10,7 +10,8 @@ import java.util.function.Function;
  * version, and keep the old one in the {@link App} until its sagas have ended.
  *
  * @param firstFinalStage the stage after the point of no return, or {@link #NEVER}
- * @param exposed whether clients may start it
+ * @param exposed whether clients may start, signal and cancel it
+ * @param published what clients are shown while it runs
  */
 public record Saga<I, O>(
     String name,
@@ -21,7 +22,8 @@ public record Saga<I, O>(
     Duration deadline,
     boolean independentUndos,
     int firstFinalStage,
-    boolean exposed) {
+    boolean exposed,
+    List<Plan.Published> published) {
   /** The {@code firstFinalStage} of a plan that can be undone up to its last step. */
   public static final int NEVER = Integer.MAX_VALUE;
 
@@ -31,6 +33,7 @@ public record Saga<I, O>(
       throw new IllegalArgumentException("Saga " + name + " needs a step, and a version from 1");
     }
     steps = List.copyOf(steps);
+    published = List.copyOf(published);
   }
 
   /** Version 1 of a saga. {@code plan} declares its steps, and returns its result. */

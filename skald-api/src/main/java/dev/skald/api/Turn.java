@@ -12,7 +12,10 @@ public interface Turn<S> extends View {
     return new Reply<>(state, result);
   }
 
-  /** Sends an event to the object with that key, which handles it once, in this sender's order. */
+  /**
+   * Sends an event to the object with that key, which handles it once, in this sender's order. If
+   * it refuses, the event is kept and listed for an operator.
+   */
   void send(Event<?> event, String key);
 
   /** Handles {@code event} once, no earlier than {@code at}. Replaces any schedule of that name. */
@@ -30,11 +33,29 @@ public interface Turn<S> extends View {
   /** Runs an action until it is applied or refused, then hands the outcome to {@code callback}. */
   <R> void call(Action<?, R> action, Callback<S, R> callback);
 
-  /** Starts a saga, unless one with that id exists. */
+  /** Starts a saga. If one with that id exists, the start is kept and listed for an operator. */
   <I> void start(Saga<I, ?> saga, String id, I input);
 
   /** Starts a saga and hands its outcome to {@code callback}. An id in use is a refusal. */
   <I, O> void start(Saga<I, O> saga, String id, I input, Callback<S, O> callback);
+
+  /**
+   * Gives a saga a signal. If the saga does not exist or can no longer take it, the signal is kept
+   * and listed for an operator.
+   */
+  void signal(Saga<?, ?> saga, String id, String name, Object value);
+
+  /** Gives a saga a signal, and tells {@code callback} whether it was taken. */
+  void signal(Saga<?, ?> saga, String id, String name, Object value, Callback<S, Void> callback);
+
+  /**
+   * Undoes a saga. If it does not exist or has decided to complete, the request is kept and listed
+   * for an operator.
+   */
+  void cancel(Saga<?, ?> saga, String id);
+
+  /** Undoes a saga, and tells {@code callback} whether the undoing has begun. */
+  void cancel(Saga<?, ?> saga, String id, Callback<S, Void> callback);
 
   /** Sets one entry of one of this object's collections. */
   <V> void put(Keyed<V> collection, String key, V value);

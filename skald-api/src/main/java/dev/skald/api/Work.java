@@ -4,7 +4,7 @@ package dev.skald.api;
  * What a saga's step does: an addressed {@link Step} or an {@link ExternalStep}. Both can be
  * undone.
  */
-public sealed interface Work<R> permits Work.OnObject, ExternalStep {
+public sealed interface Work<R> extends FinalWork<R> permits Work.OnObject, ExternalStep {
   /** Made by {@link Step#to} and {@link StepWithResult#to}. */
   record OnObject<R>(Message<?> step, String key) implements Work<R> {}
 }

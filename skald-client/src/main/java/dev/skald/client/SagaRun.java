@@ -22,6 +22,7 @@ final class SagaRun implements SagaStream.Receiver {
   private final String id;
   private final int hash;
   private final int bytes;
+  private final boolean starts;
   private final long waitUntil;
 
   /** Null once the start has been acknowledged: to repeat it then could start a new saga. */
@@ -51,6 +52,7 @@ final class SagaRun implements SagaStream.Receiver {
     this.type = type;
     this.id = id;
     this.input = input;
+    starts = input != null;
     hash = new Address(type, id).hash();
     bytes = input == null ? 0 : input.length;
     waitUntil = System.nanoTime() + wait.toNanos();
@@ -126,7 +128,10 @@ final class SagaRun implements SagaStream.Receiver {
     }
     input = null;
     long left = waitUntil - System.nanoTime();
-    if (status.ended() || left <= 0 || budget.closed()) {
+    if (status.ended()
+        || (starts && status.awaiting().isPresent())
+        || left <= 0
+        || budget.closed()) {
       budget.finish(1, bytes, () -> result.complete(status));
     } else {
       transport.sleep(Math.min(left, Backoff.nanos(polls++, Duration.ZERO))).thenRun(this::ask);

@@ -12,13 +12,17 @@ import tools.jackson.databind.JsonNode;
  * @param reason why it is being undone, or was
  * @param stalled what holds it up, if something does
  * @param resultJson what a completed saga returned; {@link #result} reads it
+ * @param awaiting the signal that it waits for, if its plan publishes results
+ * @param publishedJson those results; {@link #published} reads one
  */
 public record SagaStatus(
     Phase phase,
     Optional<String> step,
     Optional<String> reason,
     Optional<String> stalled,
-    JsonNode resultJson) {
+    JsonNode resultJson,
+    Optional<String> awaiting,
+    JsonNode publishedJson) {
 
   /** The last two are final, and mean that every effect or undo is visible. */
   public enum Phase {
@@ -34,7 +38,9 @@ public record SagaStatus(
         text(json.path("step")),
         text(json.path("reason")),
         text(json.path("stalled")),
-        json.path("result"));
+        json.path("result"),
+        text(json.path("awaiting")),
+        json.path("results"));
   }
 
   public boolean ended() {
@@ -48,6 +54,11 @@ public record SagaStatus(
           "The saga has no result: it is " + phase + reason.map(why -> ": " + why).orElse(""));
     }
     return Json.mapper().treeToValue(resultJson, type);
+  }
+
+  /** A result that the plan of a running saga publishes, once it is known. */
+  public <R> Optional<R> published(String name, Class<R> type) {
+    return publishedJson.optional(name).map(value -> Json.mapper().treeToValue(value, type));
   }
 
   private static Optional<String> text(JsonNode json) {

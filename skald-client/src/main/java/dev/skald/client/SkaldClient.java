@@ -91,7 +91,10 @@ public final class SkaldClient implements AutoCloseable {
     return join(async.start(saga, id, input));
   }
 
-  /** Starts a saga, and returns when it has ended or {@code wait} is over. */
+  /**
+   * Starts a saga, and returns when it has ended, when it waits for a signal and its plan publishes
+   * results, or when {@code wait} is over.
+   */
   public <I> SagaStatus run(Saga<I, ?> saga, String id, I input, Duration wait) {
     return join(async.run(saga, id, input, wait));
   }

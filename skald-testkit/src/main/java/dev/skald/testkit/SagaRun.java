@@ -1,6 +1,7 @@
 package dev.skald.testkit;
 
 import dev.skald.core.json.Json;
+import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import java.util.Locale;
@@ -48,6 +49,14 @@ public final class SagaRun<O> {
     return Json.read(Json.write(report().path("result")), resultType);
   }
 
+  /** A result that the plan publishes, if it is known and the saga is running. */
+  public <R> Optional<R> published(String name, Class<R> resultType) {
+    return report()
+        .path("results")
+        .optional(name)
+        .map(value -> Json.read(Json.write(value), resultType));
+  }
+
   /** Why the saga is being undone or was undone; empty otherwise. */
   public String reason() {
     return report().path("reason").asString("");
@@ -60,15 +69,18 @@ public final class SagaRun<O> {
 
   /**
    * Sends the signal that a step of that name waits for. Returns false if it is too late, because
-   * the saga is being undone or has had another value.
+   * the saga is being undone, has gone on without it or has had another value.
    */
   public boolean signal(String name, Object value) {
     return wasInTime(Request.signal(type, id, name, Json.write(value)));
   }
 
-  /** Undoes the saga. Returns false if it is too late, because it will complete. */
+  /**
+   * Undoes the saga, as an operator would. Returns false if it is too late, because it will
+   * complete.
+   */
   public boolean cancel() {
-    return wasInTime(Request.cancel(type, id));
+    return wasInTime(new Request.Cancel(new Address(type, id), "", true));
   }
 
   private boolean wasInTime(Request request) {

@@ -273,6 +273,28 @@ public final class Sim {
     return new SagaRun<>(this, caller, saga.name(), id);
   }
 
+  /**
+   * The events, starts, signals and cancels from handlers that were refused with no callback to
+   * hear of it, such as {@code "account/bob: deposit from account/ann: it is closed"}.
+   */
+  public List<String> refusedMessages() {
+    List<String> found = new ArrayList<>();
+    for (ShardSpec shard : cluster.topology().shards()) {
+      Request list = new Request.ListStalled(shard.id(), "", 1000);
+      for (JsonNode row : caller.expectSuccess(list).path("stalled")) {
+        if (row.has("refused")) {
+          found.add(
+              "%s/%s: %s"
+                  .formatted(
+                      row.path("type").asString(),
+                      row.path("key").asString(),
+                      row.path("reason").asString()));
+        }
+      }
+    }
+    return found;
+  }
+
   /** The virtual time, which starts at 2030-01-01T00:00:00Z. */
   public Instant now() {
     return Instant.ofEpochMilli(cluster.time().trueMillis());

@@ -39,6 +39,8 @@ public final class Lab {
         .object("desk", new Desk(List.of()))
         .object("alarm", new Alarm(Map.of(), 0, List.of()))
         .object("shelf", new Shelf(0))
+        .object("gate", new Gate(List.of()))
+        .saga(Challenge.SAGA)
         .saga(Trip.DIRECT)
         .saga(Trip.APPROVED)
         .service(post);

@@ -55,6 +55,8 @@ public final class Operator {
             if (!Client.worthRepeating(response)) {
               Json.tree(Client.requireSuccess(list, response).body())
                   .path("stalled")
+                  .valueStream()
+                  .filter(stalled -> !stalled.has("refused")) // Their loads see to those.
                   .forEach(stalled -> client.once(retry(stalled), answer -> {}));
             }
           });

@@ -114,6 +114,12 @@ final class SagaWatch {
     meddle();
   }
 
+  /** A handler is about to cancel it. */
+  void expectCancel() {
+    noUndoBefore = 0;
+    mayBeCancelled = true;
+  }
+
   private void meddle() {
     for (int looks = dice.between(0, 2); looks > 0; looks--) {
       client.later(moment(), () -> send(Request.inspect(type, id)));

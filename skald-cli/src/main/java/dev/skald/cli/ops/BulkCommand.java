@@ -83,7 +83,8 @@ final class BulkCommand extends ClusterCommand {
   @Option(
       names = "--file",
       paramLabel = "FILE",
-      description = "For resolve: lines of {\"type\", \"key\", \"call\", \"applied\", \"result\"?}.")
+      description =
+          "For resolve: lines of {\"type\", \"key\", \"call\", \"applied\", \"result\"?}.")
   private @Nullable Path file;
 
   @Option(names = "--yes", description = "Do it.")
@@ -207,7 +208,8 @@ final class BulkCommand extends ClusterCommand {
         }
         ObjectNode row = targets.get(i).describe().put("status", failure.status());
         failed.add(
-            row.put("detail", failure.getMessage()).put("outcomeUnknown", failure.outcomeUnknown()));
+            row.put("detail", failure.getMessage())
+                .put("outcomeUnknown", failure.outcomeUnknown()));
       }
     }
     return failed;
@@ -226,7 +228,10 @@ final class BulkCommand extends ClusterCommand {
 
   @Override
   int exitCode(JsonNode answer) {
-    if (answer.path("failed").valueStream().anyMatch(row -> row.path("outcomeUnknown").asBoolean())) {
+    if (answer
+        .path("failed")
+        .valueStream()
+        .anyMatch(row -> row.path("outcomeUnknown").asBoolean())) {
       return UNKNOWN;
     }
     return answer.path("failed").isEmpty() && !answer.has("incomplete") ? OK : FAILED;

@@ -246,7 +246,8 @@ class OpsTest {
         "\uFEFF{'type':'t','key':'1','call':'k1','reason':'x','applied':true,'result':'ch'}\r\n\r\n";
     String bad = "{'type':'t','key':'2','call':'k2','applied':'no'}";
     Files.writeString(file, (good + bad).replace('\'', '"'));
-    assertThat(run("bulk", "resolve", "--file=" + file, "--yes").err()).contains("line 3", "applied");
+    assertThat(run("bulk", "resolve", "--file=" + file, "--yes").err())
+        .contains("line 3", "applied");
     assertThat(requests).isEmpty();
 
     Files.writeString(file, (good + bad.replace("'no'", "false")).replace('\'', '"'));

@@ -53,6 +53,15 @@ public sealed interface Envelope {
               ReplyTo.read(in));
       case 6 -> new Crowded(in.i32(), Address.read(in));
       case 7 -> new Waiting(in.i32(), StepKey.read(in));
+      case 8 ->
+          new Signal(
+              Address.read(in),
+              Address.read(in),
+              in.varint(),
+              in.string(),
+              in.bytes(),
+              ReplyTo.read(in));
+      case 9 -> new Cancel(Address.read(in), Address.read(in), ReplyTo.read(in));
       default -> throw new MalformedException("unknown kind of message " + kind);
     };
   }
@@ -172,6 +181,37 @@ public sealed interface Envelope {
     @Override
     public void writeTo(Output out) {
       key.writeTo(saga.writeTo(out.u8(4))).u8(kind.ordinal()).string(handler).bytes(detail);
+    }
+  }
+
+  /** A handler's signal to a saga, written for that {@code version} of its plan. */
+  record Signal(
+      Address from, Address saga, int version, String name, byte[] value, @Nullable ReplyTo replyTo)
+      implements Envelope {
+    @Override
+    public int destination() {
+      return saga.hash();
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      saga.writeTo(from.writeTo(out.u8(8))).varint(version).string(name).bytes(value);
+      ReplyTo.write(replyTo, out);
+    }
+  }
+
+  /**
+   * A handler's request to undo a saga. It shares a lane with starts, so that it follows its own.
+   */
+  record Cancel(Address from, Address saga, @Nullable ReplyTo replyTo) implements Envelope {
+    @Override
+    public int destination() {
+      return saga.hash();
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      ReplyTo.write(replyTo, saga.writeTo(from.writeTo(out.u8(9))));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;
@@ -22,7 +23,9 @@ public final class Troubles {
     CALL("call"),
     SAGA("saga"),
     /** An object that clients call, and that this build can't read. */
-    STATE("state");
+    STATE("state"),
+    /** A handler's message that was refused. Its work is the message's body, if that is small. */
+    REFUSED("refused");
 
     private final String label;
 
@@ -71,6 +74,8 @@ public final class Troubles {
           .text("key", owner.key())
           .text("what", name.isEmpty() ? kind.label : kind.label + " " + name)
           .text("call", kind == Kind.CALL ? name : "")
+          .text("refused", kind == Kind.REFUSED ? name : "")
+          .json("body", kind == Kind.REFUSED ? work : Bytes.EMPTY)
           .text("reason", reason)
           .number("since", since)
           .number("failures", failures);

@@ -19,7 +19,7 @@ public record Entry(
     REFUSED,
     FAILED,
     UNDONE,
-    /** A queued call that was never made. */
+    /** A queued call that was never made, or a wait that was given up. */
     DROPPED,
     STARTED,
     DECIDED,

@@ -4,12 +4,12 @@ import dev.skald.core.call.Call;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
+import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.directory.Directory;
-import dev.skald.core.journal.Entry;
 import dev.skald.core.model.ObjectModel;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.routing.Address;
@@ -40,6 +40,7 @@ final class Dispatcher implements Calls.Listener {
   private final Calls calls;
   private final ObjectEngine objects;
   private final SagaEngine sagas;
+  private final RefusedMessages refused;
   private final @Nullable Directory directory;
 
   Dispatcher(
@@ -48,6 +49,7 @@ final class Dispatcher implements Calls.Listener {
       Calls calls,
       ObjectEngine objects,
       SagaEngine sagas,
+      RefusedMessages refused,
       @Nullable Directory directory) {
     this.directory = directory;
     this.context = context;
@@ -55,6 +57,7 @@ final class Dispatcher implements Calls.Listener {
     this.calls = calls;
     this.objects = objects;
     this.sagas = sagas;
+    this.refused = refused;
   }
 
   void handle(Envelope envelope) {
@@ -66,6 +69,8 @@ final class Dispatcher implements Calls.Listener {
       case Envelope.Event event -> objects.deliver(event);
       case Envelope.Undo undo -> objects.undo(undo);
       case Envelope.Start start -> sagas.start(start);
+      case Envelope.Signal signal -> sagas.signal(signal);
+      case Envelope.Cancel cancel -> sagas.cancel(cancel);
       case Envelope.Crowded crowded -> outbox.receive(crowded);
     }
   }
@@ -91,19 +96,19 @@ final class Dispatcher implements Calls.Listener {
                   ? sagas.journal(page.address(), page.cursor(), pageSize(page))
                   : objects.journal(page.address(), page.cursor(), pageSize(page)));
       case Request.Inspect inspect -> sagas.status(inspect.address(), inspect.waitMillis(), answer);
-      case Request.Signal signal ->
-          answer.accept(
-              sagas.signal(
-                  signal.address(), signal.name(), signal.body(), Entry.client(signal.caller())));
-      case Request.Cancel cancel ->
-          answer.accept(sagas.cancel(cancel.address(), Entry.client(cancel.caller())));
+      case Request.Signal signal -> answer.accept(sagas.signal(signal));
+      case Request.Cancel cancel -> answer.accept(sagas.cancel(cancel));
       case Request.Cluster command -> {
         if (directory == null) {
           throw new Failure(ResultCode.INVALID, "the directory is not in this shard");
         }
         answer.accept(directory.run(command));
       }
-      case Request.Retry retry -> answer.accept(retry(retry.address()));
+      case Request.Retry retry -> answer.accept(retry(retry.address(), true));
+      case Request.Dismiss dismiss -> {
+        int count = refused.dismiss(dismiss.address(), dismiss.id()) ? 1 : 0;
+        answer.accept(Response.ok(new JsonObject().number("dismissed", count).toBytes()));
+      }
       case Request.Pause pause -> answer.accept(pause(pause));
       case Request.Resolve resolve -> {
         calls.resolve(resolve.address(), resolve.callKey(), resolve.body(), this);
@@ -136,6 +141,7 @@ final class Dispatcher implements Calls.Listener {
       case CALL -> calls.retry(trouble);
       case STATE -> objects.retryState(trouble);
       case SAGA -> sagas.retry(trouble.owner());
+      case REFUSED -> {} // It has had its answer, and only an operator may ask for another.
     }
   }
 
@@ -157,6 +163,10 @@ final class Dispatcher implements Calls.Listener {
   }
 
   Response retry(Address address) {
+    return retry(address, false);
+  }
+
+  private Response retry(Address address, boolean byOperator) {
     int retried = 0;
     for (Troubles.Trouble trouble : context.troubles.of(address, MAX_PAGE)) {
       if (!context.batch.hasRoomFor(WorkClass.CONTROL)) {
@@ -164,7 +174,11 @@ final class Dispatcher implements Calls.Listener {
         break;
       }
       retried++;
-      retry(trouble);
+      if (byOperator && trouble.kind() == Troubles.Kind.REFUSED) {
+        refused.retry(trouble, this::handle);
+      } else {
+        retry(trouble);
+      }
     }
     return Response.ok(new JsonObject().number("retried", retried).toBytes());
   }

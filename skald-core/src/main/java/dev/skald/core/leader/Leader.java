@@ -6,6 +6,7 @@ import dev.skald.core.channel.Inbox;
 import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.Receipt;
+import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.Context;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.journal.Journal;
@@ -57,10 +58,11 @@ public final class Leader {
     outbox = new Outbox(context);
     inbox = new Inbox(context, outbox::receive);
     calls = new Calls(context);
-    objects = new ObjectEngine(context, journal, outbox, calls);
-    sagas = new SagaEngine(context, journal, outbox, calls);
+    RefusedMessages refused = new RefusedMessages(context);
+    objects = new ObjectEngine(context, journal, outbox, calls, refused);
+    sagas = new SagaEngine(context, journal, outbox, calls, refused);
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
-    dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, directory);
+    dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, refused, directory);
     admission = new Admission(context, dispatcher, objects, inbox);
     tasks =
         List.of(

@@ -7,10 +7,14 @@ import dev.skald.core.json.Codec;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.lang.invoke.MethodType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One version of a saga's plan. */
 public final class SagaModel {
@@ -24,6 +28,11 @@ public final class SagaModel {
       return new Terms(in.varint(), in.i32(), in.varlong(), in.bool());
     }
 
+    public Terms sooner(Duration by) {
+      return new Terms(
+          version, shape, Math.max(0, deadlineMillis - by.toMillis()), independentUndos);
+    }
+
     public void writeTo(Output out) {
       out.varint(version).i32(shape).varint(deadlineMillis).bool(independentUndos);
     }
@@ -32,6 +41,7 @@ public final class SagaModel {
   private final Saga<Object, Object> saga;
   private final Codec<Object> input;
   private final List<Codec<Object>> signals = new ArrayList<>();
+  private final Map<Integer, List<Integer>> conditionalWaits = new HashMap<>();
   private final Terms terms;
   private final String part;
 
@@ -44,7 +54,14 @@ public final class SagaModel {
     for (Plan.Entry<Object> step : saga.steps()) {
       shape.string(step.name()).string(step.kind().name()).varint(step.stage());
       signals.add(versions.versioned(Declarations.codec(step.signalType())));
-      deadline = deadline.plus(step.timeout());
+      if (step.stage() < saga.firstFinalStage()) {
+        deadline = deadline.plus(step.timeout());
+        if (step.kind().waits() && step.kind() != Plan.Kind.SIGNAL) {
+          conditionalWaits
+              .computeIfAbsent(step.stage(), stage -> new ArrayList<>())
+              .add(signals.size() - 1);
+        }
+      }
     }
     terms =
         new Terms(
@@ -76,6 +93,11 @@ public final class SagaModel {
     return saga.steps().get(index);
   }
 
+  /** The steps of that stage whose time-outs count towards the deadline, but may be skipped. */
+  public List<Integer> conditionalWaits(int stage) {
+    return conditionalWaits.getOrDefault(stage, List.of());
+  }
+
   public int stages() {
     return saga.steps().getLast().stage() + 1;
   }
@@ -83,12 +105,26 @@ public final class SagaModel {
   /** The index of the step that waits for this signal, or -1. */
   public int signalStep(String name) {
     return IntStream.range(0, signals.size())
-        .filter(i -> step(i).kind() == Plan.Kind.SIGNAL && step(i).name().equals(name))
+        .filter(i -> step(i).kind().waits() && step(i).name().equals(name))
         .findFirst()
         .orElse(-1);
   }
 
   public Codec<Object> signalCodec(int step) {
     return signals.get(step);
+  }
+
+  /** Throws IllegalArgumentException unless a step waits for a signal of that name and type. */
+  public Codec<Object> codecFor(String signal, @Nullable Object value) {
+    int step = signalStep(signal);
+    if (step < 0) {
+      throw new IllegalArgumentException(saga.name() + " waits for no signal \"" + signal + "\"");
+    }
+    Class<?> type = MethodType.methodType(step(step).signalType()).wrap().returnType();
+    if (type == Void.class ? value != null : !type.isInstance(value)) {
+      throw new IllegalArgumentException(
+          "The signal " + signal + " must be a " + type.getSimpleName());
+    }
+    return signalCodec(step);
   }
 }

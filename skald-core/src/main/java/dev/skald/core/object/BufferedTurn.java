@@ -62,6 +62,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
 
   private long effectBytes;
   private boolean deletes;
+  private boolean storesResult;
   private boolean over;
 
   // What a newer build had added to the state, and to the entries that this turn has read.
@@ -104,6 +105,15 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
 
   boolean deletes() {
     return deletes;
+  }
+
+  /** Marks the turn as a saga's step, whose result must be fit to read back. */
+  void storeResult() {
+    storesResult = true;
+  }
+
+  boolean storesResult() {
+    return storesResult;
   }
 
   /** Takes back {@link #delete}. */
@@ -212,11 +222,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
   }
 
   private void startSaga(Saga<?, ?> saga, String id, Object input, @Nullable ReplyTo replyTo) {
-    SagaModel named = catalog.saga(saga.name(), saga.version());
-    if (named == null) {
-      throw new IllegalArgumentException(
-          "The application has no saga " + saga.name() + " of version " + saga.version());
-    }
+    SagaModel named = modelOf(saga);
     SagaModel model = catalog.startable(named, context.env.atlas().agreement());
     if (model == null || model.saga().inputType() != named.saga().inputType()) {
       throw new UnavailableCodeException(named.part());
@@ -228,6 +234,51 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
                 object.address, to, model.terms(), encode(model.input(), input), replyTo),
             to),
         id);
+  }
+
+  @Override
+  public void signal(Saga<?, ?> saga, String id, String name, Object value) {
+    signalSaga(saga, id, name, value, null);
+  }
+
+  @Override
+  public void signal(
+      Saga<?, ?> saga, String id, String name, Object value, Callback<Object, Void> callback) {
+    signalSaga(saga, id, name, value, replyTo(callback));
+  }
+
+  private void signalSaga(
+      Saga<?, ?> saga, String id, String name, Object value, @Nullable ReplyTo replyTo) {
+    byte[] json = encode(modelOf(saga).codecFor(name, value), value);
+    Address to = address(saga.name(), "A saga's id", id);
+    add(
+        new Effect.Post(
+            new Envelope.Signal(object.address, to, saga.version(), name, json, replyTo), to),
+        id);
+  }
+
+  @Override
+  public void cancel(Saga<?, ?> saga, String id) {
+    cancelSaga(saga, id, null);
+  }
+
+  @Override
+  public void cancel(Saga<?, ?> saga, String id, Callback<Object, Void> callback) {
+    cancelSaga(saga, id, replyTo(callback));
+  }
+
+  private void cancelSaga(Saga<?, ?> saga, String id, @Nullable ReplyTo replyTo) {
+    Address to = address(modelOf(saga).saga().name(), "A saga's id", id);
+    add(new Effect.Post(new Envelope.Cancel(object.address, to, replyTo), to), id);
+  }
+
+  private SagaModel modelOf(Saga<?, ?> saga) {
+    SagaModel model = catalog.saga(saga.name(), saga.version());
+    if (model == null) {
+      throw new IllegalArgumentException(
+          "The application has no saga " + saga.name() + " of version " + saga.version());
+    }
+    return model;
   }
 
   @Override

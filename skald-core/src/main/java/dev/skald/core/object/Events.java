@@ -7,6 +7,7 @@ import dev.skald.api.Outcome;
 import dev.skald.api.Refusal;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
+import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
@@ -46,12 +47,20 @@ final class Events {
   private final Context context;
   private final Turns turns;
   private final Outbox outbox;
+  private final RefusedMessages refused;
   private final SlowTurns slow;
   private final Spacing spacing;
   private final Cascades cascades = new Cascades();
   private final DueQueue timers;
 
-  Events(Context context, Turns turns, Outbox outbox, SlowTurns slow, Spacing spacing) {
+  Events(
+      Context context,
+      Turns turns,
+      Outbox outbox,
+      RefusedMessages refused,
+      SlowTurns slow,
+      Spacing spacing) {
+    this.refused = refused;
     this.slow = slow;
     this.spacing = spacing;
     this.context = context;
@@ -99,7 +108,7 @@ final class Events {
     return cascades.multiplies(code) ? spacing.next(code, now, now) : now;
   }
 
-  /** Runs the event's turn, and returns null, unless it fails. A refusal consumes it too. */
+  /** Runs the event's turn, and returns null, unless it fails. A refused one is set aside. */
   private @Nullable Failure handle(ObjectRow object, Envelope.Event event) {
     String sender = event.from().toString();
     try {
@@ -123,6 +132,8 @@ final class Events {
               event.body(),
               Entry.Verdict.REFUSED,
               Failure.reasonOf(refusal)));
+      String what = event.handler() + " from " + sender;
+      refused.keep(event.to(), event, what, event.body(), String.valueOf(refusal.getMessage()));
     } catch (Failure failure) {
       return failure;
     }

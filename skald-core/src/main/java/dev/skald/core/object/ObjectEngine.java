@@ -3,6 +3,7 @@ package dev.skald.core.object;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
+import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
@@ -31,7 +32,8 @@ public final class ObjectEngine {
   private final Alarms alarms;
   private final SlowTurns slow;
 
-  public ObjectEngine(Context context, Journal journal, Outbox outbox, Calls calls) {
+  public ObjectEngine(
+      Context context, Journal journal, Outbox outbox, Calls calls, RefusedMessages refused) {
     this.context = context;
     this.journal = journal;
     schedules = new ScheduleBook(context);
@@ -42,7 +44,7 @@ public final class ObjectEngine {
     Turns turns = new Turns(context, journal, outbox, calls, schedules, purger, stepKeys, slow);
     clients = new ClientCalls(context, turns);
     steps = new Steps(context, turns, outbox, stepKeys);
-    events = new Events(context, turns, outbox, slow, spacing);
+    events = new Events(context, turns, outbox, refused, slow, spacing);
     alarms = new Alarms(context, turns, schedules, slow, spacing);
   }
 

@@ -1,5 +1,7 @@
 package dev.skald.core.object;
 
+import dev.skald.api.Command;
+import dev.skald.api.Event;
 import dev.skald.api.Refusal;
 import dev.skald.api.Step;
 import dev.skald.api.StepWithResult;
@@ -114,14 +116,24 @@ final class Steps {
   @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
   private Turns.Done run(ObjectRow object, Envelope.Step step) throws Refusal, Failure {
     Handler handler = turns.handler(step.to(), step.handler());
+    boolean hasUndo =
+        handler.kind() == Handler.Kind.STEP || handler.kind() == Handler.Kind.STEP_WITH_RESULT;
+    if (step.undoable() && !hasUndo) {
+      throw Failure.wrongBuild("in this build, " + handler.name() + " has no undo");
+    }
     return turns.run(
         object,
         handler,
         (state, turn) -> {
           Object message = handler.codec().fromStore(step.body());
-          return handler.kind() == Handler.Kind.STEP
-              ? ((Step<Object>) message).apply(state, turn)
-              : ((StepWithResult<Object, Object>) message).apply(state, turn);
+          turn.storeResult();
+          return switch (handler.kind()) {
+            case STEP -> ((Step<Object>) message).apply(state, turn);
+            case STEP_WITH_RESULT -> ((StepWithResult<Object, Object>) message).apply(state, turn);
+            case EVENT -> ((Event<Object>) message).apply(state, turn);
+            case COMMAND -> ((Command<Object, Object>) message).apply(state, turn);
+            case QUERY, CALLBACK -> throw Failure.wrongBuild(handler.name() + " is not a step");
+          };
         });
   }
 

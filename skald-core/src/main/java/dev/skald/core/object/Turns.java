@@ -115,7 +115,8 @@ final class Turns {
           byte[] result = Bytes.EMPTY;
           if (returned instanceof Reply<?, ?> reply) {
             result =
-                Failure.checkSize("the result", encodeResult(handler, reply), Request.MAX_BODY);
+                Failure.checkSize(
+                    "the result", encodeResult(handler, reply, turn), Request.MAX_BODY);
             returned = reply.state();
           }
           return new Done(
@@ -128,9 +129,9 @@ final class Turns {
         });
   }
 
-  /** A step's undo reads its result back. Any other result only goes to a client. */
-  private static byte[] encodeResult(Handler handler, Reply<?, ?> reply) {
-    return handler.kind() == Handler.Kind.STEP_WITH_RESULT
+  /** A step's result is read back by its undo or its saga. Any other only goes to a client. */
+  private static byte[] encodeResult(Handler handler, Reply<?, ?> reply, BufferedTurn turn) {
+    return turn.storesResult()
         ? handler.resultCodec().toStore(reply.result())
         : handler.resultCodec().write(reply.result());
   }

@@ -88,10 +88,13 @@ public final class OpenApi {
           .finish();
     }
     aboutSaga("get", path, name, "get", "Read the saga's status").finish();
-    aboutSaga("post", path + "/cancel", name, "cancel", "Undo the saga").fails(409).finish();
     journal(path, name);
+    if (!saga.exposed()) {
+      return;
+    }
+    aboutSaga("post", path + "/cancel", name, "cancel", "Undo the saga").fails(409).finish();
     for (Plan.Entry<?> step : saga.steps()) {
-      if (step.kind() == Plan.Kind.SIGNAL) {
+      if (step.kind().waits()) {
         String signal = step.name();
         aboutSaga("post", path + "/signals/" + signal, name, "signal." + signal, "Send " + signal)
             .takes(step.signalType())

@@ -229,8 +229,12 @@ public sealed interface Request {
     }
   }
 
-  /** Undoes a saga and answers as {@link Inspect} does, or with a conflict if it will complete. */
-  record Cancel(Address address, String caller) implements Addressed {
+  /**
+   * Undoes a saga and answers as {@link Inspect} does, or with a conflict if it will complete.
+   *
+   * @param operator whether the caller may also cancel an internal saga
+   */
+  record Cancel(Address address, String caller, boolean operator) implements Addressed {
     @Override
     public boolean isSettledBy(ResultCode code) {
       return code.succeeded() || code == ResultCode.CONFLICT;
@@ -239,6 +243,17 @@ public sealed interface Request {
 
   /** Tries an object's or a saga's stalled work again now, even a handler that never returned. */
   record Retry(Address address) implements Addressed {}
+
+  /**
+   * Discards a message that an object or a saga refused, and gives {@code {"dismissed": 0 or 1}}.
+   */
+  record Dismiss(Address address, String id) implements Addressed {
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(id);
+    }
+  }
 
   /**
    * Pauses or resumes a handler on one shard, or does neither. Gives {@code {"paused": [{"type",
@@ -350,7 +365,7 @@ public sealed interface Request {
   }
 
   static Cancel cancel(String type, String id) {
-    return new Cancel(new Address(type, id), "");
+    return new Cancel(new Address(type, id), "", false);
   }
 
   static Retry retry(String type, String key) {

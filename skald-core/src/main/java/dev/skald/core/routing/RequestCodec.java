@@ -21,6 +21,7 @@ public final class RequestCodec {
     LIST_STALLED,
     CLUSTER,
     LIST_NEEDS,
+    DISMISS,
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -48,7 +49,8 @@ public final class RequestCodec {
       case Request.Inspect r -> begin(Tag.INSPECT, r, out).varint(r.waitMillis());
       case Request.Signal r ->
           begin(Tag.SIGNAL, r, out).string(r.name()).bytes(r.body()).string(r.caller());
-      case Request.Cancel r -> begin(Tag.CANCEL, r, out).string(r.caller());
+      case Request.Cancel r -> begin(Tag.CANCEL, r, out).string(r.caller()).bool(r.operator());
+      case Request.Dismiss r -> begin(Tag.DISMISS, r, out).string(r.id());
       case Request.Retry r -> begin(Tag.RETRY, r, out);
       case Request.Pause r ->
           out.u8(Tag.PAUSE.ordinal())
@@ -82,7 +84,8 @@ public final class RequestCodec {
       case JOURNAL -> new Request.Journal(Address.read(in), in.string(), in.varint());
       case INSPECT -> new Request.Inspect(Address.read(in), in.varint());
       case SIGNAL -> new Request.Signal(Address.read(in), in.string(), in.bytes(), in.string());
-      case CANCEL -> new Request.Cancel(Address.read(in), in.string());
+      case CANCEL -> new Request.Cancel(Address.read(in), in.string(), in.bool());
+      case DISMISS -> new Request.Dismiss(Address.read(in), in.string());
       case RETRY -> new Request.Retry(Address.read(in));
       case PAUSE ->
           new Request.Pause(

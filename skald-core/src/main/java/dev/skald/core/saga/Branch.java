@@ -10,7 +10,9 @@ final class Branch {
   enum Kind {
     OBJECT,
     CALL,
-    SIGNAL
+    SIGNAL,
+    /** A wait whose time-out leads on to the next step. */
+    OPTIONAL_SIGNAL
   }
 
   /** Stored by position: add only at the end. */
@@ -76,7 +78,11 @@ final class Branch {
   boolean timed() {
     return state == State.TO_RESEND
         || state == State.TO_UNDO_AGAIN
-        || (kind == Kind.SIGNAL && state == State.PENDING);
+        || (isWait() && state == State.PENDING);
+  }
+
+  boolean isWait() {
+    return kind == Kind.SIGNAL || kind == Kind.OPTIONAL_SIGNAL;
   }
 
   void settle(State settled) {

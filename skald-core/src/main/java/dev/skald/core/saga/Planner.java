@@ -1,6 +1,7 @@
 package dev.skald.core.saga;
 
 import dev.skald.api.Action;
+import dev.skald.api.FinalWork;
 import dev.skald.api.Plan;
 import dev.skald.api.Progress;
 import dev.skald.api.Refusal;
@@ -116,14 +117,9 @@ final class Planner {
             if (entry.stage() != saga.stages) {
               continue;
             }
-            if (entry.kind() == Plan.Kind.SIGNAL) {
-              pieces.add(
-                  new Piece(
-                      new Branch(step, saga.stages, Branch.Kind.SIGNAL, SIGNAL), "", Bytes.EMPTY));
-            }
             // One step must not see what another has done to the input.
             for (Object work : workOf(entry, model.input().copy(input), new Done(saga, model))) {
-              pieces.add(piece(step, saga.stages, work));
+              pieces.add(entry.kind().waits() ? wait(step, entry) : piece(step, saga.stages, work));
             }
           }
           checkLimits(saga, pieces);
@@ -144,11 +140,11 @@ final class Planner {
         () -> {
           for (int step = 0; step < model.saga().steps().size(); step++) {
             Plan.Entry<Object> entry = model.step(step);
-            if (entry.kind() == Plan.Kind.SIGNAL) {
+            if (entry.kind().waits()) {
               break;
             }
             try {
-              for (Object work : entry.work().apply(input, nothingYet)) {
+              for (Object work : entry.work().apply(model.input().copy(input), nothingYet)) {
                 needs.add(branchFor(step, entry.stage(), work));
               }
             } catch (RuntimeException notYetKnown) {
@@ -165,8 +161,9 @@ final class Planner {
   }
 
   private Branch branchFor(int step, int stage, Object work) {
-    if (work instanceof Work.OnObject<?> addressed) {
-      String type = catalog.handlerOf(addressed.step()).owner();
+    FinalWork.OnObject<?> addressed = addressed(work);
+    if (addressed != null) {
+      String type = catalog.handlerOf(addressed.message()).owner();
       return new Branch(step, stage, Branch.Kind.OBJECT, new Address(type, addressed.key()));
     }
     String service = catalog.actionOf((Action<?, ?>) work).service();
@@ -199,17 +196,41 @@ final class Planner {
     }
   }
 
+  private static Piece wait(int step, Plan.Entry<Object> entry) {
+    Branch.Kind kind =
+        entry.kind() == Plan.Kind.OPTIONAL_SIGNAL
+            ? Branch.Kind.OPTIONAL_SIGNAL
+            : Branch.Kind.SIGNAL;
+    return new Piece(new Branch(step, entry.stage(), kind, SIGNAL), "", Bytes.EMPTY);
+  }
+
+  /** Null for an action. */
+  private static FinalWork.@Nullable OnObject<?> addressed(Object work) {
+    return switch (work) {
+      case Work.OnObject<?> step -> new FinalWork.OnObject<>(step.step(), step.key());
+      case FinalWork.OnObject<?> message -> message;
+      default -> null;
+    };
+  }
+
   private Piece piece(int step, int stage, Object work) throws Failure {
-    if (work instanceof Work.OnObject<?> addressed) {
-      Handler handler = catalog.handlerOf(addressed.step());
-      if (handler.kind() != Handler.Kind.STEP && handler.kind() != Handler.Kind.STEP_WITH_RESULT) {
+    FinalWork.OnObject<?> addressed = addressed(work);
+    if (addressed != null) {
+      Handler handler = catalog.handlerOf(addressed.message());
+      boolean fits =
+          switch (handler.kind()) {
+            case STEP, STEP_WITH_RESULT -> true;
+            case EVENT, COMMAND -> work instanceof FinalWork.OnObject;
+            case QUERY, CALLBACK -> false;
+          };
+      if (!fits) {
         throw new Failure(ResultCode.FAILED, handler.name() + " is not a step");
       }
       Address.checkKey("An object's key", addressed.key());
       Branch branch =
           new Branch(
               step, stage, Branch.Kind.OBJECT, new Address(handler.owner(), addressed.key()));
-      return new Piece(branch, handler.name(), encode(handler.codec(), addressed.step()));
+      return new Piece(branch, handler.name(), encode(handler.codec(), addressed.message()));
     }
     ActionModel action = catalog.actionOf((Action<?, ?>) work);
     return new Piece(
@@ -263,6 +284,11 @@ final class Planner {
         });
   }
 
+  /** Use it only inside the application's code. */
+  Progress progress(SagaRow saga, SagaModel model) {
+    return new Done(saga, model);
+  }
+
   /** Reads earlier steps' results from their rows, as a plan's function asks for them. */
   private final class Done implements Progress {
     private final SagaRow saga;
@@ -310,7 +336,7 @@ final class Planner {
       }
       return switch (entry.kind()) {
         case ONE, SIGNAL -> values.getFirst();
-        case OPTIONAL ->
+        case OPTIONAL, CONDITIONAL_SIGNAL, OPTIONAL_SIGNAL ->
             values.isEmpty() ? Optional.empty() : Optional.ofNullable(values.getFirst());
         case EACH -> Collections.unmodifiableList(values);
       };
@@ -318,7 +344,10 @@ final class Planner {
 
     private @Nullable Object branchValue(int index) {
       Branch branch = saga.branches.get(index);
-      if (branch.kind == Branch.Kind.SIGNAL) {
+      if (branch.isWait()) {
+        if (saga.signal(model.step(branch.step).name()) == null) {
+          return null; // Its time ran out.
+        }
         return model
             .signalCodec(branch.step)
             .fromStore(context.user.useShard(() -> store.signal(saga, branch.step)));

@@ -8,6 +8,7 @@ import dev.skald.core.call.Calls;
 import dev.skald.core.channel.BadMessageException;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
+import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
@@ -36,24 +37,26 @@ public final class SagaEngine {
 
   private final Context context;
   private final Journal journal;
-  private final Outbox outbox;
-
   private final SagaStore store;
   private final Planner planner;
   private final Waiters waiters;
   private final SagaMachine machine;
   private final SagaAdmission admission;
+  private final Interventions interventions;
+  private final PublishedResults published;
 
-  public SagaEngine(Context context, Journal journal, Outbox outbox, Calls calls) {
+  public SagaEngine(
+      Context context, Journal journal, Outbox outbox, Calls calls, RefusedMessages refused) {
     this.context = context;
     this.journal = journal;
-    this.outbox = outbox;
-
     store = new SagaStore(context, journal);
     planner = new Planner(context, store);
     waiters = new Waiters(context, this::describe);
     admission = new SagaAdmission(planner, outbox, calls);
-    machine = new SagaMachine(context, store, planner, admission, outbox, calls, waiters::ended);
+    machine =
+        new SagaMachine(context, store, planner, admission, outbox, calls, waiters::answerAll);
+    interventions = new Interventions(context, store, planner, machine, outbox, refused);
+    published = new PublishedResults(context, planner);
   }
 
   /** Starts a saga for a client, once for each id, and answers now or after the request's wait. */
@@ -61,14 +64,14 @@ public final class SagaEngine {
       throws Failure {
     SagaModel model = context.env.catalog().saga(address.type());
     if (model != null && !model.saga().exposed()) {
-      throw notOpen(address);
+      throw Interventions.notOpen(address);
     }
     long fingerprint = Failure.fingerprint(request.body());
     SagaRow saga = store.load(address);
     if (saga == null) {
       // Only now, since a build that lacks the type must still answer a repeat truly.
       if (model == null) {
-        throw notOpen(address);
+        throw Interventions.notOpen(address);
       }
       model = startable(model);
       UserCode.Parsed<Object> input =
@@ -85,7 +88,8 @@ public final class SagaEngine {
     } else if (saga.fingerprint != fingerprint) {
       throw new Failure(ResultCode.CONFLICT, "a saga with that id was started with another body");
     }
-    report(saga, request.waitMillis(), ResultCode.ACCEPTED, answer);
+    int waitMillis = published.needsAttention(saga) ? 0 : request.waitMillis();
+    report(saga, waitMillis, ResultCode.ACCEPTED, answer);
   }
 
   private SagaModel startable(SagaModel highest) throws Failure {
@@ -94,11 +98,6 @@ public final class SagaEngine {
       throw Failure.duringDeploy(UnavailableCodeException.reason(highest.part()));
     }
     return plan;
-  }
-
-  private static Failure notOpen(Address saga) {
-    return new Failure(
-        ResultCode.NOT_FOUND, "there is no saga \"" + saga.type() + "\" that is open to clients");
   }
 
   /** Starts a saga for a handler, unless the id is taken. */
@@ -112,13 +111,15 @@ public final class SagaEngine {
           start.from().toString(),
           new SagaStore.Origin(start.input(), start.replyTo()),
           null);
-    } else if (start.replyTo() != null) {
-      outbox.post(start.replyTo().refused(start.saga(), "a saga with that id exists"));
+    } else {
+      String what = "start from " + start.from();
+      interventions.refuse(
+          start.saga(), start, start.replyTo(), what, start.input(), "a saga with that id exists");
     }
   }
 
   public void status(Address address, int waitMillis, Consumer<Response> answer) throws Failure {
-    report(existing(address), waitMillis, ResultCode.OK, answer);
+    report(interventions.existing(address), waitMillis, ResultCode.OK, answer);
   }
 
   private void report(
@@ -135,7 +136,8 @@ public final class SagaEngine {
       return COMPLETED;
     }
     return new Response(
-        saga.ended() ? ResultCode.OK : ifRunning, describe(saga, new JsonObject()).toBytes());
+        saga.ended() ? ResultCode.OK : ifRunning,
+        published.describe(saga, describe(saga, new JsonObject())).toBytes());
   }
 
   private JsonObject describe(SagaRow saga, JsonObject json) {
@@ -168,52 +170,23 @@ public final class SagaEngine {
   }
 
   public Response journal(Address address, String cursor, int limit) throws Failure {
-    return journal.page(address, existing(address).journal, cursor, limit);
+    return journal.page(address, interventions.existing(address).journal, cursor, limit);
   }
 
-  /** Takes each signal once. A repeat succeeds whatever has become of the saga since. */
-  public Response signal(Address address, String name, byte[] body, String sender) throws Failure {
-    SagaRow saga = existing(address);
-    long fingerprint = Failure.fingerprint(body);
-    SagaRow.Signal earlier = saga.signal(name);
-    if (earlier == null) {
-      takeSignal(saga, name, body, fingerprint, sender);
-    } else if (earlier.fingerprint() != fingerprint) {
-      throw new Failure(ResultCode.CONFLICT, "that signal has come already, with another body");
-    }
-    return describe(saga, ResultCode.OK);
+  public Response signal(Request.Signal request) throws Failure {
+    return describe(interventions.signal(request), ResultCode.OK);
   }
 
-  private void takeSignal(SagaRow saga, String name, byte[] body, long fingerprint, String sender)
-      throws Failure {
-    if (saga.status == SagaRow.Status.COMPENSATING || saga.status == SagaRow.Status.COMPENSATED) {
-      throw new Failure(
-          ResultCode.CONFLICT, "the saga is " + saga.status.label + ": " + saga.reason);
-    }
-    SagaModel model = planner.planOf(saga);
-    if (model == null && !saga.ended()) {
-      throw new Failure(ResultCode.UNKNOWN, Planner.lacking(saga));
-    }
-    // A completed saga has had all its signals.
-    int step = model == null || saga.ended() ? -1 : model.signalStep(name);
-    if (model == null || step < 0) {
-      throw new Failure(
-          ResultCode.NOT_FOUND, saga.address.type() + " waits for no signal \"" + name + "\"");
-    }
-    byte[] value =
-        context.user.parse(saga.address, model.signalCodec(step), body, Request.MAX_BODY).json();
-    machine.signal(saga, new SagaRow.Signal(step, name, fingerprint), value, sender);
+  public Response cancel(Request.Cancel request) throws Failure {
+    return describe(interventions.cancel(request), ResultCode.OK);
   }
 
-  public Response cancel(Address address, String sender) throws Failure {
-    SagaRow saga = existing(address);
-    if (saga.status == SagaRow.Status.FINISHING || saga.status == SagaRow.Status.COMPLETED) {
-      throw new Failure(ResultCode.CONFLICT, "the saga has been decided, and will not be undone");
-    }
-    if (saga.status == SagaRow.Status.RUNNING) {
-      machine.cancel(saga, sender);
-    }
-    return describe(saga, ResultCode.OK);
+  public void signal(Envelope.Signal message) {
+    interventions.signal(message);
+  }
+
+  public void cancel(Envelope.Cancel message) {
+    interventions.cancel(message);
   }
 
   public void receive(Envelope.StepReply reply) {
@@ -324,13 +297,5 @@ public final class SagaEngine {
 
   private SagaRow running(Address address) {
     return requireNonNull(store.load(address), "a running saga has no row");
-  }
-
-  private SagaRow existing(Address address) throws Failure {
-    SagaRow saga = store.load(address);
-    if (saga == null) {
-      throw new Failure(ResultCode.NOT_FOUND, "there is no saga " + address);
-    }
-    return saga;
   }
 }

@@ -30,7 +30,9 @@ final class SagaMachine {
   private final SagaAdmission admission;
   private final Outbox outbox;
   private final Calls calls;
-  private final Consumer<SagaRow> onEnd;
+
+  /** Told when a saga ends, or begins to wait for a signal with results to show. */
+  private final Consumer<SagaRow> onNews;
 
   SagaMachine(
       Context context,
@@ -39,14 +41,14 @@ final class SagaMachine {
       SagaAdmission admission,
       Outbox outbox,
       Calls calls,
-      Consumer<SagaRow> onEnd) {
+      Consumer<SagaRow> onNews) {
     this.context = context;
     this.store = store;
     this.planner = planner;
     this.admission = admission;
     this.outbox = outbox;
     this.calls = calls;
-    this.onEnd = onEnd;
+    this.onNews = onNews;
   }
 
   void start(SagaRow saga, String sender, SagaStore.Origin origin, @Nullable Object parsedInput) {
@@ -187,6 +189,8 @@ final class SagaMachine {
         sendUndo(saga, i);
       } else if (branch.state == Branch.State.TO_RESEND && (due || insists)) {
         resend(saga, i);
+      } else if (due && branch.kind == Branch.Kind.OPTIONAL_SIGNAL) {
+        stopWaiting(saga, i);
       } else if (due) {
         decideToUndo(saga, planner.stepName(saga, branch.step), "its signal did not come in time");
       }
@@ -199,6 +203,14 @@ final class SagaMachine {
       }
     }
     proceed(saga, null);
+  }
+
+  private void stopWaiting(SagaRow saga, int index) {
+    if (saga.status != SagaRow.Status.COMPENSATING) {
+      saga.branches.get(index).settle(Branch.State.APPLIED);
+      recordBranch(
+          saga, index, Entry.Verdict.DROPPED, "its signal did not come in time".getBytes(UTF_8));
+    }
   }
 
   private void resend(SagaRow saga, int index) {
@@ -253,6 +265,7 @@ final class SagaMachine {
   }
 
   private void goForward(SagaRow saga, @Nullable Object parsedInput) {
+    SagaModel launched = null;
     while (!saga.ended() && allAre(saga, Branch.State.APPLIED)) {
       SagaModel model = planner.planOf(saga);
       if (model == null) {
@@ -273,6 +286,7 @@ final class SagaMachine {
           end(saga, SagaRow.Status.COMPLETED);
         } else {
           launch(saga, model, planner.nextStage(saga, model, parsedInput));
+          launched = model;
         }
         saga.stall = "";
         saga.failures = 0;
@@ -288,6 +302,9 @@ final class SagaMachine {
         return;
       }
     }
+    if (launched != null && !launched.saga().published().isEmpty() && saga.awaitedStep() >= 0) {
+      onNews.accept(saga);
+    }
   }
 
   private void stall(SagaRow saga, String reason) {
@@ -297,6 +314,12 @@ final class SagaMachine {
 
   private void launch(SagaRow saga, SagaModel model, List<Planner.Piece> pieces) {
     boolean finishing = saga.status == SagaRow.Status.FINISHING;
+    for (int step : model.conditionalWaits(saga.stages)) {
+      if (pieces.stream().noneMatch(piece -> piece.branch().step == step)) {
+        // Its time-out was added to the deadline, in case it had to wait.
+        saga.terms = saga.terms.sooner(model.step(step).timeout());
+      }
+    }
     saga.stages++;
     saga.phaseAt = context.now();
     for (Planner.Piece piece : pieces) {
@@ -334,7 +357,7 @@ final class SagaMachine {
                       Bytes.EMPTY,
                       null));
         }
-        case SIGNAL -> {
+        case SIGNAL, OPTIONAL_SIGNAL -> {
           branch.time = context.now() + model.step(branch.step).timeout().toMillis();
           if (saga.signal(model.step(branch.step).name()) != null) {
             branch.settle(Branch.State.APPLIED);
@@ -375,7 +398,7 @@ final class SagaMachine {
     String service = branch.target.type();
     if (branch.kind == Branch.Kind.OBJECT) {
       sendUndo(saga, index);
-    } else if (branch.kind == Branch.Kind.SIGNAL) {
+    } else if (branch.isWait()) {
       branch.settle(Branch.State.CLOSED);
     } else if (branch.state == Branch.State.APPLIED) {
       SagaStore.Detail detail = store.detail(saga, index);
@@ -438,7 +461,7 @@ final class SagaMachine {
     context.counters.add(
         completed ? Counters.Count.SAGAS_COMPLETED : Counters.Count.SAGAS_COMPENSATED, 1);
     context.span(saga.trace, saga.address.type(), saga.address, status.label, saga.startedAt);
-    onEnd.accept(saga);
+    onNews.accept(saga);
   }
 
   private void recordBranch(SagaRow saga, int index, Entry.Verdict verdict, byte[] detail) {

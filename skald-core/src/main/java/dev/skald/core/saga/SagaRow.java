@@ -102,6 +102,23 @@ final class SagaRow implements Row {
     return signals.stream().filter(signal -> signal.name().equals(name)).findAny().orElse(null);
   }
 
+  /** Whether that step of that stage has been applied in full, or skipped. */
+  boolean hasPassed(int step, int stage) {
+    return stage < stages
+        && branches.stream()
+            .allMatch(branch -> branch.step != step || branch.state == Branch.State.APPLIED);
+  }
+
+  /** The first step whose signal it is waiting for now, or -1. */
+  int awaitedStep() {
+    for (Branch branch : branches) {
+      if (branch.isWait() && branch.state == Branch.State.PENDING) {
+        return branch.step;
+      }
+    }
+    return -1;
+  }
+
   StepKey keyOf(int branch) {
     return new StepKey(nonce, branch);
   }

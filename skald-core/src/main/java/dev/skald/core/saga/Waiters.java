@@ -47,11 +47,13 @@ final class Waiters {
         .add(new Waiter(context.loop.millis() + waitMillis, ifRunning, answer));
   }
 
-  void ended(SagaRow saga) {
+  /** The saga has ended, or has something to show them while it waits for a signal. */
+  void answerAll(SagaRow saga) {
     List<Waiter> waiters = waiting.remove(saga.address);
     if (waiters != null) {
-      Response outcome = reporter.describe(saga, ResultCode.OK);
+      Response report = reporter.describe(saga, ResultCode.OK);
       for (Waiter waiter : waiters) {
+        Response outcome = saga.ended() ? report : new Response(waiter.ifRunning(), report.body());
         if (hasRoom()) {
           answer(waiter, outcome);
         } else {

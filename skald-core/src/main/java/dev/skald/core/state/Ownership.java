@@ -62,6 +62,7 @@ final class Ownership {
           PARKED_QUEUE,
           PARKED_EVENT,
           TROUBLE,
+          REFUSED_MESSAGE,
           QUARANTINE ->
           Clue.PREFIX;
       case SCHEDULE_TIMER -> Clue.HASHED_TIMER;

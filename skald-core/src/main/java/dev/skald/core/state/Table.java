@@ -58,6 +58,8 @@ public enum Table {
   DIRECTORY(24),
   /** How far the removal of the other half's rows has got, after a split. */
   SWEEP(25),
+  /** A message that its receiver refused, kept for an operator. */
+  REFUSED_MESSAGE(28),
   /** The builds that nodes run, in the shard that holds the directory. */
   BUILDS(30),
   /** The build that last went through the shard's stalled work and running sagas. */

@@ -126,7 +126,6 @@ class OpenApiTest {
             "loan.journal",
             "loan.signal.returned",
             "audit.get",
-            "audit.cancel",
             "audit.journal");
     assertThat(api.toString()).doesNotContain("Hidden");
   }

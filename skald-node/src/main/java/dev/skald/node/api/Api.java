@@ -29,6 +29,7 @@ import dev.skald.node.http.Router;
 import dev.skald.node.http.WebSocket;
 import dev.skald.node.monitor.RequestMeters;
 import dev.skald.node.monitor.RequestMeters.Kind;
+import dev.skald.node.security.Scope;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
@@ -100,7 +101,10 @@ public final class Api implements Router {
         POST,
         "v1/sagas/*/*/cancel",
         CANCEL,
-        in -> ask(new Request.Cancel(in.address(2), in.caller.name())));
+        in ->
+            ask(
+                new Request.Cancel(
+                    in.address(2), in.caller.name(), in.caller.may(Scope.Verb.ADMIN))));
     add(GET, "v1/openapi.json", TOKEN, in -> later(views::openApi));
     add(GET, "v1/routes", TOKEN, in -> now(views.routes()));
 
@@ -138,6 +142,11 @@ public final class Api implements Router {
         ADMIN,
         in -> pausing(Verb.RESUME, in.segment(3), in.segment(4)));
     add(POST, "v1/admin/resume/*", ADMIN, in -> pausing(Verb.RESUME, in.segment(3), ""));
+    add(
+        POST,
+        "v1/admin/dismiss/*/*/*",
+        ADMIN,
+        in -> ask(new Request.Dismiss(in.address(3), in.segment(5))));
     add(POST, "v1/admin/resolve/*/*/*", ADMIN, this::resolve);
     add(POST, "v1/admin/assume-lost/*", ADMIN, in -> later(() -> views.assumeLost(in.segment(3))));
   }

@@ -1,0 +1,84 @@
+package dev.skald.core.saga;
+
+import dev.skald.api.Plan;
+import dev.skald.api.Result;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.SagaModel;
+import dev.skald.core.routing.JsonObject;
+import dev.skald.core.wire.Bytes;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows clients the results that a running saga's plan publishes. They are worked out from the
+ * steps' stored results at each read, so a saga pays nothing for them until it is asked.
+ */
+final class PublishedResults {
+  private static final int MAX_BYTES = 64 << 10;
+  private static final byte[] NULL = Json.write(null);
+
+  private final Context context;
+  private final Planner planner;
+
+  PublishedResults(Context context, Planner planner) {
+    this.context = context;
+    this.planner = planner;
+  }
+
+  /** Whether it waits for a signal, and has something to show to whoever must send that. */
+  boolean needsAttention(SagaRow saga) {
+    return publishingPlan(saga) != null && saga.awaitedStep() >= 0;
+  }
+
+  /** Adds {@code awaiting} and {@code results}, if its plan publishes anything. */
+  JsonObject describe(SagaRow saga, JsonObject status) {
+    SagaModel plan = publishingPlan(saga);
+    if (plan == null) {
+      return status;
+    }
+    JsonObject results = new JsonObject();
+    for (Plan.Published published : plan.saga().published()) {
+      int step = stepOf(published.result());
+      if (saga.hasPassed(step, plan.step(step).stage())) {
+        results.json(published.name(), valueOf(saga, plan, published));
+      }
+    }
+    int awaited = saga.awaitedStep();
+    return status
+        .text("awaiting", awaited < 0 ? "" : plan.step(awaited).name())
+        .json("results", results.toBytes());
+  }
+
+  private @Nullable SagaModel publishingPlan(SagaRow saga) {
+    boolean forward = !saga.ended() && saga.status != SagaRow.Status.COMPENSATING;
+    SagaModel plan = forward ? planner.planOf(saga) : null;
+    return plan == null || plan.saga().published().isEmpty() ? null : plan;
+  }
+
+  private static int stepOf(Result<?> result) {
+    return switch (result) {
+      case Result.Mapped<?, ?> mapped -> stepOf(mapped.from());
+      case Result.OfStep<?> step -> step.index();
+    };
+  }
+
+  /** One that fails is left out, and the failure is logged, since the status must still be read. */
+  private byte[] valueOf(SagaRow saga, SagaModel plan, Plan.Published published) {
+    try {
+      return context.user.runFirmly(
+          saga.address,
+          () -> {
+            byte[] json = Json.write(planner.progress(saga, plan).get(published.result()));
+            if (json.length > MAX_BYTES) {
+              throw new IllegalStateException(
+                  "The published result " + published.name() + " has over " + MAX_BYTES + " bytes");
+            }
+            return Arrays.equals(json, NULL) ? Bytes.EMPTY : json;
+          });
+    } catch (Failure logged) {
+      return Bytes.EMPTY;
+    }
+  }
+}
