@@ -61,6 +61,7 @@ final class Peak {
     time = cluster.time();
     random = cluster.newRandom();
     cluster.network().setRoundTripMicros(ROUND_TRIP_MICROS);
+    cluster.network().keepOrder();
     cluster.outside().serve(Provider.ADDRESS.getHost(), this::charge);
     while (!cluster.healthy()) {
       time.runFor(100);

@@ -39,9 +39,7 @@ record Recipe(
         new Settings(
             Duration.ofHours(random.nextBoolean() ? 2 : 24),
             1 << random.nextInt(11, 18),
-            2 << random.nextInt(6),
-            // A third of the seeds lay even three nodes out as a grid.
-            seed % 3 == 0 ? 1 : Settings.DEFAULT.directNodes());
+            2 << random.nextInt(6));
     Set<Fault> faults = EnumSet.noneOf(Fault.class);
     double share = random.nextDouble(0.15, 0.8);
     for (Fault fault : Fault.values()) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.core.directory.Overview;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
+import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.routing.Topology;
@@ -149,7 +150,8 @@ class GrowthTest {
           settled(operator);
           Topology before = stage.cluster.topology();
 
-          // It shares no shard with the directory's nodes.
+          // It shares no shard with the directory's nodes, and no relay carries its reports.
+          stage.network.trap(frame -> frame.from() == 5 && frame.kind() == Frames.Kind.RELAY);
           stage.network.cut(List.of(5), List.of(0, 1, 2));
           stage.time.runFor(3 * REBUILD_MILLIS);
 

@@ -228,6 +228,7 @@ class MovingTest {
    */
   private static void strikeDuringMove(
       Stage stage, List<Integer> place, long delayMicros, Runnable fault) {
+    awaitNoBatches(stage);
     AtomicBoolean struck = new AtomicBoolean();
     stage.network.watch(
         frame -> {
@@ -327,6 +328,7 @@ class MovingTest {
     Network.Trap lastBatch = keepLastBatchFrom(stage, 1);
     order(stage, List.of(0, 1, 3));
     stage.await(() -> !lastBatch.caught().isEmpty());
+    stage.time.runFor(100); // Node 2 must commit it, and may be the follower that is sent it late.
     Runnable mend = stage.network.isolate(List.of(1, 2));
     lastBatch.open();
     answers.open();
@@ -339,13 +341,23 @@ class MovingTest {
 
   /** Lets the newcomer be taught, and then keeps batches from these nodes. */
   private static Network.Trap keepLastBatchFrom(Stage stage, Integer... nodes) {
-    stage.time.runFor(100); // One follower may be yet to be sent the last write.
+    awaitNoBatches(stage);
     AtomicBoolean begun = new AtomicBoolean();
     return stage.network.trap(
         frame -> {
           begun.compareAndSet(false, carriesBatch(frame) && frame.to() == 1);
           return begun.get() && carriesBatch(frame) && List.of(nodes).contains(frame.to());
         });
+  }
+
+  /** An earlier write, or one of the directory's, must not be taken for the move's last batch. */
+  private static void awaitNoBatches(Stage stage) {
+    AtomicBoolean seen = new AtomicBoolean(true);
+    stage.network.watch(frame -> seen.compareAndSet(false, carriesBatch(frame)));
+    while (seen.getAndSet(false)) {
+      stage.time.runFor(300);
+    }
+    stage.network.watch(frame -> {});
   }
 
   private static boolean carriesBatch(Network.Frame frame) {

@@ -3,46 +3,34 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.directory.Overview;
+import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
-import dev.skald.core.wire.Input;
-import dev.skald.simulation.lab.Flaw;
-import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.lab.Trip;
-import dev.skald.simulation.load.Client;
+import dev.skald.simulation.load.Provider.Mood;
 import dev.skald.testkit.cluster.Layout;
-import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Frames that go through a third node. Shard i is led by node i. Sixteen nodes make four rows, in
- * which 0 and 10 meet at 2, or else at 8.
- */
+/** Links that fail and nodes that fall silent. Shard i is led by node i, and is on the next two. */
 class RelayTest {
   private static Layout layout(int nodes) {
     return new Layout(nodes, 2, nodes, new Settings(Stage.RETENTION, 4 << 10, 8));
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "3, 2, 0, 2",
-    "3, 2, 2, 0",
-    "9, 5, 0, 5",
-    "16, 10, 0, 2",
-    "16, 10, 2, 10",
-    "16, 10, 10, 2"
-  })
+  @CsvSource({"3, 2, 0, 2", "3, 2, 2, 0", "9, 5, 0, 5", "16, 10, 0, 10", "16, 10, 10, 0"})
   void aSagaGoesAroundACutLink(int nodes, int far, int from, int to) {
     Stage.play(
         layout(nodes),
@@ -54,49 +42,110 @@ class RelayTest {
         });
   }
 
-  @Test
-  void aSagaGoesAroundBothOfItsRelays() {
+  @ParameterizedTest
+  @ValueSource(ints = {14, 25})
+  void aLeaderThatHearsOnlyOneFollowerCanBeReachedByAllAndCanReachAll(int nodes) {
     Stage.play(
-        layout(16),
+        layout(nodes),
         stage -> {
-          stage.cluster.node(2).losePower();
-          stage.cluster.node(8).losePower();
+          List<Integer> others =
+              IntStream.range(0, nodes).filter(n -> n != 10 && n != 12).boxed().toList();
+          stage.network.cut(List.of(10), others);
+          stage.network.cut(others, List.of(10));
+          stage.time.runFor(3000);
+          for (int node = 0; node < nodes; node++) {
+            assertThat(millisToRead(stage, node, 10)).as("through %d", node).isLessThan(1000);
+            assertThat(millisToRead(stage, 10, node)).as("of %d", node).isLessThan(1500);
+          }
           assertTripCompletes(stage, 10);
+          assertAllReport(stage);
         });
   }
 
   @Test
-  void aWaitingRequestIsSentAgainSoonAfterItsRelayIsLost() {
+  void aRequestIsSentAgainSoonAfterItsLinkIsCutAndAgainAfterItsRelayIsLost() {
     Stage.play(
         layout(16),
         stage -> {
-          stage.cluster.node(2).losePower();
-          long began = stage.time.micros();
-          Request read = Request.read("tape", stage.keyOn(10, "tape"));
-          assertThat(stage.cluster.ask(stage.cluster.node(0), read).status()).isEqualTo(200);
-          // Each end has to find out, and that still beats the 1.2 s that a gateway would wait.
-          assertThat(stage.time.micros() - began).isBetween(300_000L, 1_000_000L);
+          Set<Integer> relays = new HashSet<>();
+          stage.network.cut(List.of(0), List.of(10));
+          assertThat(millisToRead(stage, 0, 10)).isBetween(300L, 600L);
+          stage.network.watch(
+              frame -> {
+                if (frame.from() == 0 && frame.to() != 0 && frame.kind() == Frames.Kind.RELAY) {
+                  relays.add(frame.to());
+                }
+              });
+          assertThat(millisToRead(stage, 0, 10)).isLessThan(100);
+          assertThat(relays).hasSize(1);
+          stage.cluster.node(relays.iterator().next()).losePower();
+          assertThat(millisToRead(stage, 0, 10)).isLessThan(1000);
         });
   }
 
   @Test
-  void aRelayThatStopsInGoodOrderLosesNoCall() {
+  void aLinkThatHealsIsUsedAgain() {
     Stage.play(
         layout(16),
         stage -> {
-          String tape = stage.keyOn(10, "tape");
-          Node relay = stage.cluster.node(2);
-          relay.host().retire();
-          stage.time.runFor(50);
-          relay.crash();
-          Request once = Client.call("tape", tape, new Tape.Append(1, false, Flaw.NONE, ""), "");
-          assertThat(once.repeatable()).isFalse();
-          assertThat(stage.cluster.ask(stage.cluster.node(0), once).status()).isEqualTo(200);
+          Runnable heal = stage.network.cut(List.of(0), List.of(10));
+          millisToRead(stage, 0, 10);
+          heal.run();
+          stage.time.runFor(400);
+          Set<Frames.Kind> kinds = new HashSet<>();
+          stage.network.watch(frame -> kinds.add(frame.kind()));
+          millisToRead(stage, 0, 10);
+          assertThat(kinds).doesNotContain(Frames.Kind.RELAY);
+        });
+  }
+
+  /** No connection breaks, and the client's node has no replica that could tell it. */
+  @Test
+  void aWaitAtALeaderThatDiesSilentlyMovesOnAsSoonAsAnotherIsElected() {
+    Stage.play(
+        layout(16),
+        stage -> {
+          stage.provider.setMoods(() -> Mood.FAIL_BEFORE);
+          byte[] cart =
+              Json.write(stage.cart(stage.keyOn(4, "stock"), stage.keyOn(4, "wallet"), 100));
+          Request start = Request.start("checkout", stage.keyOn(10, "checkout"), cart, 30_000);
+          Node gateway = stage.cluster.node(4);
+          gateway.submit(List.of(start), answers -> {});
+          stage.time.runFor(100);
+          List<Long> asked = new ArrayList<>();
+          int shard = stage.id(10);
+          stage.cluster.node(10).losePower();
+          stage.time.runUntil(() -> stage.cluster.node(11).host().leaderOf(shard) != 10, 3000);
+          int successor = stage.cluster.node(11).host().leaderOf(shard);
+          stage.network.watch(
+              frame -> {
+                if (frame.kind() == Frames.Kind.REQUEST && frame.to() == successor) {
+                  asked.add(stage.time.micros());
+                }
+              });
+          stage.time.runFor(300);
+          assertThat(gateway.host().leaderOf(shard)).isEqualTo(successor);
+          assertThat(asked).isNotEmpty();
         });
   }
 
   @Test
-  void requestsForEveryShardLeaveInOneFrameForEachNeighbour() {
+  void aBriefPauseMakesNoRequestRunTwice() {
+    Stage.play(
+        layout(16),
+        stage -> {
+          Node leader = stage.cluster.node(10);
+          List<Frames.Kind> sent = new ArrayList<>();
+          stage.network.watch(frame -> sent.add(frame.kind()));
+          leader.pause();
+          stage.time.afterMillis(400, leader::resume);
+          millisToRead(stage, 0, 10);
+          assertThat(sent).contains(Frames.Kind.RELAY).containsOnlyOnce(Frames.Kind.REQUEST);
+        });
+  }
+
+  @Test
+  void aQuietNodeHoldsNoFrameBack() {
     Stage.play(
         layout(16),
         stage -> {
@@ -104,50 +153,28 @@ class RelayTest {
           for (int shard = 0; shard < 16; shard++) {
             reads.add(Request.read("tape", stage.keyOn(shard, "tape")));
           }
-          List<Integer> written = new ArrayList<>();
-          Set<Integer> direct = new HashSet<>();
+          List<Long> sentAt = new ArrayList<>();
           stage.network.watch(
               frame -> {
-                if (frame.from() == 5 && frame.to() != 5 && frame.kind().relayed()) {
-                  direct.add(frame.to());
-                } else if (frame.from() == 5 && frame.to() != 5 && bundlesARequest(frame)) {
-                  written.add(frame.to());
+                if (frame.kind() == Frames.Kind.REQUEST) {
+                  sentAt.add(stage.time.micros());
                 }
               });
           List<Response> answers = new ArrayList<>();
           stage.cluster.node(5).submit(reads, answers::addAll);
           stage.await(() -> !answers.isEmpty());
           assertThat(answers).allMatch(answer -> answer.status() == 200);
-          assertThat(written).containsExactlyInAnyOrder(1, 4, 6, 7, 9, 13);
-          assertThat(direct).isEmpty();
+          assertThat(sentAt).hasSize(16);
+          // A simulated loop takes up to 400 µs to wake for another's frames.
+          assertThat(sentAt.getLast() - sentAt.getFirst()).isLessThan(500);
         });
   }
 
   @Test
-  void inAGridTheDirectoryHearsAllThroughItsNeighbours() {
+  void reportsGoAroundACutLink() {
     Stage.play(
         layout(16),
         stage -> {
-          Set<Integer> linked = new HashSet<>();
-          stage.network.watch(
-              frame -> {
-                if ((frame.from() == 0) != (frame.to() == 0)
-                    && frame.kind() != Frames.Kind.REPLICATION) {
-                  linked.add(frame.from() + frame.to());
-                }
-              });
-          stage.time.runFor(5000);
-          assertThat(linked).containsExactlyInAnyOrder(1, 2, 3, 4, 8, 12);
-          assertAllReport(stage);
-        });
-  }
-
-  @Test
-  void inAGridReportsGoAroundACutLink() {
-    Stage.play(
-        layout(16),
-        stage -> {
-          // Node 8 relays for others too.
           stage.network.cut(List.of(8), List.of(0));
           stage.time.runFor(5000);
           assertAllReport(stage);
@@ -155,8 +182,8 @@ class RelayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 12})
-  void inASingleRowReportsNeedNoBundlesOrPings(int nodes) {
+  @ValueSource(ints = {3, 12, 25})
+  void anIdleClusterSendsNoProbes(int nodes) {
     Stage.play(
         layout(nodes),
         stage -> {
@@ -170,18 +197,11 @@ class RelayTest {
         });
   }
 
-  /** Other bundles carry the reports to the directory, which come at any moment. */
-  private static boolean bundlesARequest(Network.Frame frame) {
-    if (frame.kind() != Frames.Kind.BUNDLE) {
-      return false;
-    }
-    for (Input in = new Input(frame.bytes(), 6, frame.bytes().length); in.remaining() > 0; ) {
-      in.skip(3); // The origin, the destination and the count of relays.
-      if (Frames.kind(new Input(in.bytes())) == Frames.Kind.REQUEST) {
-        return true;
-      }
-    }
-    return false;
+  private static long millisToRead(Stage stage, int node, int shard) {
+    long began = stage.time.micros();
+    Request read = Request.read("tape", stage.keyOn(shard, "tape"));
+    assertThat(stage.cluster.ask(stage.cluster.node(node), read).status()).isEqualTo(200);
+    return (stage.time.micros() - began) / 1000;
   }
 
   private static void assertAllReport(Stage stage) {

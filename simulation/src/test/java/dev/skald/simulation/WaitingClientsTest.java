@@ -81,7 +81,6 @@ class WaitingClientsTest {
         });
   }
 
-  /** Sixteen nodes relay their requests. */
   @ParameterizedTest
   @ValueSource(ints = {3, 5, 16})
   void whenAThirdOfAllFramesAreLostUnderLoad(int nodes) {

@@ -2,7 +2,7 @@ package dev.skald.core.channel;
 
 import dev.skald.core.context.Context;
 import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.Leaders;
+import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Channel {
   private static final int PARCEL_BYTES = 32 << 10;
   private static final int FIRST_WINDOW = 64 << 10;
-  private static final long FIRST_PATIENCE_MILLIS = 400;
-  private static final long LONGEST_PATIENCE_MILLIS = 1000;
+
   private static final long REWIND_GAP_MILLIS = 50;
 
   final Backlog backlog;
@@ -38,10 +37,13 @@ final class Channel {
 
   private int sentBytes;
   private int window = FIRST_WINDOW;
-  private int target = Leaders.NOBODY;
-  private long waitingSince;
+  private final LeaderClient leader;
+
+  /** It stays true while parcels are sent again, so that the time-outs go on growing. */
+  private boolean awaitingReceipt;
+
   private long heardAt;
-  private long patience = FIRST_PATIENCE_MILLIS;
+
   private long rewoundAt;
   private long rewoundTo;
 
@@ -57,6 +59,7 @@ final class Channel {
     this.context = context;
     this.backlog = backlog;
     this.committed = committed;
+    leader = new LeaderClient(context.env.leaders());
     circular = backlog.destination == context.shard.id();
     heardAt = context.loop.millis();
     rewoundAt = heardAt - REWIND_GAP_MILLIS;
@@ -150,13 +153,13 @@ final class Channel {
     frame.i32(context.shard.id()).u8(backlog.lane.ordinal()).varint(number);
     parcel.writeTo(number == 0 ? backlog.predecessor().writeTo(frame) : frame);
     noteSent(parcel.weight());
-    context.loop.send(target, frame.toBytes());
+    context.loop.send(leader.node(), frame.toBytes());
   }
 
   private void noteSent(int bytes) {
-    if (sent.isEmpty()) {
-      target = context.env.leaders().of(destination());
-      waitingSince = context.loop.millis();
+    if (!awaitingReceipt) {
+      awaitingReceipt = true;
+      leader.begin(destination(), context.loop.millis());
     }
     sent.add(bytes);
     sentBytes += bytes;
@@ -176,8 +179,9 @@ final class Channel {
       }
       backlog.save();
       window = Math.min(receipt.window(), 2 * window);
-      patience = FIRST_PATIENCE_MILLIS;
-      waitingSince = heardAt = now;
+      leader.answered(now);
+      awaitingReceipt = !sent.isEmpty();
+      heardAt = now;
     }
     // A request for what it has just sent again may have crossed that on the way.
     if (receipt.resendFrom() > rewoundTo
@@ -189,9 +193,7 @@ final class Channel {
 
   /** The node that it sends to says that it does not lead, so all that was sent is lost. */
   void redirected(int node) {
-    if (node == target) {
-      patience = Math.min(patience, context.loop.millis() - waitingSince + REWIND_GAP_MILLIS);
-    }
+    leader.redirected(node, context.loop.millis());
   }
 
   boolean held(long now) {
@@ -205,19 +207,9 @@ final class Channel {
 
   /** Starts over, with a small window, if the receiver has moved or is silent. */
   void tick(long now) {
-    if (!sent.isEmpty()) {
-      boolean silent = now - waitingSince >= patience;
-      if (silent) {
-        context.env.leaders().guessPast(destination(), target);
-      }
-      if (silent || target != context.env.leaders().of(destination())) {
-        patience =
-            silent
-                ? Math.clamp(2 * patience, FIRST_PATIENCE_MILLIS, LONGEST_PATIENCE_MILLIS)
-                : FIRST_PATIENCE_MILLIS;
-        window = FIRST_WINDOW;
-        rewind(backlog.confirmed(), now);
-      }
+    if (!sent.isEmpty() && !circular && leader.poll(now) != LeaderClient.Advice.WAIT) {
+      window = FIRST_WINDOW;
+      rewind(backlog.confirmed(), now);
     }
     sendWhatFits();
   }

@@ -2,6 +2,7 @@ package dev.skald.core.directory;
 
 import dev.skald.core.context.Environment;
 import dev.skald.core.port.Loop;
+import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.ShardSpec;
@@ -38,6 +39,11 @@ public final class Agent {
     void informed();
   }
 
+  /**
+   * How often a report may follow a change of leader before the next is due. All nodes send them.
+   */
+  private static final int MOST_EXTRA_REPORTS = 2;
+
   private static final long INFORMED_MILLIS = 10_000;
 
   private final Environment env;
@@ -46,19 +52,20 @@ public final class Agent {
   private final Set<Integer> heard = ConcurrentHashMap.newKeySet();
   private List<Integer> peers = List.of();
   private long version;
-  private int target;
+  private final LeaderClient directory;
   private int unanswered;
   private int firstHellos = MOST_FIRST_HELLOS;
   private long run;
   private volatile boolean vouched;
-  private boolean redirected;
+  private boolean polling;
+  private int extraReports;
   private boolean manifestWanted;
 
   public Agent(Environment env, Loop loop, Owner owner) {
     this.env = env;
     this.loop = loop;
     this.owner = owner;
-    target = env.leaders().of(Directory.SHARD);
+    directory = new LeaderClient(env.leaders());
   }
 
   /** A cluster of one node has no use for a directory. */
@@ -84,20 +91,34 @@ public final class Agent {
   private void tick() {
     loop.schedule(firstHellos == 0 ? HELLO_MILLIS : firstHelloMillis(), this::tick);
     firstHellos = Math.max(0, firstHellos - 1);
-    if (unanswered++ > 0) {
-      List<Integer> holders = holders();
-      target = holders.get((holders.indexOf(target) + 1) % holders.size());
+    if (unanswered++ == 0) {
+      directory.begin(Directory.SHARD, loop.millis());
     }
-    redirected = false;
+    if (!polling) {
+      polling = true;
+      loop.schedule(Leaders.TICK_MILLIS, this::poll);
+    }
+    extraReports = 0;
     peers = List.copyOf(heard);
     peers.forEach(heard::remove);
-    hello(target);
+    hello(directory.node());
     if (unanswered > 3) {
       // The directory may have left all the nodes that this one knew it on. Anyone can say where.
       List<NodeSpec> all =
           env.atlas().nodes().stream().filter(n -> n.state() != NodeSpec.State.REMOVED).toList();
       if (!all.isEmpty()) {
         hello(all.get(loop.random().nextInt(all.size())).id());
+      }
+    }
+  }
+
+  private void poll() {
+    polling = unanswered > 0;
+    if (polling) {
+      loop.schedule(Leaders.TICK_MILLIS, this::poll);
+      if (directory.poll(loop.millis()) == LeaderClient.Advice.START_OVER
+          && extraReports++ < MOST_EXTRA_REPORTS) {
+        hello(directory.node());
       }
     }
   }
@@ -139,7 +160,7 @@ public final class Agent {
     Bulletin bulletin = Bulletin.read(frame);
     env.atlas().learn(bulletin.news());
     if (bulletin.leader() == node) {
-      target = node;
+      env.leaders().answered(Directory.SHARD, node);
       unanswered = 0;
       manifestWanted = bulletin.builds().wantsManifest();
       if (bulletin.builds().agreement() != null) {
@@ -154,9 +175,8 @@ public final class Agent {
         loop.schedule(INFORMED_MILLIS, owner::informed);
       }
       bulletin.orders().forEach(owner::carryOut);
-    } else if (bulletin.leader() != Leaders.NOBODY && !redirected) {
-      redirected = true;
-      hello(bulletin.leader());
+    } else {
+      env.leaders().doubt(Directory.SHARD, node, bulletin.leader());
     }
   }
 

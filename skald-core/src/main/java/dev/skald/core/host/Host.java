@@ -14,9 +14,9 @@ import dev.skald.core.port.Observer;
 import dev.skald.core.port.Settings;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
-import dev.skald.core.relay.Courier;
-import dev.skald.core.relay.CourierLoop;
-import dev.skald.core.relay.Grid;
+import dev.skald.core.relay.FailureDetector;
+import dev.skald.core.relay.FrameRouter;
+import dev.skald.core.relay.RoutedLoop;
 import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,8 @@ public final class Host {
   private final Agent agent;
   private final NodeHealth health;
   private final List<Worker> workers = new ArrayList<>();
-  private volatile Grid grid;
+  private final FailureDetector detector;
+  private final List<FrameRouter> routers = new ArrayList<>();
 
   /** Throws IllegalArgumentException if the application is not well formed. */
   public Host(
@@ -67,28 +67,23 @@ public final class Host {
             storage,
             loops.getFirst(),
             () -> onEachLoop(worker -> worker.replicas().follow()));
-    grid = new Grid(atlas.nodes(), node, settings.directNodes());
-    atlas.onChange(this::redrawGrid);
-    List<CourierLoop> routedLoops = new ArrayList<>();
+    detector = new FailureDetector(node, atlas, env.leaders());
+    List<RoutedLoop> routedLoops = new ArrayList<>();
     for (int i = 0; i < loops.size(); i++) {
-      Courier courier =
-          new Courier(loops.get(i), i, loops.size(), node, atlas, new CouriersOwner(i));
-      routedLoops.add(new CourierLoop(loops.get(i), courier));
+      routers.add(
+          new FrameRouter(loops.get(i), i, loops.size(), node, detector, new RoutersOwner(i)));
+      routedLoops.add(new RoutedLoop(loops.get(i), routers.get(i)));
     }
     agent = new Agent(env, routedLoops.getFirst(), new AgentsOwner());
     health = new NodeHealth(node, atlas, loops, map.found(), agent::vouched);
     for (int i = 0; i < loops.size(); i++) {
       int loop = i;
-      CourierLoop routed = routedLoops.get(i);
+      RoutedLoop routed = routedLoops.get(i);
       Replicas replicas =
           new Replicas(
               env, routed, storage, slot -> slot % loops.size() == loop, map::saved, this::deliver);
-      workers.add(new Worker(env, routed, i, routed.courier(), replicas, health, agent));
+      workers.add(new Worker(env, routed, i, routed.router(), replicas, health, agent));
     }
-  }
-
-  private synchronized void redrawGrid() {
-    grid = new Grid(env.atlas().nodes(), env.node(), env.settings().directNodes());
   }
 
   /** What this node knows of the cluster's nodes and shards. */
@@ -129,8 +124,8 @@ public final class Host {
 
   /** A connection to {@code node} broke or was refused. */
   public void suspect(int node) {
-    env.leaders().suspect(node);
-    onEachLoop(worker -> worker.suspect(node));
+    boolean requestsLost = detector.connectionLost(node);
+    onEachLoop(worker -> worker.suspect(node, requestsLost));
   }
 
   /** An operator's word that {@code node} will never return. */
@@ -178,16 +173,16 @@ public final class Host {
     workers.forEach(worker -> worker.execute(() -> task.accept(worker)));
   }
 
-  private final class CouriersOwner implements Courier.Owner {
+  private final class RoutersOwner implements FrameRouter.Owner {
     private final int loop;
 
-    CouriersOwner(int loop) {
+    RoutersOwner(int loop) {
       this.loop = loop;
     }
 
     @Override
-    public Grid grid() {
-      return grid;
+    public FrameRouter router(int index) {
+      return routers.get(index);
     }
 
     @Override
@@ -198,11 +193,6 @@ public final class Host {
     @Override
     public void deliver(int origin, byte[] frame) {
       workers.get(loop).receive(origin, frame);
-    }
-
-    @Override
-    public void cutOff(IntPredicate nodes) {
-      onEachLoop(worker -> worker.cutOff(nodes));
     }
   }
 

@@ -7,12 +7,13 @@ import dev.skald.core.directory.Order;
 import dev.skald.core.health.NodeHealth;
 import dev.skald.core.health.ReplicaHealth;
 import dev.skald.core.port.Loop;
-import dev.skald.core.relay.Courier;
+import dev.skald.core.relay.FrameRouter;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Exchange;
 import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.Leaders;
+import dev.skald.core.routing.Liveness;
 import dev.skald.core.routing.News;
 import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.Request;
@@ -28,7 +29,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +43,7 @@ public final class Worker {
   private final Environment env;
   private final Loop loop;
   private final int index;
-  private final Courier courier;
+  private final FrameRouter router;
   private final Replicas replicas;
   private final Scheduler scheduler;
   private final NodeHealth health;
@@ -64,7 +64,7 @@ public final class Worker {
       Environment env,
       Loop loop,
       int index,
-      Courier courier,
+      FrameRouter router,
       Replicas replicas,
       NodeHealth health,
       Agent agent) {
@@ -72,7 +72,7 @@ public final class Worker {
     this.env = env;
     this.loop = loop;
     this.index = index;
-    this.courier = courier;
+    this.router = router;
     this.replicas = replicas;
     scheduler = new Scheduler(loop);
     this.health = health;
@@ -94,10 +94,11 @@ public final class Worker {
       Input in = new Input(frame);
       Frames.Kind kind = Frames.kind(in);
       int target = in.i32();
+      router.received(node, kind);
       switch (kind) {
-        case RESPONSE -> gateway().receive(in);
-        case BUNDLE -> courier.receiveBundle(node, target, in);
-        case PONG -> courier.receivePong(node, in);
+        case RESPONSE -> gateway().receive(node, in);
+        case RELAY -> router.receiveRelayed(node, in);
+        case PROBE -> router.receiveProbe(node, Liveness.DIRECT, in);
         case HELLO, BULLETIN -> forDirectory(node, kind, in);
         case NEWS -> hear(node, News.read(in));
         case INVITATION -> {
@@ -203,7 +204,7 @@ public final class Worker {
     for (ShardSlot slot : replicas.all()) {
       more |= slot.test(end);
     }
-    courier.flush();
+    router.flush();
     return more;
   }
 
@@ -232,7 +233,7 @@ public final class Worker {
 
   private void tick() {
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
-    courier.tick();
+    router.tick();
     gateway().tick();
     if (health.stranded()) {
       gateway().stranded();
@@ -302,13 +303,10 @@ public final class Worker {
     loop.execute(task);
   }
 
-  void cutOff(IntPredicate nodes) {
-    gateway().cutOff(nodes);
-  }
-
-  void suspect(int node) {
-    courier.suspect(node);
-    gateway().suspect(node);
+  void suspect(int node, boolean requestsLost) {
+    if (requestsLost) {
+      gateway().suspect(node);
+    }
     replicas.all().forEach(slot -> slot.with(shard -> shard.replica().suspect(node)));
   }
 
@@ -318,7 +316,6 @@ public final class Worker {
 
   void retire() {
     retiring = true;
-    courier.retire();
   }
 
   List<ShardStatus> status() {

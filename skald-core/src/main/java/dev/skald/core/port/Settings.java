@@ -9,14 +9,8 @@ import java.time.Duration;
  * @param checkpointBytes how much of a shard's log is held in memory before a checkpoint. A replica
  *     holds up to three times this.
  * @param queueWindow how many of a shard's next timers, or calls to one service, are in memory
- * @param directNodes up to this many nodes, each loop writes to every peer itself
  */
-public record Settings(Duration retention, int checkpointBytes, int queueWindow, int directNodes) {
-  private static final int DIRECT_NODES = 6;
+public record Settings(Duration retention, int checkpointBytes, int queueWindow) {
 
   public static final Settings DEFAULT = new Settings(Duration.ofHours(24), 16 << 20, 8192);
-
-  public Settings(Duration retention, int checkpointBytes, int queueWindow) {
-    this(retention, checkpointBytes, queueWindow, DIRECT_NODES);
-  }
 }

@@ -107,7 +107,7 @@ public final class Rehearsal {
     Frames.Kind kind = Frames.kind(frame);
     int target = frame.i32();
     switch (kind) {
-      case RESPONSE -> gateway.receive(frame);
+      case RESPONSE -> gateway.receive(0, frame);
       case PARCEL -> leader(target).receiveParcel(0, frame);
       case RECEIPT -> leader(target).receiveReceipt(0, frame);
       case REQUEST -> {

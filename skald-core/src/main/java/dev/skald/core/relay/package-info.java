@@ -1,5 +1,5 @@
 /**
- * Carries the frames that any node may have for any other: through a few neighbours in a large
- * cluster, and around a link that has failed in a cluster of any size.
+ * Carries frames between nodes: gathers them for each peer, finds out which peers answer, and
+ * relays frames around a link that has failed.
  */
 package dev.skald.core.relay;

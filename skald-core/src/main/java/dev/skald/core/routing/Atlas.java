@@ -19,7 +19,6 @@ public final class Atlas {
   private final Queue<ShardSpec> pledged = new ConcurrentLinkedQueue<>();
   private volatile Topology topology;
   private volatile NavigableMap<Integer, NodeSpec> nodes = Collections.emptyNavigableMap();
-  private volatile long activeNodes;
   private volatile Agreement agreement = Agreement.INITIAL;
 
   /** Starts from the shards that the cluster was founded with, and the nodes known so far. */
@@ -35,10 +34,6 @@ public final class Atlas {
   /** In order of id, removed ones included. */
   public List<NodeSpec> nodes() {
     return List.copyOf(nodes.values());
-  }
-
-  public long activeNodes() {
-    return activeNodes;
   }
 
   public @Nullable NodeSpec node(int id) {
@@ -110,7 +105,6 @@ public final class Atlas {
       NavigableMap<Integer, NodeSpec> next = new TreeMap<>(nodes);
       later.forEach(node -> next.put(node.id(), node));
       nodes = next;
-      activeNodes = next.values().stream().filter(n -> n.state() == NodeSpec.State.ACTIVE).count();
     }
     Topology before = topology;
     Topology after = before.with(news.shards());

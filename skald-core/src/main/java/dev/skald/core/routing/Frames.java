@@ -41,10 +41,10 @@ public final class Frames {
     PRESENT,
     /** A shard's preferred leader is ready to lead it. */
     CLAIM,
-    /** Frames of the relayed kinds, for a loop to take or to pass on. */
-    BUNDLE,
-    /** The answer to a bundle that asked for one, for the loop that asked. */
-    PONG,
+    /** A frame of a relayed kind, for a loop to take or to pass on. */
+    RELAY,
+    /** A ping from a node's failure detector, or the answer to one. */
+    PROBE,
     /** A leader asks for permits to call a service that has limits. */
     PERMIT_REQUEST,
     /** The answer. */
@@ -58,20 +58,29 @@ public final class Frames {
     /** Whether any node may have these for any other, so that they may go through a third. */
     public boolean relayed() {
       return switch (this) {
-        case REPLICATION, INVITATION, SPLIT_NOTICE, BUNDLE, PONG -> false;
+        case REPLICATION, INVITATION, SPLIT_NOTICE, RELAY, PROBE -> false;
         case ROLL_CALL, PRESENT, CLAIM -> false;
         default -> true;
       };
     }
 
-    /** Whether it goes between a node and the directory. */
-    public boolean forDirectory() {
-      return this == HELLO || this == BULLETIN;
+    /** Whether it goes to a shard's leader, which owes an answer. */
+    public boolean isQuestion() {
+      return isRedirected() || this == REQUEST || this == HELLO;
+    }
+
+    /** Whether it answers a question, and so shows that frames get to its sender and back. */
+    public boolean isAnswer() {
+      return this == RESPONSE
+          || this == RECEIPT
+          || this == REDIRECT
+          || this == PERMIT
+          || this == BULLETIN;
     }
 
     /** Whether the target is a loop, rather than a shard. */
     public boolean forLoop() {
-      return this == RESPONSE || this == BUNDLE || this == PONG;
+      return this == RESPONSE || this == RELAY || this == PROBE;
     }
   }
 
@@ -95,10 +104,10 @@ public final class Frames {
 
   /**
    * Whether the network may deliver this frame twice. A request, as on TCP, arrives at most once,
-   * and a bundle may hold one.
+   * and a relay frame may hold one.
    */
   public static boolean mayRepeat(byte[] frame) {
     Kind kind = kind(new Input(frame));
-    return kind != Kind.REQUEST && kind != Kind.BUNDLE;
+    return kind != Kind.REQUEST && kind != Kind.RELAY;
   }
 }

@@ -8,105 +8,68 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one loop's clients' requests to the leaders of their shards. It hides a change of leader
  * wherever sending again is safe.
+ *
+ * <p>A leader says nothing while a saga runs, so silence can't show that a request or its answer
+ * was lost. The gateway therefore sends each leader an inquiry about the requests that have been
+ * open for a while, and the leader names those that it does not hold.
  */
 public final class Gateway {
-  private static final long PATIENCE_MILLIS = 4000;
-  private static final long SILENCE_MILLIS = 1200;
+  /** How long beyond its wait a request is tried. */
+  private static final long TIMEOUT_MILLIS = 4000;
 
-  /** How long a replaced leader has to say that it did not take a call that can't be repeated. */
-  private static final long FAREWELL_MILLIS = 500;
+  /** A request is looked at again from this age. Most end sooner, and cost nothing more. */
+  private static final long OLD_MILLIS = 500;
 
+  private static final long SWEEP_MILLIS = 200;
+  private static final long INQUIRY_MILLIS = 1000;
   private static final int PROMPT_REDIRECTS = 2;
   private static final long MAX_PENDING_BYTES = 64 << 20;
 
-  /** What a request holds on to besides its body, roughly. */
-  private static final int REQUEST_OVERHEAD = 256;
+  /** Ids below this are those of inquiries, and name the shard. */
+  private static final long FIRST_ID = Topology.HASHES;
 
-  /** One client's requests, until all are answered. */
-  private static final class Submission {
-    final Response[] responses;
-    final Consumer<List<Response>> done;
-    final long at;
-    int unanswered;
-
-    Submission(int size, long at, Consumer<List<Response>> done) {
-      this.at = at;
-      this.responses = new Response[size];
-      this.done = done;
-      unanswered = size;
-    }
-
-    void answer(int position, Response response) {
-      responses[position] = response;
-      if (--unanswered == 0) {
-        done.accept(Arrays.asList(responses));
-      }
-    }
-  }
-
-  /**
-   * The requests of one submission for one shard. They travel together, which keeps their order.
-   */
-  private static final class Group {
-    final Submission submission;
-    final ShardSpec range;
+  /** A shard to which groups have been sent. */
+  private static final class Destination {
     final int shard;
-    final List<Request> requests = new ArrayList<>(1);
-    final List<Integer> positions = new ArrayList<>(1);
-    int bytes;
-    long waitMillis;
-    boolean repeatable = true;
-    long deadline;
-    int target;
-    long sentAt;
-    int redirects;
-    boolean mayHaveRun;
-    String trouble = "";
+    final LeaderClient leader;
+    final List<Long> toInquire = new ArrayList<>(0);
+    int openGroups;
+    boolean inquiring;
+    long nextInquiry;
 
-    Group(Submission submission, ShardSpec range) {
-      this.submission = submission;
-      this.range = range;
-      shard = range.id();
-    }
-
-    void add(int position, Request request) {
-      requests.add(request);
-      positions.add(position);
-      bytes += REQUEST_OVERHEAD + request.body().length;
-      waitMillis = Math.max(waitMillis, request.waitMillis());
-      repeatable &= request.repeatable();
-    }
-
-    /** Sending a request again does not lengthen its wait. */
-    List<Request> requestsAt(long now) {
-      long waited = now - submission.at;
-      return waitMillis == 0 || waited == 0
-          ? requests
-          : requests.stream().map(request -> request.afterWaiting(waited)).toList();
+    Destination(int shard, Leaders leaders, long now) {
+      this.shard = shard;
+      leader = new LeaderClient(leaders);
+      leader.begin(shard, now);
+      nextInquiry = now;
     }
   }
+
+  private record Attempt(RequestGroup group, Destination destination) {}
 
   private final Loop loop;
   private final int index;
   private final Atlas atlas;
   private final Leaders leaders;
-  private final Inquiries inquiries;
 
-  /** By the id of their latest attempt. An answer to an earlier attempt is ignored. */
-  private final Map<Long, Group> sent = new LinkedHashMap<>();
+  /** Each group's latest attempt, the oldest first. An answer to an earlier one is ignored. */
+  private final Map<Long, Attempt> sent = new LinkedHashMap<>();
 
-  private final ArrayDeque<Group> unsent = new ArrayDeque<>();
+  private final Map<Integer, Destination> destinations = new LinkedHashMap<>();
+  private final ArrayDeque<RequestGroup> unsent = new ArrayDeque<>();
   private long nextId;
+  private long nextSweep;
   private long pendingBytes;
 
   /** {@code index} is the loop's number on its node. */
@@ -116,103 +79,121 @@ public final class Gateway {
     this.atlas = atlas;
     this.leaders = leaders;
     // An answer meant for an earlier run of this process must match nothing.
-    nextId = loop.random().nextLong() >>> 8;
-    inquiries = new Inquiries(loop, index, leaders, () -> nextId++);
+    nextId = FIRST_ID + (loop.random().nextLong() >>> 9);
+    nextSweep = loop.millis();
   }
 
+  /** Calls {@code done} once, with an answer for each request. */
   public void submit(List<Request> requests, Consumer<List<Response>> done) {
-    if (requests.isEmpty()) {
-      done.accept(List.of());
+    long now = loop.millis();
+    if (requests.size() == 1 && faultIn(requests.getFirst()) == null) {
+      ShardSpec shard = atlas.topology().shardOf(requests.getFirst().hash());
+      admit(new RequestGroup(shard, requests, now, done), now);
       return;
     }
-    Submission submission = new Submission(requests.size(), loop.millis(), done);
-    Map<Integer, Group> groups = new LinkedHashMap<>(4);
-    for (int i = 0; i < requests.size(); i++) {
-      Request request = requests.get(i);
-      try {
-        request.check();
-        if (request.body().length > Request.MAX_BODY) {
-          throw new IllegalArgumentException(
-              "The body may have up to " + Request.MAX_BODY + " bytes");
-        }
-        groupFor(request, submission, groups).add(i, request);
-      } catch (IllegalArgumentException invalid) {
-        submission.answer(
-            i, Response.problem(ResultCode.INVALID, String.valueOf(invalid.getMessage())));
+    Response[] responses = new Response[requests.size()];
+    for (int i = 0; i < responses.length; i++) {
+      Response fault = faultIn(requests.get(i));
+      if (fault != null) {
+        responses[i] = fault;
       }
     }
-    for (Group group : groups.values()) {
-      boolean full = pendingBytes > MAX_PENDING_BYTES;
-      pendingBytes += group.bytes;
-      group.deadline = submission.at + group.waitMillis + PATIENCE_MILLIS;
-      if (full) {
-        finish(
-            group, Response.problem(ResultCode.BUSY, "this node has too many requests under way"));
-      } else {
-        send(group);
-      }
+    List<RequestGroup> groups =
+        RequestGroup.byShard(atlas.topology(), requests, responses, now, done);
+    if (groups.isEmpty()) {
+      done.accept(Arrays.asList(responses));
+    }
+    groups.forEach(group -> admit(group, now));
+  }
+
+  private static @Nullable Response faultIn(Request request) {
+    try {
+      request.check();
+    } catch (IllegalArgumentException invalid) {
+      return Response.problem(ResultCode.INVALID, String.valueOf(invalid.getMessage()));
+    }
+    return request.body().length <= Request.MAX_BODY
+        ? null
+        : Response.problem(
+            ResultCode.INVALID, "The body may have up to " + Request.MAX_BODY + " bytes");
+  }
+
+  private void admit(RequestGroup group, long now) {
+    // Cancels, signals and operators' commands still get through when new work does not.
+    boolean full =
+        pendingBytes > (group.requests.getFirst().isControl() ? 2 : 1) * MAX_PENDING_BYTES;
+    pendingBytes += group.bytes;
+    if (full) {
+      fail(group, ResultCode.BUSY, "this node has too many requests under way");
+    } else {
+      send(group, now);
     }
   }
 
-  private Group groupFor(Request request, Submission submission, Map<Integer, Group> groups) {
-    ShardSpec shard = atlas.topology().shardOf(request.hash());
-    return groups.computeIfAbsent(shard.id(), id -> new Group(submission, shard));
+  private void send(RequestGroup group, long now) {
+    Destination destination = destinations.get(group.shard());
+    if (destination == null) {
+      destination = new Destination(group.shard(), leaders, now);
+      destinations.put(group.shard(), destination);
+    } else if (destination.openGroups == 0) {
+      destination.leader.begin(group.shard(), now);
+    }
+    destination.openGroups++;
+    long id = nextId++;
+    group.target = leaders.of(group.shard());
+    group.sentAt = now;
+    sent.put(id, new Attempt(group, destination));
+    loop.send(
+        group.target,
+        Exchange.requestFrame(
+            group.range, index, id, group.mayHaveRun, group.requestsAt(now), group.bytes));
   }
 
   /** Sends a group again, in several if its shard is now known to have split. */
-  private void resend(Group whole) {
-    if (atlas.topology().shardOf(whole.shard).end() == whole.range.end()) {
-      send(whole);
+  private void resend(RequestGroup whole, long now) {
+    Topology topology = atlas.topology();
+    if (topology.shardOf(whole.shard()).end() == whole.range.end()) {
+      send(whole, now);
       return;
     }
-    Map<Integer, Group> parts = new LinkedHashMap<>();
-    for (int i = 0; i < whole.requests.size(); i++) {
-      Request request = whole.requests.get(i);
-      groupFor(request, whole.submission, parts).add(whole.positions.get(i), request);
-    }
-    for (Group part : parts.values()) {
-      part.deadline = Math.min(whole.deadline, loop.millis() + part.waitMillis + PATIENCE_MILLIS);
+    Response[] responses = new Response[whole.requests.size()];
+    for (RequestGroup part :
+        RequestGroup.byShard(topology, whole.requests, responses, whole.submittedAt, whole.done)) {
       part.redirects = whole.redirects;
       part.mayHaveRun = whole.mayHaveRun;
-      send(part);
+      send(part, now);
     }
   }
 
-  private void send(Group group) {
-    long id = nextId++;
-    group.target = leaders.of(group.shard);
-    group.sentAt = loop.millis();
-    sent.put(id, group);
-    List<Request> requests = group.requestsAt(group.sentAt);
-    loop.send(
-        group.target,
-        Exchange.requestFrame(group.range, index, id, group.mayHaveRun, requests, group.bytes));
-  }
-
-  public void receive(Input frame) {
+  /** Takes the rest of a response frame from {@code node}. */
+  public void receive(int node, Input frame) {
     long id = frame.varlong();
-    Group group = sent.get(id);
-    if (group == null) {
-      inquiries.receive(id, frame).forEach(this::lostIfUnanswered);
+    if (id >= 0 && id < FIRST_ID) {
+      receiveInquiryAnswer(node, (int) id, frame);
       return;
     }
+    Attempt attempt = sent.get(id);
+    if (attempt == null) {
+      return;
+    }
+    RequestGroup group = attempt.group;
     switch (Exchange.readFate(frame)) {
       case ANSWERED -> {
         List<Response> responses = Exchange.readResponses(frame);
         if (responses.size() != group.requests.size()) {
           throw new MalformedException("the answers don't match the requests");
         }
-        sent.remove(id);
-        leaders.answered(group.shard, group.target);
+        take(id);
+        leaders.answered(group.shard(), group.target);
         finish(group, responses);
       }
       case NOT_LEADER -> {
-        leaders.doubt(group.shard, group.target, frame.varint() - 1);
+        leaders.doubt(group.shard(), group.target, frame.varint() - 1);
         String trouble = frame.string();
         group.trouble = trouble.isEmpty() ? group.trouble : ": " + trouble;
-        sent.remove(id);
-        if (leaders.of(group.shard) != group.target && group.redirects++ < PROMPT_REDIRECTS) {
-          resend(group);
+        take(id);
+        if (leaders.of(group.shard()) != group.target && group.redirects++ < PROMPT_REDIRECTS) {
+          resend(group, loop.millis());
         } else {
           unsent.add(group);
         }
@@ -222,118 +203,181 @@ public final class Gateway {
     }
   }
 
+  private void receiveInquiryAnswer(int node, int shard, Input frame) {
+    Destination destination = destinations.get(shard);
+    if (destination != null) {
+      destination.inquiring = false;
+    }
+    switch (Exchange.readFate(frame)) {
+      case MISSING -> Exchange.readIds(frame).forEach(this::lostIfUnanswered);
+      case NOT_LEADER -> {
+        leaders.doubt(shard, node, frame.varint() - 1);
+        takeAll(group -> group.shard() == shard && group.target == node && group.repeatable)
+            .forEach(this::lost);
+      }
+      case ANSWERED, UNKNOWN -> throw new MalformedException("that is no answer to an inquiry");
+    }
+  }
+
   private void lostIfUnanswered(long id) {
-    Group group = sent.remove(id);
+    RequestGroup group = take(id);
     if (group != null) {
       lost(group);
     }
   }
 
-  private void lost(Group group) {
+  private void lost(RequestGroup group) {
     group.mayHaveRun = true;
     if (group.repeatable) {
       unsent.add(group);
     } else {
-      finish(
+      fail(
           group,
-          Response.problem(
-              ResultCode.UNKNOWN,
-              "the shard's leader changed or is silent; a call is safe to repeat only with an Idempotency-Key"));
+          ResultCode.UNKNOWN,
+          "the shard's leader changed or is silent; a call is safe to repeat only with an Idempotency-Key");
     }
   }
 
-  /** Whatever was sent to {@code node} is probably lost. */
+  /** The connection to {@code node} broke, so whatever was sent there is probably lost. */
   public void suspect(int node) {
-    takeSent(group -> group.target == node).forEach(this::lost);
-  }
-
-  /** The way to these nodes has failed, though they may be well. */
-  public void cutOff(IntPredicate nodes) {
-    takeSent(group -> group.repeatable && nodes.test(group.target)).forEach(this::lost);
+    takeAll(group -> group.target == node).forEach(this::lost);
   }
 
   /** This node reaches no leader, so clients who wait here would do better at another. */
   public void stranded() {
     long now = loop.millis();
-    takeSent(group -> group.waitMillis > 0 && now >= group.deadline - group.waitMillis)
-        .forEach(
-            group ->
-                finish(group, Response.problem(ResultCode.UNKNOWN, "this node reaches no leader")));
+    takeAll(group -> group.waitMillis > 0 && now - group.submittedAt >= TIMEOUT_MILLIS)
+        .forEach(group -> fail(group, ResultCode.UNKNOWN, "this node reaches no leader"));
   }
 
   public void tick() {
     long now = loop.millis();
-    if (inquiries.begin(now)) {
-      inquire(now);
+    destinations.values().removeIf(destination -> destination.openGroups == 0);
+    followLeaders(now);
+    if (now >= nextSweep) {
+      nextSweep = now + SWEEP_MILLIS;
+      sweep(now);
     }
-    takeSent(group -> overdue(group, now)).forEach(this::lost);
     for (int left = unsent.size(); left > 0; left--) {
-      Group group = unsent.remove();
+      RequestGroup group = unsent.remove();
       // Even a long wait ends soon if no leader will take it.
-      boolean unheard = group.redirects++ * (long) Leaders.TICK_MILLIS > PATIENCE_MILLIS;
-      if (now >= group.deadline || unheard) {
-        finish(
-            group,
-            Response.problem(
-                ResultCode.UNKNOWN, "the shard has no leader that answers" + group.trouble));
+      boolean unheard = group.redirects++ * (long) Leaders.TICK_MILLIS > TIMEOUT_MILLIS;
+      if (timedOut(group, now) || unheard) {
+        fail(group, ResultCode.UNKNOWN, "the shard has no leader that answers" + group.trouble);
       } else {
-        resend(group);
+        resend(group, now);
       }
     }
   }
 
-  private void inquire(long now) {
-    sent.forEach(
-        (id, group) -> {
-          if (group.waitMillis > 0
-              && group.repeatable
-              && now - group.sentAt >= Inquiries.FROM_MILLIS) {
-            inquiries.add(group.shard, group.target, id);
-          }
-        });
-    inquiries.send();
-  }
-
-  private boolean overdue(Group group, long now) {
-    long answerDue = Math.max(group.sentAt, group.submission.at + group.waitMillis);
-    boolean silent = now - answerDue > SILENCE_MILLIS;
-    if (silent) {
-      leaders.guessPast(group.shard, group.target);
+  private void followLeaders(long now) {
+    Map<Integer, Predicate<RequestGroup>> lostByShard = new LinkedHashMap<>(0);
+    for (Destination destination : destinations.values()) {
+      LeaderClient leader = destination.leader;
+      int before = leader.node();
+      if (!destination.inquiring) {
+        leader.answered(now);
+      }
+      LeaderClient.Advice advice = leader.poll(now);
+      if (advice == LeaderClient.Advice.REPEAT) {
+        destination.nextInquiry = now;
+      } else if (advice == LeaderClient.Advice.START_OVER) {
+        destination.inquiring = false;
+        // A group that has already gone to the new leader stays there.
+        lostByShard.put(
+            destination.shard, group -> group.target == before || group.target != leader.node());
+      }
     }
-    return now >= group.deadline
-        || (group.target != leaders.of(group.shard)
-            && (group.repeatable || now - group.sentAt > FAREWELL_MILLIS))
-        || (silent && group.repeatable);
+    if (!lostByShard.isEmpty()) {
+      // A call that can't be repeated waits for the sweep, since its answer may yet come.
+      takeAll(
+              group ->
+                  group.repeatable
+                      && lostByShard.getOrDefault(group.shard(), any -> false).test(group))
+          .forEach(this::lost);
+    }
   }
 
-  private List<Group> takeSent(Predicate<Group> which) {
-    List<Group> taken = new ArrayList<>();
-    sent.values().removeIf(group -> which.test(group) && taken.add(group));
+  /** Gives up or inquires about the groups that have been open for a while. */
+  private void sweep(long now) {
+    List<Long> overdue = new ArrayList<>();
+    for (Map.Entry<Long, Attempt> entry : sent.entrySet()) {
+      RequestGroup group = entry.getValue().group;
+      Destination destination = entry.getValue().destination;
+      if (now - group.sentAt < OLD_MILLIS) {
+        break;
+      } else if (timedOut(group, now) || group.target != destination.leader.node()) {
+        overdue.add(entry.getKey());
+      } else if (now >= destination.nextInquiry) {
+        destination.toInquire.add(entry.getKey());
+      }
+    }
+    overdue.forEach(this::lostIfUnanswered);
+    for (Destination destination : destinations.values()) {
+      if (!destination.toInquire.isEmpty()) {
+        destination.inquiring = true;
+        destination.nextInquiry = now + INQUIRY_MILLIS;
+        loop.send(
+            destination.leader.node(),
+            Exchange.inquiryFrame(
+                destination.shard, index, destination.shard, destination.toInquire));
+        destination.toInquire.clear();
+      } else if (now >= destination.nextInquiry) {
+        destination.inquiring = false; // All that it asked about has been answered.
+      }
+    }
+  }
+
+  private static boolean timedOut(RequestGroup group, long now) {
+    return now - group.submittedAt >= group.waitMillis + TIMEOUT_MILLIS;
+  }
+
+  private @Nullable RequestGroup take(long id) {
+    Attempt attempt = sent.remove(id);
+    if (attempt == null) {
+      return null;
+    }
+    attempt.destination.openGroups--;
+    return attempt.group;
+  }
+
+  private List<RequestGroup> takeAll(Predicate<RequestGroup> which) {
+    List<RequestGroup> taken = new ArrayList<>();
+    for (Iterator<Attempt> each = sent.values().iterator(); each.hasNext(); ) {
+      Attempt attempt = each.next();
+      if (which.test(attempt.group)) {
+        each.remove();
+        attempt.destination.openGroups--;
+        taken.add(attempt.group);
+      }
+    }
     return taken;
   }
 
-  private static Response inDoubt(Response error) {
-    return error.code() == ResultCode.UNKNOWN
-        ? error
-        : Response.problem(
-            ResultCode.UNKNOWN,
-            "an earlier attempt got no answer, and the next was not taken: "
-                + Json.tree(error.body()).path("detail").asString(""));
+  private void fail(RequestGroup group, ResultCode code, String detail) {
+    finish(group, Collections.nCopies(group.requests.size(), Response.problem(code, detail)));
   }
 
-  private void finish(Group group, Response forAll) {
-    finish(group, Collections.nCopies(group.requests.size(), forAll));
-  }
-
-  private void finish(Group group, List<Response> responses) {
+  private void finish(RequestGroup group, List<Response> responses) {
     pendingBytes -= group.bytes;
-    for (int i = 0; i < responses.size(); i++) {
-      Response response = responses.get(i);
-      // An error promises that nothing was done, which an earlier attempt may yet make untrue.
-      if (group.mayHaveRun && !group.requests.get(i).isSettledBy(response.code())) {
-        response = inDoubt(response);
+    group.done.accept(group.mayHaveRun ? allowingForEarlierAttempts(group, responses) : responses);
+  }
+
+  /** An error promises that nothing was done, which an earlier attempt may yet make untrue. */
+  private static List<Response> allowingForEarlierAttempts(
+      RequestGroup group, List<Response> responses) {
+    List<Response> truthful = new ArrayList<>(responses);
+    for (int i = 0; i < truthful.size(); i++) {
+      ResultCode code = responses.get(i).code();
+      if (code != ResultCode.UNKNOWN && !group.requests.get(i).isSettledBy(code)) {
+        String reason = Json.tree(responses.get(i).body()).path("detail").asString("");
+        truthful.set(
+            i,
+            Response.problem(
+                ResultCode.UNKNOWN,
+                "an earlier attempt got no answer, and the next was not taken: " + reason));
       }
-      group.submission.answer(group.positions.get(i), response);
     }
+    return truthful;
   }
 }

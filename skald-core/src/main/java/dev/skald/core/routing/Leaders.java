@@ -20,6 +20,7 @@ public final class Leaders {
   private record Belief(int node, int reported, boolean certain) {}
 
   private final Atlas atlas;
+  private final Liveness liveness = new Liveness();
 
   /** By shard id. A shard with no entry is thought to have its preferred leader. */
   private final Map<Integer, Belief> beliefs = new ConcurrentHashMap<>();
@@ -29,6 +30,10 @@ public final class Leaders {
   public Leaders(Atlas atlas) {
     this.atlas = atlas;
     atlas.onChange(this::forgetMoved);
+  }
+
+  public Liveness liveness() {
+    return liveness;
   }
 
   /** The node to try. */
@@ -68,11 +73,17 @@ public final class Leaders {
   /** {@code node} does not lead. Try {@code leader} if it named one, or else the next replica. */
   public synchronized void doubt(int shard, int node, int leader) {
     if (mayDoubt(shard, node)) {
-      believe(shard, members(shard).contains(leader) ? leader : after(shard, node), false);
+      boolean named = members(shard).contains(leader);
+      if (named && liveness.isDown(leader)) {
+        // Either its followers have yet to notice, or it is back. A probe will tell.
+        liveness.await(leader);
+        named = false;
+      }
+      believe(shard, named ? leader : after(shard, node), false);
     }
   }
 
-  /** The connection to {@code node} broke, so try another replica of each shard sent there. */
+  /** {@code node} is down, so try another replica of each shard sent there. */
   public synchronized void suspect(int node) {
     atlas.topology().shardsOn(node).forEach(shard -> doubt(shard.id(), node, NOBODY));
   }
@@ -82,9 +93,17 @@ public final class Leaders {
     return (belief == null || !belief.certain()) && of(shard) == node;
   }
 
+  /** The next replica that is not down, or else simply the next. */
   private int after(int shard, int node) {
     List<Integer> members = members(shard);
-    return members.get((members.indexOf(node) + 1) % members.size());
+    int place = members.indexOf(node);
+    for (int i = 1; i <= members.size(); i++) {
+      int next = members.get((place + i) % members.size());
+      if (!liveness.isDown(next)) {
+        return next;
+      }
+    }
+    return members.get((place + 1) % members.size());
   }
 
   private int reported(int shard) {

@@ -59,6 +59,31 @@ final class Doorway {
     channel.closeFuture().addListener(done -> known.trySuccess(null));
   }
 
+  private final class Handshake implements HandshakeLimit.Waiter {
+    private final Port port;
+    private final Channel channel;
+    private final PrefaceReader preface;
+
+    Handshake(Port port, Channel channel, PrefaceReader preface) {
+      this.port = port;
+      this.channel = channel;
+      this.preface = preface;
+    }
+
+    @Override
+    public boolean begin() {
+      if (!channel.isActive()) {
+        return false;
+      }
+      SslHandler tls = transport.tls.accepting().newHandler(channel.alloc());
+      channel.pipeline().remove(preface).addLast(tls, new Inbound(port, preface.authenticated));
+      tls.handshakeFuture().addListener(done -> port.loop.execute(() -> port.accepts.ended(this)));
+      channel.pipeline().fireChannelRead(preface.received).fireChannelReadComplete();
+      channel.config().setAutoRead(true);
+      return true;
+    }
+  }
+
   private final class PrefaceReader extends ChannelInboundHandlerAdapter {
     private final ByteBuf received = Unpooled.buffer();
     private final Runnable authenticated;
@@ -104,10 +129,7 @@ final class Doorway {
 
     private void adopt(Port port, Channel channel) {
       if (port.loop.register(channel).isSuccess()) {
-        SslHandler tls = transport.tls.accepting().newHandler(channel.alloc());
-        channel.pipeline().remove(this).addLast(tls, new Inbound(port, authenticated));
-        channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
-        channel.config().setAutoRead(true);
+        port.accepts.offer(new Handshake(port, channel, this));
       }
     }
 

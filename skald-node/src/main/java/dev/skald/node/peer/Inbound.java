@@ -21,6 +21,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
   private int sender = -1;
   private boolean heard;
   private int silentTicks;
+  private int unacknowledgedTicks;
   private int length;
   private int filled;
   private byte @Nullable [] frame;
@@ -95,9 +96,12 @@ final class Inbound extends ChannelInboundHandlerAdapter {
 
   void tick() {
     if (heard) {
-      heard = false;
       silentTicks = 0;
-      acknowledge();
+      if (++unacknowledgedTicks >= Link.ACKNOWLEDGE) {
+        heard = false;
+        unacknowledgedTicks = 0;
+        acknowledge();
+      }
     } else if (++silentTicks > 2 * Link.UNUSED && channel != null) {
       channel.close();
     }

@@ -16,8 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class Link {
   private static final int CHUNK_BYTES = 32 << 10;
 
+  /** A loop may be dialing hundreds of peers, each for a frame or two. */
+  private static final int WAITING_CHUNK_BYTES = 2 << 10;
+
   // In ticks of Transport.TICK_MILLIS.
-  private static final int SILENT = 5;
+  /**
+   * A peer acknowledges what it has read this soon. More often would double a quiet link's writes.
+   */
+  static final int ACKNOWLEDGE = 4;
+
+  private static final int SILENT = 2 * ACKNOWLEDGE;
   private static final int QUICK_DIAL = 5;
   private static final int PATIENT_DIAL = 100;
   private static final int STALE = 20;
@@ -57,7 +65,9 @@ final class Link {
   boolean add(byte[] frame) {
     int size = Integer.BYTES + frame.length;
     if (pending.isEmpty() || pending.getLast().writableBytes() < size) {
-      pending.add(ByteBufAllocator.DEFAULT.directBuffer(Math.max(size, CHUNK_BYTES)));
+      pending.add(
+          ByteBufAllocator.DEFAULT.directBuffer(
+              Math.max(size, current == null ? WAITING_CHUNK_BYTES : CHUNK_BYTES)));
     }
     pending.getLast().writeInt(frame.length).writeBytes(frame);
     pendingFrames++;
@@ -103,7 +113,10 @@ final class Link {
         current == null ? !pending.isEmpty() : awaitingAnswer && ++silentTicks >= SILENT;
     if (wanted && patient == null) {
       patient = Outbound.dial(this);
-    } else if (wanted && quick == null && patient != null && patient.age >= QUICK_DIAL) {
+    } else if (wanted
+        && quick == null
+        && patient != null
+        && patient.age >= (patient.mayBeLost() ? QUICK_DIAL : PATIENT_DIAL / 2)) {
       quick = Outbound.dial(this);
       if (patient.age > STALE) {
         warn("it does not answer");

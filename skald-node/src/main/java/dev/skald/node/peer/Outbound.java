@@ -20,13 +20,14 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** One connection that a {@link Link} has dialed. Any bytes that come back mean "I hear you". */
-final class Outbound extends ChannelInboundHandlerAdapter {
+final class Outbound extends ChannelInboundHandlerAdapter implements HandshakeLimit.Waiter {
   /** In ticks, while it is being dialed. */
   int age;
 
   private final Link link;
   private final Transport transport;
   private @Nullable Channel channel;
+  private boolean begun;
   private boolean verified;
   private boolean closed;
 
@@ -38,17 +39,32 @@ final class Outbound extends ChannelInboundHandlerAdapter {
   /** The link hears the outcome later, never inside this call. */
   static Outbound dial(Link link) {
     Outbound outbound = new Outbound(link);
-    Endpoint endpoint = outbound.transport.member(link.node).peer();
+    link.port.dials.offer(outbound);
+    return outbound;
+  }
+
+  @Override
+  public boolean begin() {
+    if (closed) {
+      return false;
+    }
+    begun = true;
+    Endpoint endpoint = transport.member(link.node).peer();
     Thread.startVirtualThread(
         () -> {
           try {
             InetSocketAddress address = endpoint.resolve();
-            link.port.loop.execute(() -> outbound.connect(address));
+            link.port.loop.execute(() -> connect(address));
           } catch (UnknownHostException e) {
-            link.port.loop.execute(() -> outbound.fail("its name is unknown"));
+            link.port.loop.execute(() -> fail("its name is unknown"));
           }
         });
-    return outbound;
+    return true;
+  }
+
+  /** Whether the peer's machine has not answered. Otherwise another dial would only add work. */
+  boolean mayBeLost() {
+    return begun && (channel == null || !channel.isActive());
   }
 
   ChannelFuture write(List<ByteBuf> chunks) {
@@ -62,6 +78,7 @@ final class Outbound extends ChannelInboundHandlerAdapter {
   /** Closes at once, and discards what the kernel has not sent. */
   void close() {
     closed = true;
+    link.port.dials.ended(this);
     if (channel != null && channel.isOpen()) {
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
       channel.unsafe().close(channel.voidPromise()); // TLS would wait to say goodbye.
@@ -99,6 +116,7 @@ final class Outbound extends ChannelInboundHandlerAdapter {
       NodeName far =
           NodeName.ofPeer(context.pipeline().get(SslHandler.class).engine().getSession());
       verified = far.cluster().equals(transport.tls.self().cluster()) && far.number() == link.node;
+      link.port.dials.ended(this);
       if (!verified) {
         fail("that address belongs to " + far);
       }

@@ -21,6 +21,10 @@ public final class Port {
   final Reactor loop;
   final Set<Inbound> inbound = new HashSet<>();
 
+  // They are separate, or two nodes that were both dialing could each keep the other waiting.
+  final HandshakeLimit dials = new HandshakeLimit();
+  final HandshakeLimit accepts = new HandshakeLimit();
+
   /** The bytes that this loop's links have taken and not yet given to the kernel. */
   long queued;
 
@@ -107,6 +111,8 @@ public final class Port {
   }
 
   private void tick() {
+    dials.tick();
+    accepts.tick();
     links.values().removeIf(link -> !link.tick());
     List.copyOf(inbound).forEach(Inbound::tick);
   }

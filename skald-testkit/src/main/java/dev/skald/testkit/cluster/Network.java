@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The links between nodes. What a node sends to itself arrives once, and in order. */
 public final class Network {
@@ -57,6 +58,10 @@ public final class Network {
 
   private int latencyMicros;
   private final List<Trap> traps = new ArrayList<>();
+
+  /** When each link's latest frame arrives, if links keep their order. */
+  private @Nullable Map<Long, Long> lastArrivals;
+
   private Weather weather = Weather.CALM;
   private Consumer<Frame> watcher = frame -> {};
 
@@ -74,6 +79,11 @@ public final class Network {
   public void setWeather(Weather weather) {
     cluster.trace().note(() -> "network: " + weather);
     this.weather = weather;
+  }
+
+  /** From now on no frame overtakes another on its link, as on one TCP connection. */
+  public void keepOrder() {
+    lastArrivals = new HashMap<>();
   }
 
   public Trap trap(Predicate<Frame> matches) {
@@ -146,10 +156,18 @@ public final class Network {
     if ((!cuts.isEmpty() && cuts.containsKey(link(from, to))) || happens(weather.loss)) {
       return;
     }
-    deliverAfter(delayMicros(), frame);
+    deliverAfter(inOrder(from, to, delayMicros()), frame);
     if (happens(weather.repeat) && Frames.mayRepeat(bytes)) {
       deliverAfter(delayMicros(), frame);
     }
+  }
+
+  private long inOrder(int from, int to, long delayMicros) {
+    if (lastArrivals == null) {
+      return delayMicros;
+    }
+    long now = cluster.time().micros();
+    return lastArrivals.merge(link(from, to), now + delayMicros, Math::max) - now;
   }
 
   private static long link(int from, int to) {

@@ -7,11 +7,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 import java.util.random.RandomGenerator;
 
-/** A loop whose frames go by way of its courier. */
-public record CourierLoop(Loop loop, Courier courier) implements Loop {
+/** A loop whose frames go by way of its router. */
+public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
   @Override
   public void send(int node, byte[] frame) {
-    courier.send(node, frame);
+    router.send(node, frame);
   }
 
   @Override

@@ -1,0 +1,103 @@
+package dev.skald.core.routing;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One client's requests for one shard. They travel together, which keeps their order. */
+final class RequestGroup {
+  /** What a request holds on to besides its body, roughly. */
+  private static final int REQUEST_OVERHEAD = 256;
+
+  final ShardSpec range;
+  final List<Request> requests;
+  final Consumer<List<Response>> done;
+  final long submittedAt;
+  final int bytes;
+  final long waitMillis;
+  final boolean repeatable;
+
+  /** Where its latest attempt went, and when. */
+  int target;
+
+  long sentAt;
+  int redirects;
+
+  /** Whether an attempt went unanswered, and so may have run or may yet. */
+  boolean mayHaveRun;
+
+  /** What a replica has said about why the shard has no leader. */
+  String trouble = "";
+
+  RequestGroup(
+      ShardSpec range, List<Request> requests, long submittedAt, Consumer<List<Response>> done) {
+    this.range = range;
+    this.requests = requests;
+    this.submittedAt = submittedAt;
+    this.done = done;
+    int size = 0;
+    int longestWait = 0;
+    boolean all = true;
+    for (int i = 0; i < requests.size(); i++) {
+      Request request = requests.get(i);
+      size += REQUEST_OVERHEAD + request.body().length;
+      longestWait = Math.max(longestWait, request.waitMillis());
+      all &= request.repeatable();
+    }
+    bytes = size;
+    waitMillis = longestWait;
+    repeatable = all;
+  }
+
+  /**
+   * Divides requests by shard. {@code done} gets all their answers, in order, once every group has
+   * its own. A request that already has an answer in {@code responses} joins no group.
+   */
+  static List<RequestGroup> byShard(
+      Topology topology,
+      List<Request> requests,
+      Response[] responses,
+      long submittedAt,
+      Consumer<List<Response>> done) {
+    Map<Integer, List<Integer>> positionsByShard = new LinkedHashMap<>();
+    for (int i = 0; i < requests.size(); i++) {
+      if (responses[i] == null) {
+        int shard = topology.ordinalOf(requests.get(i).hash());
+        positionsByShard.computeIfAbsent(shard, any -> new ArrayList<>()).add(i);
+      }
+    }
+    int[] unanswered = {positionsByShard.size()};
+    List<RequestGroup> groups = new ArrayList<>(positionsByShard.size());
+    positionsByShard.forEach(
+        (shard, positions) -> {
+          List<Request> part = new ArrayList<>(positions.size());
+          positions.forEach(position -> part.add(requests.get(position)));
+          Consumer<List<Response>> gather =
+              answers -> {
+                for (int i = 0; i < answers.size(); i++) {
+                  responses[positions.get(i)] = answers.get(i);
+                }
+                if (--unanswered[0] == 0) {
+                  done.accept(Arrays.asList(responses));
+                }
+              };
+          groups.add(new RequestGroup(topology.shards().get(shard), part, submittedAt, gather));
+        });
+    return groups;
+  }
+
+  int shard() {
+    return range.id();
+  }
+
+  /** Sending a request again does not lengthen its wait. */
+  List<Request> requestsAt(long now) {
+    long waited = now - submittedAt;
+    return waitMillis == 0 || waited == 0
+        ? requests
+        : requests.stream().map(request -> request.afterWaiting(waited)).toList();
+  }
+}
