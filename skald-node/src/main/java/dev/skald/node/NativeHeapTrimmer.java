@@ -38,7 +38,7 @@ final class NativeHeapTrimmer implements Runnable {
   public void run() {
     long now = resident.getAsLong();
     afterLastTrim = Math.min(afterLastTrim, now);
-    if (now > limit - limit / 10 && now > afterLastTrim + limit / 64) {
+    if (now > limit - limit / 8 && now > afterLastTrim + limit / 64) {
       trim.run();
       afterLastTrim = resident.getAsLong();
     }

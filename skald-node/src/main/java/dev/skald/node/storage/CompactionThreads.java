@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
  * runs one as free. At any nice value it would not, and would queue the loops behind each other.
  */
 final class CompactionThreads {
+  /** The most compactions that one store runs at once. RocksDB adds threads if there are fewer. */
+  static final int FOR_A_STORE = 3;
+
   private static final Path THREADS = Path.of("/proc/self/task");
   private static final String NAME = "rocksdb:low";
   private static final int SCHED_IDLE = 5;
@@ -22,7 +25,7 @@ final class CompactionThreads {
   private CompactionThreads() {}
 
   static void start() {
-    int count = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
+    int count = Math.max(FOR_A_STORE, Runtime.getRuntime().availableProcessors() / 2);
     Env.getDefault().setBackgroundThreads(count, Priority.LOW);
     try {
       Function setClass =

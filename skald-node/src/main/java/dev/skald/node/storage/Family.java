@@ -2,16 +2,19 @@ package dev.skald.node.storage;
 
 import dev.skald.core.port.Store;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactionOptions;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileMetaData;
+import org.rocksdb.Status;
 
 /** One column family of an open RocksDB. */
 final class Family {
@@ -19,6 +22,8 @@ final class Family {
   interface Work {
     void run() throws RocksDBException;
   }
+
+  private static final long CONFLICT_RETRY_NANOS = 100_000_000;
 
   final RocksDB rocks;
   final ColumnFamilyHandle handle;
@@ -90,12 +95,35 @@ final class Family {
             .anyMatch(file -> file.numDeletions() > 0);
   }
 
-  /** Rewrites it as one sorted run of its live rows, unless it is that already. */
+  /**
+   * Rewrites it as one sorted run of its live rows, unless it is that already. The work is done on
+   * this thread, since RocksDB's own get only the CPU that nothing else wants.
+   */
   void compact() throws RocksDBException {
-    if (mayHoldDeadRows()) {
-      try (CompactRangeOptions options = new CompactRangeOptions().setAllowWriteStall(true)) {
-        rocks.compactRange(handle, null, null, options);
+    while (mayHoldDeadRows() && !tryCompact()) {
+      LockSupport.parkNanos(CONFLICT_RETRY_NANOS);
+    }
+  }
+
+  /** Returns false if one of RocksDB's own compactions has, or has just had, some of the files. */
+  private boolean tryCompact() throws RocksDBException {
+    List<LevelMetaData> levels = levels();
+    List<String> files =
+        levels.stream()
+            .flatMap(level -> level.files().stream())
+            .map(SstFileMetaData::fileName)
+            .toList();
+    try (CompactionOptions options = new CompactionOptions()) {
+      options.setOutputFileSizeLimit(RocksSettings.MERGED_FILE_BYTES);
+      rocks.compactFiles(options, handle, files, levels.getLast().level(), 0, null);
+      return true;
+    } catch (RocksDBException e) {
+      Status.Code code = e.getStatus() == null ? null : e.getStatus().getCode();
+      boolean gone = code == Status.Code.InvalidArgument && Database.isMissingFile(e);
+      if (code == Status.Code.Aborted || gone) {
+        return false;
       }
+      throw e;
     }
   }
 

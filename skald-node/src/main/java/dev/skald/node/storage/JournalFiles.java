@@ -26,7 +26,7 @@ final class JournalFiles {
    */
   record Expired(List<List<byte[]>> notes, long next) {}
 
-  static final int SMALL_FILE = 512 << 10;
+  static final int SMALL_FILE = 128 << 10;
   static final int FILES_TO_JOIN = 16;
 
   /** The bytes of a key that give its table and retention. */

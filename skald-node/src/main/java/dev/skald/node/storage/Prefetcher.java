@@ -22,11 +22,14 @@ final class Prefetcher {
   /** A read that takes longer than this has missed the caches. */
   private static final long MISS_NANOS = 80_000;
 
-  /** The share of misses is an average over about this many reads. */
+  /** A miss counts for no more, so that a thread that merely loses its core counts for little. */
+  private static final long LONGEST_MISS_NANOS = 500_000;
+
+  /** The wait is an average over about this many reads. */
   private static final int READS_AVERAGED = 128;
 
-  /** Far more than the share of reads whose thread merely loses its core. */
-  private static final double COLD_SHARE = 0.05;
+  /** With a longer average wait, handing reads to other threads costs less than waiting. */
+  private static final long COLD_NANOS = 30_000;
 
   private static final int KEYS_A_TASK = 4;
   private static final int MOST_KEPT_BYTES = 2 << 20;
@@ -35,7 +38,7 @@ final class Prefetcher {
   /** A larger value is left in RocksDB's cache, so that reads under way hold little memory. */
   private static final int LARGEST_KEPT = 16 << 10;
 
-  private record Read(byte @Nullable [] value, boolean missed, boolean usable) {}
+  private record Read(byte @Nullable [] value, long nanos, boolean usable) {}
 
   private final LiveDatabase live;
   private final Executor readers;
@@ -46,7 +49,7 @@ final class Prefetcher {
   private Map<ByteBuffer, Read> older = new HashMap<>();
   private long newerBytes;
   private long version;
-  private double missShare;
+  private double meanWaitNanos;
 
   Prefetcher(LiveDatabase live, Executor readers, Executor loop) {
     this.live = live;
@@ -55,7 +58,7 @@ final class Prefetcher {
   }
 
   boolean cold() {
-    return missShare > COLD_SHARE;
+    return meanWaitNanos > COLD_NANOS;
   }
 
   byte @Nullable [] get(byte[] key) {
@@ -65,7 +68,7 @@ final class Prefetcher {
     }
     long start = System.nanoTime();
     byte[] value = live.get(key);
-    count(System.nanoTime() - start > MISS_NANOS);
+    count(System.nanoTime() - start);
     return value;
   }
 
@@ -85,9 +88,9 @@ final class Prefetcher {
     }
     long start = System.nanoTime();
     List<byte[]> values = live.getEach(asked);
-    boolean missed = System.nanoTime() - start > MISS_NANOS * asked.size();
+    long nanosEach = (System.nanoTime() - start) / asked.size();
     for (int i = 0; i < places.length; i++) {
-      count(missed);
+      count(nanosEach);
       if (values.get(i) != null) {
         visitor.visit(places[i], values.get(i));
       }
@@ -148,16 +151,16 @@ final class Prefetcher {
     try {
       byte[] value = live.get(key);
       boolean small = value == null || value.length <= LARGEST_KEPT;
-      return new Read(small ? value : null, System.nanoTime() - start > MISS_NANOS, small);
+      return new Read(small ? value : null, System.nanoTime() - start, small);
     } catch (DamagedException | LiveDatabase.ClosedException e) {
       // The loop meets the same failure when it reads the row itself.
-      return new Read(null, false, false);
+      return new Read(null, 0, false);
     }
   }
 
   private void keepAll(List<byte[]> keys, Read[] reads, long versionThen) {
     for (int i = 0; i < reads.length; i++) {
-      count(reads[i].missed());
+      count(reads[i].nanos());
       if (reads[i].usable() && version == versionThen) {
         keep(keys.get(i), reads[i]);
       }
@@ -184,7 +187,8 @@ final class Prefetcher {
     return read != null ? read : older.remove(key);
   }
 
-  private void count(boolean missed) {
-    missShare += ((missed ? 1 : 0) - missShare) / READS_AVERAGED;
+  private void count(long nanos) {
+    long wait = nanos > MISS_NANOS ? Math.min(nanos, LONGEST_MISS_NANOS) : 0;
+    meanWaitNanos += (wait - meanWaitNanos) / READS_AVERAGED;
   }
 }

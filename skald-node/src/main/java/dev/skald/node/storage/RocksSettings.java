@@ -29,6 +29,8 @@ import org.rocksdb.SstFileReader;
  * The options and the cache that a node's stores share. journal/store-layout.md has the reasons.
  */
 final class RocksSettings implements AutoCloseable {
+  static final long MERGED_FILE_BYTES = 256 << 20;
+
   private static final int WINDOWS_A_RETENTION = 4;
 
   /** Large files are deleted in steps, since a disk that discards their blocks holds up syncs. */
@@ -67,7 +69,7 @@ final class RocksSettings implements AutoCloseable {
             .setMaxOpenFiles(limits.filesPerStore())
             .setTableCacheNumshardbits(2)
             .setMaxFileOpeningThreads(1)
-            .setMaxBackgroundJobs(3)
+            .setMaxBackgroundJobs(1 + CompactionThreads.FOR_A_STORE)
             .setBytesPerSync(1 << 20)
             .setWritableFileMaxBufferSize(128 << 10)
             .setAllowFAllocate(false)
@@ -95,7 +97,7 @@ final class RocksSettings implements AutoCloseable {
             .setCompactionOptionsUniversal(tiers)
             .setNumLevels(20)
             .setLevel0FileNumCompactionTrigger(CompactionPace.TRIGGER)
-            .setTargetFileSizeBase(256 << 20);
+            .setTargetFileSizeBase(MERGED_FILE_BYTES);
     // Only a repeated request reads a window's rows, so a merged window is worth compressing.
     window =
         own(new ColumnFamilyOptions(rows))

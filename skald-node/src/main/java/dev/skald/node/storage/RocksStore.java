@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -336,10 +337,13 @@ final class RocksStore implements Store {
     }
   }
 
-  /** One that was only cut short leaves nothing to mend. Other failures show at a checkpoint. */
   private void compactionFailed(RocksDBException failure) {
-    if (!live.noteDamage(failure)) {
-      LOG.debug("A compaction of {} did not finish", folder.path, failure);
+    boolean cutShort =
+        failure.getStatus() != null
+            && failure.getStatus().getCode() == Status.Code.ShutdownInProgress;
+    if (!cutShort && !live.noteDamage(failure)) {
+      LOG.warn("A compaction of {} failed: {}", folder.path, failure.getMessage());
+      live.reopenIfStuck();
     }
   }
 

@@ -329,6 +329,22 @@ class RocksStoreTest extends StoreContract {
     assertThat(open).isBetween(1, Rows.FILES + 8);
   }
 
+  @Test
+  void aFullWindowBecomesOneCompressedRun() {
+    for (int round = 0; round < 4; round++) {
+      Rows rows = new Rows();
+      for (int i = 0; i < 1000; i++) {
+        rows.put(key(2, round * 1000 + i), Arrays.copyOf(value(4 * WINDOW, 8), 1000));
+      }
+      save(store, rows, 0);
+    }
+    store.expire(2 * WINDOW);
+    File folder = data.resolve("stores/0").toFile();
+    ErasureTest.await(
+        () -> Arrays.stream(folder.listFiles()).mapToLong(File::length).sum() < 1 << 20);
+    assertThat(store.get(key(2, 7))).hasSize(1000);
+  }
+
   private List<Path> tables() throws IOException {
     Path folder = data.resolve("stores/0");
     return Folders.names(folder).stream()
