@@ -4,14 +4,22 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
+import dev.skald.api.Callback;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
 import dev.skald.api.ExternalStep;
+import dev.skald.api.Outcome;
+import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
+import dev.skald.core.json.Json;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.Test;
 
@@ -78,5 +86,53 @@ class ValuesTest {
 
     assertThatThrownBy(() -> Sim.of(app))
         .hasMessageContainingAll("Payment can't be stored", "@JsonTypeInfo");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Stop {}
+
+  record Town(String name) implements Stop {}
+
+  private static final Saga<Stops, List<Stop>> TOUR =
+      Saga.of(
+          "tour",
+          Stops.class,
+          plan ->
+              plan.step("a", (stops, done) -> new Log.Write("").to("a"))
+                  .map(nothing -> List.of(new Town("Ely"))));
+
+  record Guide(List<Stop> seen) {
+    @Exposed
+    record Go() implements Event<Guide> {
+      @Override
+      public Guide apply(Guide guide, Turn<Guide> turn) {
+        turn.start(TOUR, "guided", new Stops(List.of()), new Back());
+        return guide;
+      }
+    }
+
+    record Back() implements Callback<Guide, List<Stop>> {
+      @Override
+      public Guide apply(Guide guide, Outcome<List<Stop>> outcome, Turn<Guide> turn) {
+        return new Guide(((Outcome.Done<List<Stop>>) outcome).result());
+      }
+    }
+  }
+
+  @Test
+  void aSagasResultKeepsTheTagsOfAListsItems() throws Refusal {
+    Sim sim =
+        Sim.of(
+            App.named("tours")
+                .object("log", new Log(""))
+                .object("guide", new Guide(List.of()))
+                .saga(TOUR));
+
+    sim.send(new Guide.Go(), "g");
+    sim.settle();
+
+    assertThat(sim.state(Guide.class, "g").seen()).containsExactly(new Town("Ely"));
+    assertThat(Json.read(Json.writeWithTags(Optional.of(List.of(new Town("Ely")))), Stop[].class))
+        .containsExactly(new Town("Ely"));
   }
 }

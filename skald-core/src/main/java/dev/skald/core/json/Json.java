@@ -1,5 +1,9 @@
 package dev.skald.core.json;
 
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JavaType;
@@ -7,6 +11,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.POJONode;
 import tools.jackson.databind.type.TypeFactory;
 
 /**
@@ -42,6 +47,28 @@ public final class Json {
 
   public static byte[] write(@Nullable Object value) {
     return validText(writeExactly(WRITER, value));
+  }
+
+  /**
+   * As {@link #write}, for a value that may be a list, a map or an {@code Optional}. With no
+   * declared type to go by, Jackson would leave out the type tags of what those hold.
+   */
+  public static byte[] writeWithTags(@Nullable Object value) {
+    return write(itemsAsRoots(value));
+  }
+
+  private static @Nullable Object itemsAsRoots(@Nullable Object value) {
+    return switch (value) {
+      case Optional<?> optional -> itemsAsRoots(optional.orElse(null));
+      case Collection<?> items -> items.stream().map(Json::itemsAsRoots).toList();
+      case Map<?, ?> map -> {
+        Map<Object, @Nullable Object> copy = new LinkedHashMap<>();
+        map.forEach((key, item) -> copy.put(key, itemsAsRoots(item)));
+        yield copy;
+      }
+      case null -> null;
+      default -> new POJONode(value);
+    };
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.skald.api.Progress;
 import dev.skald.api.Refusal;
 import dev.skald.api.Result;
 import dev.skald.api.Work;
+import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.UserCode;
@@ -279,9 +280,19 @@ final class Planner {
                   : new Done(saga, model).value(model.saga().result());
           return value == null
               ? Bytes.EMPTY
-              : Failure.checkSize(
-                  "the saga's result", catalog.tagged(value, Json.write(value)), Request.MAX_BODY);
+              : Failure.checkSize("the saga's result", encodeResult(saga, value), Request.MAX_BODY);
         });
+  }
+
+  /** A callback must get the result as it was, which only its own codec can promise. */
+  private byte[] encodeResult(SagaRow saga, Object value) {
+    ReplyTo replyTo =
+        saga.hasCallback ? context.user.useShard(() -> store.origin(saga)).replyTo() : null;
+    ObjectModel object = replyTo == null ? null : catalog.object(replyTo.object().type());
+    Handler callback = replyTo == null || object == null ? null : object.handler(replyTo.handler());
+    return callback != null
+        ? callback.resultCodec().toStore(value)
+        : catalog.tagged(value, Json.writeWithTags(value));
   }
 
   /** Use it only inside the application's code. */
