@@ -15,6 +15,7 @@ import dev.skald.cli.local.UpgradeCommand;
 import dev.skald.cli.ops.Ops;
 import dev.skald.cli.project.NewCommand;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -50,7 +51,9 @@ public final class Main {
             .addSubcommand(new TokenCommand());
     Ops.COMMANDS.forEach(root::addSubcommand);
     more.forEach(root::addSubcommand);
-    return root.setExpandAtFiles(false)
+    // This writer, unlike picocli's own, reports when the output can't be written.
+    return root.setOut(new PrintWriter(System.out, true, System.out.charset()))
+        .setExpandAtFiles(false)
         .setParameterExceptionHandler(Main::badUsage)
         .setExecutionExceptionHandler(Main::failed);
   }

@@ -253,6 +253,7 @@ final class Node {
   }
 
   private void addMeters(Transport.Counters peers, Instant certificateEnd) {
+    metrics.gauge("skald.shards", () -> host.atlas().topology().shards().size());
     metrics.gauge("skald.healthy", () -> healthy() ? 1 : 0);
     metrics.gauge("skald.slow", () -> host.health().slow() ? 1 : 0);
     metrics.gauge("skald.steady", () -> steady() ? 1 : 0);

@@ -143,6 +143,13 @@ final class NodeViews implements Views {
               object().put("cluster", node.config.cluster()).put("app", node.app.name());
           view.putPOJO("objects", node.app.objects().stream().map(ObjectType::name).toList());
           view.putPOJO("sagas", node.app.sagas().stream().map(Saga::name).distinct().toList());
+          ArrayNode shards = view.putArray("shards");
+          for (ShardSpec shard : atlas.topology().shards()) {
+            shards
+                .addObject()
+                .put("shard", shard.id())
+                .putPOJO("nodes", shard.nodes().stream().map(this::name).toList());
+          }
           ArrayNode nodes = view.putArray("nodes");
           for (int i : answers.keySet()) {
             ObjectNode absent =

@@ -12,12 +12,17 @@ import com.microsoft.playwright.Dialog;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
+import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import dev.skald.api.Refusal;
+import dev.skald.core.json.Json;
+import dev.skald.tidewell.Customer;
 import dev.skald.tidewell.Stock;
 import dev.skald.tidewell.Wallet;
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +32,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -35,6 +41,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 
 /** The console in Chromium, on a real cluster. */
 @Timeout(300)
@@ -201,11 +209,142 @@ class ConsoleTest {
     page.onceDialog(Dialog::accept);
     row.getByText("Cancel").click();
     assertThat(page.locator("#toast")).containsText("is compensating");
+    assertThat(row.getByText("Cancel")).hasCount(0);
+
     row.locator("a").click();
+    assertThat(part(".banner", "Being undone")).containsText("it was cancelled");
     shop.setProviderFailing(false);
     assertThat(page.locator(".timeline li").last()).containsText("Everything is undone");
     assertThat(part(".timeline li", "stock/" + MARKUP))
         .containsText(new String[] {"applied", "undone"});
+  }
+
+  @Test
+  void aKeyWithAStraySpaceIsNeverWrittenAndASearchFindsTheRealOne() throws Refusal {
+    shop.client().send(new Customer.Remind("call-back", 4_000_000_000_000L), "eu-" + MARKUP);
+    shop.client().send(new Customer.Remind("other", 4_000_000_000_000L), "us-1");
+    signIn("adminToken");
+    find("customer", "eu-" + MARKUP + " ");
+    assertThat(part(".banner", "Never written")).containsText("ends with a space");
+
+    part("nav a", "Find").click();
+    page.locator("select[name=type]").selectOption("customer");
+    page.getByLabel("Key starts with").fill("eu-<");
+    page.keyboard().press("Enter");
+    assertThat(page.locator("tbody tr")).hasCount(1);
+    page.locator("tbody a").click();
+    assertThat(part(".card", "Schedules")).containsText("2096-10-02");
+    assertThat(page.locator(".banner:visible")).hasCount(0);
+  }
+
+  @Test
+  void stalledPaymentsAreCountedByCauseAndResolvedWithoutMovingARow() throws Exception {
+    shop.client().send(new Stock.Restock(1000), "many");
+    shop.setProviderFailing(true);
+    List<String> ids = IntStream.range(0, 120).mapToObj(i -> "many-" + i).toList();
+    ids.stream()
+        .map(id -> shop.client().async().start(SAGA, id, Shop.cart("many", "GB")))
+        .toList()
+        .forEach(CompletableFuture::join);
+    signIn("adminToken");
+    part("nav a", "Stalled").click();
+    assertThat(page.locator("#stalled-count")).hasText("120");
+    assertThat(part(".card", "By cause").locator("tbody tr"))
+        .hasText(new Pattern[] {Pattern.compile(".*500.*calls to payments.*120")});
+
+    Locator rows = part(".card", "Stalled work").locator("tbody tr");
+    String first = rows.first().locator("a").textContent();
+    rows.first().getByText("Resolve").click();
+    page.getByLabel("The service carried it out").check();
+    page.getByLabel("Its result").fill("ch_found");
+    page.locator("dialog button.primary").click();
+    assertThat(page.locator("dialog .problem")).containsText("must be JSON");
+    page.getByLabel("It did not, and never will. Treat").check();
+    do { // It is refused while an attempt is under way.
+      page.locator("dialog button.primary").click();
+      assertThat(page.locator("dialog button.primary")).isEnabled();
+    } while (page.locator("dialog").isVisible());
+    assertThat(page.locator("#toast")).containsText("Recorded the outcome for " + first);
+    page.locator("header").hover();
+    assertThat(rows.first().locator("a")).not().hasText(first);
+
+    List<String> shown = rows.locator("a").allTextContents();
+    rows.nth(3).hover();
+    String[] gone = shown.get(1).split("/", -1);
+    String call = rows.nth(1).getByText(Pattern.compile("^call ")).textContent().substring(5);
+    while (Cli.run("resolve", gone[0] + "/" + gone[1], call, "--not-applied", "--dir", dir).exit()
+        != 0) {
+      Thread.sleep(50);
+    }
+    assertThat(rows.nth(1)).hasAttribute("inert", "");
+    assertThat(rows.locator("a").allTextContents()).startsWith(shown.toArray(String[]::new));
+
+    shop.setProviderFailing(false);
+    ids.forEach(id -> shop.client().await(SAGA, id, WAIT));
+    part("nav a", "Find").click();
+    page.getByLabel("Key starts with").fill(first.substring("checkout/".length()));
+    page.locator("select[name=status]").selectOption("compensated");
+    page.getByText("Search", new Page.GetByTextOptions().setExact(true)).click();
+    page.locator("main").getByText(first, new Locator.GetByTextOptions().setExact(true)).click();
+    assertThat(page.locator("main > .banner")).containsText("Undone");
+  }
+
+  @Test
+  void aReadOnlyTokenIsOfferedNoActions() throws Exception {
+    String token =
+        Cli.succeed("token", "add", "help", "read:*", "inspect", "--dir", dir).out().strip();
+    while (shop.cluster()
+            .send(
+                HttpRequest.newBuilder(URI.create(page.url()).resolve("/v1/token"))
+                    .header("Authorization", "Bearer " + token))
+            .status()
+        != 200) {
+      Thread.sleep(100);
+    }
+    page.getByLabel("Admin token").fill(token);
+    page.keyboard().press("Enter");
+    part("nav a", "Shards").click();
+    page.waitForResponse("**/v1/admin/nodes", () -> {});
+    page.waitForResponse("**/v1/admin/cluster", () -> {});
+    assertThat(page.getByText("n3 leader").first()).isVisible();
+    assertThat(page.locator("main button")).hasCount(0);
+  }
+
+  @Test
+  void aNodeIsDrainedAndShardsStillShowAfterItsRemovalAndWhenUnreachable(@TempDir Path other)
+      throws IOException {
+    try (RealCluster small = RealCluster.up(other, "--shards", 2)) {
+      page.navigate(small.description().at("/nodes/0/http").asString() + "/console#/shards");
+      page.getByLabel("Admin token").fill(small.description().path("adminToken").asString());
+      page.keyboard().press("Enter");
+      Cli.succeed("add-node", "--dir", other);
+      Locator n2 =
+          part(".card", "Cores busy").locator("tr", new Locator.LocatorOptions().setHasText("n2"));
+      page.onceDialog(Dialog::accept);
+      n2.getByText("Drain").click();
+      assertThat(n2).containsText("drained");
+
+      Cli.succeed("remove-node", "n2", "--dir", other);
+      assertThat(n2).hasCount(0);
+      assertThat(page.getByText(Pattern.compile("^n[134] (leader|follower)$"))).hasCount(6);
+
+      // As if every node that has the second shard were unreachable.
+      page.route(
+          "**/v1/admin/cluster",
+          route -> {
+            JsonNode view = Json.tree(route.fetch().body());
+            view.path("nodes")
+                .forEach(
+                    node ->
+                        ((ArrayNode) node.path("shards"))
+                            .removeIf(shard -> shard.path("shard").asInt() != 0));
+            route.fulfill(new Route.FulfillOptions().setBody(view.toString()));
+          });
+      part("nav a", "Overview").click();
+      assertThat(part(".tile", "Healthy nodes")).containsText("1 of 2 shards led");
+      assertThat(part(".tile", "Stalled").locator("strong")).hasText("0+");
+      page.unrouteAll();
+    }
   }
 
   @Test

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.client.SagaStatus.Phase;
 import dev.skald.core.json.Json;
+import dev.skald.dist.Launcher;
 import dev.skald.tidewell.Order;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -100,6 +103,42 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void anExportAndThenTheFeedMissNothing(@TempDir Path other) throws Exception {
+    Object[] follow = {"follow", "customer", "--cursor-file", other.resolve("cursors")};
+    succeed("call", "customer/eu-1", "remind", "{\"id\": \"r\", \"at\": 4000000000000}");
+    assertThat(succeed(follow)).isEmpty();
+    succeed("call", "customer/us-\u00e9", "track", "{\"seq\": 1}");
+
+    assertThat(succeed("export", "customer").lines())
+        .hasSize(2)
+        .anyMatch(
+            line ->
+                line.startsWith("{\"key\":\"us-\\u00E9\",\"number\":1,\"state\":{\"events\":1"));
+    assertThat(succeed("objects", "customer", "--prefix", "eu-"))
+        .contains("eu-1")
+        .doesNotContain("us-");
+    assertThat(succeed("schedules", "customer/eu-1")).contains("2096-10-02");
+    assertThat(run("get", "customer/eu-1 ").err()).contains("never been written");
+    assertThat(run("sagas", "checkout", "--status", "done").err()).contains("must be one of");
+    assertThat(run("follow", "wallet", follow[2], follow[3]).err())
+        .contains("does not hold cursors");
+
+    // Output that is lost must not move the cursors on.
+    PrintWriter broken = new PrintWriter(Writer.nullWriter());
+    broken.close();
+    String[] args =
+        Stream.concat(Stream.of(follow), Stream.of("--dir", dir))
+            .map(String::valueOf)
+            .toArray(String[]::new);
+    assertThat(Launcher.commandLine().setOut(broken).execute(args)).isEqualTo(1);
+    assertThat(succeed(follow).lines())
+        .singleElement()
+        .asString()
+        .contains("\"message\":\"track\"");
+    assertThat(succeed(follow)).isEmpty();
+  }
+
+  @Test
   void aPaymentFoundToHaveBeenMadeLetsItsCheckoutFinish() throws Exception {
     String call = stall("paid");
     assertThat(succeed("running")).contains("checkout/paid", "charge");
@@ -108,6 +147,8 @@ class OperatorCommandsTest {
     assertThat(shop.client().await(SAGA, "paid", WAIT).phase()).isEqualTo(Phase.COMPLETED);
     assertThat(shop.client().state(Order.class, "paid").shipment().chargeId())
         .isEqualTo("ch_found");
+    assertThat(succeed("sagas", "checkout", "--status", "completed"))
+        .containsPattern("paid +completed +20");
   }
 
   @Test

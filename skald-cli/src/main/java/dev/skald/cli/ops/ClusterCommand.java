@@ -1,34 +1,10 @@
 package dev.skald.cli.ops;
 
-import dev.skald.client.SkaldException;
 import dev.skald.client.Transport;
-import dev.skald.core.json.BadJsonException;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionException;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.JsonNodeFactory;
-import tools.jackson.databind.node.ObjectNode;
 
-/** What the operator's commands share: finding the cluster, two forms of output, and exit codes. */
-abstract class ClusterCommand implements Callable<Integer> {
-  static final int OK = 0;
-  static final int FAILED = 1;
-  static final int BAD_USAGE = 2;
-  static final int UNKNOWN = 3;
-
-  @Option(names = "--json", description = "Print one line of JSON.")
-  private boolean json;
-
-  @Mixin private Connection connection = new Connection();
-
-  @SuppressWarnings("NullAway.Init") // Set by picocli.
-  @Spec
-  private CommandSpec spec;
-
+/** A command that gets one answer, and prints it either for a person or as JSON. */
+abstract class ClusterCommand extends RemoteCommand {
   /** Asks the cluster, and gives what {@code --json} prints. */
   abstract JsonNode ask(Transport cluster);
 
@@ -40,41 +16,13 @@ abstract class ClusterCommand implements Callable<Integer> {
   }
 
   @Override
-  public final Integer call() {
-    try (Transport cluster = connection.open()) {
-      JsonNode answer = ask(cluster);
-      if (json) {
-        out().json(answer);
-      } else {
-        show(answer, out());
-      }
-      return exitCode(answer);
-    } catch (IllegalArgumentException | BadJsonException e) {
-      return fail(BAD_USAGE, 400, String.valueOf(e.getMessage()));
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof SkaldException failure) {
-        int code = failure.outcomeUnknown() ? UNKNOWN : FAILED;
-        return fail(code, failure.status(), String.valueOf(failure.getMessage()));
-      }
-      throw e;
-    }
-  }
-
-  private int fail(int exitCode, int status, String detail) {
+  final int run(Transport cluster) {
+    JsonNode answer = ask(cluster);
     if (json) {
-      ObjectNode problem = JsonNodeFactory.instance.objectNode().put("status", status);
-      out().json(problem.put("detail", detail).put("outcomeUnknown", exitCode == UNKNOWN));
+      out().json(answer);
     } else {
-      err().line(status == 422 ? "skald: refused: " + detail : "skald: " + detail);
+      show(answer, out());
     }
-    return exitCode;
-  }
-
-  private Screen out() {
-    return new Screen(spec.commandLine().getOut());
-  }
-
-  final Screen err() {
-    return new Screen(spec.commandLine().getErr());
+    return exitCode(answer);
   }
 }

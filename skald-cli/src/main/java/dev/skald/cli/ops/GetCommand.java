@@ -17,5 +17,8 @@ final class GetCommand extends ClusterCommand {
   @Override
   void show(JsonNode answer, Screen screen) {
     screen.indented(answer.path("state"));
+    if (!answer.path("written").asBoolean(true)) {
+      err().line("skald: \"" + object + "\" has never been written, or was deleted");
+    }
   }
 }

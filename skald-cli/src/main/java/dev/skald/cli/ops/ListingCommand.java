@@ -6,26 +6,26 @@ import dev.skald.client.Transport;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
 
-/** A command that shows one of the lists that span all shards. */
+/** A command that shows a list, which it reads a page at a time. */
 abstract class ListingCommand extends ClusterCommand {
   @Mixin private Paging paging = new Paging();
 
-  private final String list;
   private final String field;
   private final String ifEmpty;
   private final Column[] columns;
 
-  /** {@code list} ends the route's path, and {@code field} holds the rows in its answer. */
-  ListingCommand(String list, String field, String ifEmpty, Column... columns) {
-    this.list = list;
+  /** {@code field} holds the rows in the route's answer. */
+  ListingCommand(String field, String ifEmpty, Column... columns) {
     this.field = field;
     this.ifEmpty = ifEmpty;
     this.columns = columns;
   }
 
+  abstract HttpCall request();
+
   @Override
   final JsonNode ask(Transport cluster) {
-    return paging.read(cluster, HttpCall.of("GET", "v1", "admin", list), field);
+    return paging.read(cluster, request(), field);
   }
 
   /** A listing that misses a shard must not pass for a whole one. */

@@ -13,7 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The options of a command that lists rows, and the reading of the pages that hold them. */
 final class Paging {
-  private static final int LARGEST_PAGE = 1000;
+  static final int LARGEST_PAGE = 1000;
 
   @Option(names = "--limit", paramLabel = "N", description = "The most rows to list (default: 50).")
   private int limit = 50;

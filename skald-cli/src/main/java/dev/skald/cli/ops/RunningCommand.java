@@ -1,13 +1,13 @@
 package dev.skald.cli.ops;
 
 import dev.skald.cli.ops.Screen.Column;
+import dev.skald.client.HttpCall;
 import picocli.CommandLine;
 
 @CommandLine.Command(name = "running", description = "List the sagas that have not ended.")
 final class RunningCommand extends ListingCommand {
   RunningCommand() {
     super(
-        "running",
         "sagas",
         "No saga is running.",
         new Column("SAGA", saga -> Text.of(saga.path("type")) + "/" + Text.of(saga.path("id"))),
@@ -16,5 +16,10 @@ final class RunningCommand extends ListingCommand {
         new Column("AGE", saga -> Text.age(saga.path("startedAt"))),
         Column.field("STEP", "step"),
         Column.field("STALLED", "stalled"));
+  }
+
+  @Override
+  HttpCall request() {
+    return HttpCall.of("GET", "v1", "admin", "running");
   }
 }

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectWriter;
 
 /** All that the commands print goes through here, so that no data acts as a control code. */
 final class Screen {
@@ -31,6 +32,13 @@ final class Screen {
   /** One line of ASCII, which reads the same whatever the terminal's encoding. */
   void json(JsonNode value) {
     line(Json.mapper().writer().with(JsonWriteFeature.ESCAPE_NON_ASCII).writeValueAsString(value));
+  }
+
+  /** A line for each of an array's values. Returns whether all that was ever printed got out. */
+  boolean jsonLines(JsonNode values) {
+    ObjectWriter ascii = Json.mapper().writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
+    values.forEach(value -> out.println(Text.inert(ascii.writeValueAsString(value))));
+    return !out.checkError();
   }
 
   void indented(JsonNode value) {

@@ -1,6 +1,7 @@
 package dev.skald.cli.ops;
 
 import dev.skald.cli.ops.Screen.Column;
+import dev.skald.client.HttpCall;
 import picocli.CommandLine;
 
 @CommandLine.Command(
@@ -10,12 +11,16 @@ final class StalledCommand extends ListingCommand {
   StalledCommand() {
     super(
         "stalled",
-        "stalled",
         "Nothing is stalled.",
         new Column("OWNER", row -> Text.of(row.path("type")) + "/" + Text.of(row.path("key"))),
         Column.field("WHAT", "what"),
         new Column("FOR", row -> Text.age(row.path("since"))),
         Column.field("FAILURES", "failures"),
         Column.field("REASON", "reason"));
+  }
+
+  @Override
+  HttpCall request() {
+    return HttpCall.of("GET", "v1", "admin", "stalled");
   }
 }

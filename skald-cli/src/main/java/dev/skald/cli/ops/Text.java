@@ -54,7 +54,9 @@ final class Text {
   }
 
   static String time(JsonNode epochMillis) {
-    return TIME.format(Instant.ofEpochMilli(epochMillis.asLong()));
+    return epochMillis.isMissingNode()
+        ? ""
+        : TIME.format(Instant.ofEpochMilli(epochMillis.asLong()));
   }
 
   static String age(JsonNode epochMillis) {

@@ -4,6 +4,7 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.ShardClock;
+import dev.skald.core.context.Workload;
 import dev.skald.core.health.ReplicaHealth;
 import dev.skald.core.host.Tenure.Office;
 import dev.skald.core.leader.Leader;
@@ -475,7 +476,8 @@ final class Shard implements Replica.Owner {
         counters.totals(),
         office == null ? Map.of() : office.leader().gauges(),
         counters.hot(),
-        counters.restrained());
+        counters.restrained(),
+        office == null ? Workload.NONE : office.leader().workload());
   }
 
   void close() {

@@ -2,6 +2,7 @@ package dev.skald.core.host;
 
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
+import dev.skald.core.context.Workload;
 import dev.skald.core.health.ReplicaHealth;
 import dev.skald.core.port.BeyondRepairException;
 import dev.skald.core.port.DamagedException;
@@ -202,6 +203,7 @@ final class ShardSlot {
             counters.totals(),
             Map.of(),
             Map.of(),
-            Map.of());
+            Map.of(),
+            Workload.NONE);
   }
 }

@@ -1,5 +1,6 @@
 package dev.skald.core.host;
 
+import dev.skald.core.context.Workload;
 import java.util.List;
 import java.util.Map;
 
@@ -10,6 +11,7 @@ import java.util.Map;
  * @param trouble what is wrong with its disk, or empty
  * @param counters totals since the process started, such as {@code turns}
  * @param gauges present levels, such as {@code outboxBytes}; empty unless it leads
+ * @param work what is unfinished; none unless it leads
  * @param hot the busiest objects of the last second, each with its estimated turns
  */
 public record ShardStatus(
@@ -25,4 +27,5 @@ public record ShardStatus(
     Map<String, Long> counters,
     Map<String, Long> gauges,
     Map<String, Long> hot,
-    Map<String, String> restrained) {}
+    Map<String, String> restrained,
+    Workload work) {}

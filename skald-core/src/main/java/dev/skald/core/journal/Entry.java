@@ -1,7 +1,5 @@
 package dev.skald.core.journal;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
 import java.util.Locale;
 
 /**
@@ -25,7 +23,9 @@ public record Entry(
     DECIDED,
     COMPENSATING,
     COMPLETED,
-    COMPENSATED;
+    COMPENSATED,
+    /** The object deleted itself. Only the feed of changes shows this. */
+    DELETED;
 
     /** Whether the entry's detail is JSON. */
     boolean hasResult() {
@@ -37,19 +37,8 @@ public record Entry(
     }
   }
 
-  private static final Verdict[] VERDICTS = Verdict.values();
-
   /** The sender that stands for a client, given its token's name. Empty is shown as "client". */
   public static String client(String caller) {
     return caller.isEmpty() ? "" : "client:" + caller;
-  }
-
-  static Entry read(Input in) {
-    return new Entry(
-        in.string(), in.string(), in.string(), in.bytes(), in.oneOf(VERDICTS), in.bytes());
-  }
-
-  void writeTo(Output out) {
-    out.string(sender).string(message).string(key).bytes(body).u8(outcome.ordinal()).bytes(detail);
   }
 }

@@ -1,7 +1,5 @@
 package dev.skald.core.journal;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.skald.core.context.Context;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Cursors;
@@ -35,13 +33,22 @@ public final class Journal {
     this.context = context;
   }
 
-  /** Adds an entry after {@code head}, and returns the new head for the owner's row. */
-  public Head append(Address owner, Head head, Duration retention, Entry entry) {
+  /** Adds a saga's entry after {@code head}, and returns the new head for the saga's row. */
+  public Head append(Address saga, Head head, Duration retention, Entry entry) {
+    return append(saga, false, head, retention, entry);
+  }
+
+  /** The same for an object, whose entries the {@link ChangeFeed} also shows. */
+  public Head appendForObject(Address object, Head head, Duration retention, Entry entry) {
+    return append(object, true, head, retention, entry);
+  }
+
+  private Head append(Address owner, boolean isObject, Head head, Duration retention, Entry entry) {
     Block block = openBlock((int) Math.min(Integer.MAX_VALUE, retention.toSeconds() + 1));
     Output out = block.bytes();
     Head appended =
         new Head(head.number() + 1, block.retentionSeconds(), block.batch(), out.size());
-    entry.writeTo(head.writeTo(out.i32(owner.checksum())).varint(context.now()));
+    StoredEntry.write(out, owner, isObject, head, context.now(), entry);
     long expiry = context.now() + 1000L * block.retentionSeconds();
     Bytes.setLong(out.array(), 0, Math.max(expiry, Bytes.getLong(out.array(), 0)));
     context.rows.put(block.key(), block);
@@ -89,7 +96,7 @@ public final class Journal {
       if (block == null
           || block.batch() != at.batch()
           || block.retentionSeconds() != at.retentionSeconds()) {
-        block = load(at);
+        block = load(at.retentionSeconds(), at.batch());
       }
       if (block == null || Bytes.getLong(block.bytes().array(), 0) <= context.passed()) {
         at = Head.NONE;
@@ -97,37 +104,29 @@ public final class Journal {
       }
       Input in = new Input(block.bytes().array(), 0, block.bytes().size());
       in.skip(at.offset());
-      if (in.i32() != owner.checksum()) {
+      StoredEntry stored = StoredEntry.read(in);
+      if (stored.checksum() != owner.checksum()) {
         throw new MalformedException("another's entry");
       }
-      Head previous = Head.read(in);
-      entries.add(describe(previous.number() + 1, in.varlong(), Entry.read(in)));
+      entries.add(stored.describe(new JsonObject()));
       bytes += in.position() - at.offset();
-      at = previous;
+      at = stored.previous();
     }
     return Response.ok(
         Cursors.page(
             "entries", entries, at.number() == 0 ? null : at.writeTo(new Output(32)).toBytes()));
   }
 
-  private @Nullable Block load(Head at) {
-    Key key = key(at.retentionSeconds(), at.batch());
-    return context.rows.get(
-        key, in -> new Block(key, at.retentionSeconds(), at.batch(), in.copyRest()));
+  /** All of one block's entries, or nothing if there is no such block. */
+  Input entriesOf(int retentionSeconds, long batch) {
+    Block block = load(retentionSeconds, batch);
+    return block == null
+        ? new Input(Bytes.EMPTY)
+        : new Input(block.bytes().array(), Long.BYTES, block.bytes().size());
   }
 
-  private static JsonObject describe(long number, long time, Entry entry) {
-    JsonObject json =
-        new JsonObject()
-            .number("number", number)
-            .number("time", time)
-            .text("sender", entry.sender().isEmpty() ? "client" : entry.sender())
-            .text("message", entry.message())
-            .text("key", entry.key())
-            .json("body", entry.body())
-            .text("outcome", entry.outcome().label());
-    return entry.outcome().hasResult()
-        ? json.json("result", entry.detail())
-        : json.text("reason", new String(entry.detail(), UTF_8));
+  private @Nullable Block load(int retentionSeconds, long batch) {
+    Key key = key(retentionSeconds, batch);
+    return context.rows.get(key, in -> new Block(key, retentionSeconds, batch, in.copyRest()));
   }
 }

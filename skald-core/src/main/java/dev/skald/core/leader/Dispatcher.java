@@ -18,6 +18,7 @@ import dev.skald.core.routing.JsonObject;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ResultCode;
+import dev.skald.core.routing.Search;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Key;
@@ -116,6 +117,7 @@ final class Dispatcher implements Calls.Listener {
       }
       case Request.ListNeeds page ->
           answer.accept(new Needs(context, sagas, calls).page(page.cursor()));
+      case Request.Find find -> answer.accept(find(find.search(), find.cursor(), pageSize(find)));
       case Request.ListRunning page ->
           answer.accept(
               list(
@@ -124,12 +126,7 @@ final class Dispatcher implements Calls.Listener {
                   "sagas",
                   key -> sagas.summary(Address.read(key.from(Table.OWNER_AT)))));
       case Request.ListStalled page ->
-          answer.accept(
-              list(
-                  page,
-                  Table.TROUBLE,
-                  "stalled",
-                  key -> context.rows.require(key, Troubles.Trouble::read).describe()));
+          answer.accept(list(page, Table.TROUBLE, "stalled", this::describeStalled));
     }
   }
 
@@ -143,6 +140,20 @@ final class Dispatcher implements Calls.Listener {
       case SAGA -> sagas.retry(trouble.owner());
       case REFUSED -> {} // It has had its answer, and only an operator may ask for another.
     }
+  }
+
+  private Response find(Search search, String cursor, int limit) throws Failure {
+    return switch (search) {
+      case Search.Objects wanted -> objects.reader().find(wanted, cursor, limit);
+      case Search.Schedules wanted -> objects.reader().schedules(wanted, cursor, limit);
+      case Search.Changes wanted -> objects.reader().changes(wanted, cursor, limit);
+      case Search.Sagas wanted -> sagas.find(wanted, cursor, limit);
+    };
+  }
+
+  private JsonObject describeStalled(Key key) {
+    Troubles.Trouble trouble = context.rows.require(key, Troubles.Trouble::read);
+    return sagas.addStatus(trouble.owner(), trouble.describe());
   }
 
   private Response pause(Request.Pause request) throws Failure {

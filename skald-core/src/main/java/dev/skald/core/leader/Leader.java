@@ -8,6 +8,7 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.Receipt;
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.Context;
+import dev.skald.core.context.Workload;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.object.ObjectEngine;
@@ -43,6 +44,7 @@ public final class Leader {
   private final @Nullable Directory directory;
   private final Dispatcher dispatcher;
   private final Admission admission;
+  private final Census census;
   private final List<Task> tasks;
   private final StallWatch stalls;
   private final BuildChange buildChange;
@@ -64,6 +66,7 @@ public final class Leader {
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
     dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, refused, directory);
     admission = new Admission(context, dispatcher, objects, inbox);
+    census = new Census(context);
     tasks =
         List.of(
             messages(WorkClass.URGENT, Lane.URGENT),
@@ -80,6 +83,7 @@ public final class Leader {
             requests(WorkClass.NEW, admission.starts),
             task(WorkClass.SCHEDULED, objects::anyScheduleDue, objects::fireSchedules),
             task(WorkClass.BACKGROUND, objects::anyEventDue, objects::runParkedEvents),
+            task(WorkClass.BACKGROUND, census::isDue, census::advance),
             task(WorkClass.BACKGROUND, objects::anyToPurge, objects::purge),
             task(WorkClass.BACKGROUND, () -> maySweep && context.sweep.underWay(), this::sweep));
     stalls = new StallWatch(context, calls);
@@ -245,6 +249,12 @@ public final class Leader {
       context.user.quarantine(owner);
       context.batch.await();
     }
+  }
+
+  public Workload workload() {
+    List<Workload.Service> services = List.of();
+    return new Workload(
+        census.runningSagas(), census.stalled(), services, objects.reader().lateSchedulesMillis());
   }
 
   public Map<String, Long> gauges() {

@@ -57,23 +57,6 @@ final class ClientCalls {
     this.turns = turns;
   }
 
-  Response read(ObjectModel model, Address address) throws Failure {
-    ObjectRow object = ObjectRow.load(context.rows, address);
-    byte[] state;
-    try {
-      state =
-          context.user.runFirmly(
-              address, () -> model.write(model.read(object.version, object.state)));
-    } catch (Failure failure) {
-      // What is stored can still be shown, such as when the object is quarantined.
-      state = object.state;
-      if (state.length == 0 || object.version != model.version() || failure.needsAnotherBuild()) {
-        throw failure;
-      }
-    }
-    return Response.ok(new JsonObject().json("state", state).toBytes());
-  }
-
   /** The key is checked first, since a build that lacks the handler must still answer a repeat. */
   Response call(Address address, Request.Call request) throws Failure {
     if (request.idempotencyKey().isEmpty()) {

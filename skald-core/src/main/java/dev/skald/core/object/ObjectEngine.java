@@ -30,6 +30,7 @@ public final class ObjectEngine {
   private final Steps steps;
   private final Events events;
   private final Alarms alarms;
+  private final ObjectReader reader;
   private final SlowTurns slow;
 
   public ObjectEngine(
@@ -37,6 +38,7 @@ public final class ObjectEngine {
     this.context = context;
     this.journal = journal;
     schedules = new ScheduleBook(context);
+    reader = new ObjectReader(context, journal, schedules);
     purger = new Purger(context, schedules);
     slow = new SlowTurns(context);
     Spacing spacing = new Spacing();
@@ -88,7 +90,11 @@ public final class ObjectEngine {
   }
 
   public Response read(Address address) throws Failure {
-    return clients.read(model(address), address);
+    return reader.read(address);
+  }
+
+  public ObjectReader reader() {
+    return reader;
   }
 
   public Response journal(Address address, String cursor, int limit) throws Failure {

@@ -12,6 +12,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Objects' schedules in order of due time, and a row for each that gives that time by its name. */
@@ -19,7 +20,7 @@ final class ScheduleBook {
   /** A schedule's place in the index. */
   record Timer(Address object, long life, String name) {}
 
-  /** A schedule that has fallen due. */
+  /** A schedule, with its place. */
   record Due(Timer timer, Schedule schedule) {}
 
   private record DueAt(long time) implements Row {
@@ -94,6 +95,22 @@ final class ScheduleBook {
 
   long nextDue() {
     return timers.nextDue();
+  }
+
+  /** The schedule whose row has this key. */
+  Due at(Key row) {
+    Timer timer = readTimer(row.from(1));
+    return new Due(timer, requireNonNull(get(timer)));
+  }
+
+  /** For each type among the first schedules that are due, how late its oldest is. */
+  void findLate(int limit, ObjLongConsumer<String> lateMillis) {
+    if (anyDue()) {
+      for (Key key : timers.peek(context.passed(), limit)) {
+        lateMillis.accept(
+            readTimer(timers.rest(key)).object().type(), context.passed() - timers.due(key));
+      }
+    }
   }
 
   /** Removes the schedule whose row has this key. */

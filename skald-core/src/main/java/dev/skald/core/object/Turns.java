@@ -155,6 +155,16 @@ final class Turns {
       }
     }
     if (deletes) {
+      // Its journal ends here, but the feed of changes must tell of the deletion.
+      addEntry(
+          object,
+          new Entry(
+              entry.sender(),
+              entry.message(),
+              "",
+              Bytes.EMPTY,
+              Entry.Verdict.DELETED,
+              Bytes.EMPTY));
       purger.add(object);
       object.state = Bytes.EMPTY;
       object.journal = Head.NONE;
@@ -199,15 +209,19 @@ final class Turns {
 
   /** Adds a journal entry, and saves the object's row. */
   void record(ObjectRow object, Entry entry) {
+    addEntry(object, entry);
+    object.save(context.rows);
+  }
+
+  private void addEntry(ObjectRow object, Entry entry) {
     Duration retention = context.env.settings().retention();
     ObjectModel model = context.env.catalog().object(object.address.type());
     object.journal =
-        journal.append(
+        journal.appendForObject(
             object.address,
             object.journal,
             model == null ? retention : model.journalRetention(retention),
             entry);
-    object.save(context.rows);
   }
 
   private ObjectModel model(ObjectRow object) {

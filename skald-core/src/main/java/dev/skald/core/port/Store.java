@@ -108,8 +108,8 @@ public interface Store {
   }
 
   /**
-   * Visits the rows from {@code from} up to but not including {@code to}. It passes over the tables
-   * whose rows expire, except the journal.
+   * Visits the rows from {@code from} up to but not including {@code to}. Like {@link #get}, it may
+   * give rows that have expired.
    */
   void scan(byte[] from, byte[] to, RowVisitor visitor);
 

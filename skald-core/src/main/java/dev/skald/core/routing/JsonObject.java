@@ -35,6 +35,11 @@ public final class JsonObject {
     return this;
   }
 
+  /** Roughly its bytes so far. */
+  public int size() {
+    return out.size();
+  }
+
   public byte[] toBytes() {
     byte[] bytes = Arrays.copyOf(out.array(), out.size() + 1);
     bytes[out.size()] = '}';

@@ -15,6 +15,7 @@ public record ProblemDocument(String title, int status, String detail) {
       case 404 -> "Not found";
       case 405 -> "Method not allowed";
       case 409 -> "Conflict";
+      case 410 -> "Gone";
       case 412 -> "Out of order";
       case 413 -> "Too large";
       case 422 -> "Refused";

@@ -320,6 +320,22 @@ public sealed interface Request {
     }
   }
 
+  /** A page of a search in the shard that holds {@code hash}. */
+  record Find(int hash, Search search, String cursor, int limit) implements ShardListing {
+    @Override
+    public void check() {
+      ShardListing.super.check();
+      checkName(search.type());
+      search.check();
+    }
+
+    /** A scan is not urgent, so it waits and is refused with clients' calls. */
+    @Override
+    public boolean isControl() {
+      return false;
+    }
+  }
+
   /**
    * Asks the directory, which is in the first shard, and gives the cluster's overview.
    *

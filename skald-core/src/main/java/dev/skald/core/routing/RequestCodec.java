@@ -22,6 +22,7 @@ public final class RequestCodec {
     CLUSTER,
     LIST_NEEDS,
     DISMISS,
+    FIND,
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -62,6 +63,7 @@ public final class RequestCodec {
       case Request.ListRunning r -> listing(Tag.LIST_RUNNING, r, out);
       case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);
       case Request.ListStalled r -> listing(Tag.LIST_STALLED, r, out);
+      case Request.Find r -> r.search().writeTo(listing(Tag.FIND, r, out));
       case Request.Cluster r ->
           out.u8(Tag.CLUSTER.ordinal()).string(r.verb()).string(r.subject()).bytes(r.body());
     };
@@ -94,6 +96,12 @@ public final class RequestCodec {
       case LIST_RUNNING -> new Request.ListRunning(in.i32(), in.string(), in.varint());
       case LIST_NEEDS -> new Request.ListNeeds(in.i32(), in.string(), in.varint());
       case LIST_STALLED -> new Request.ListStalled(in.i32(), in.string(), in.varint());
+      case FIND -> {
+        int hash = in.i32();
+        String cursor = in.string();
+        int limit = in.varint();
+        yield new Request.Find(hash, Search.read(in), cursor, limit);
+      }
       case CLUSTER -> new Request.Cluster(in.string(), in.string(), in.bytes());
     };
   }

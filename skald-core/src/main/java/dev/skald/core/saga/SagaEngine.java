@@ -12,6 +12,7 @@ import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.Scan;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.journal.Entry;
@@ -25,9 +26,12 @@ import dev.skald.core.routing.JsonObject;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
 import dev.skald.core.routing.ResultCode;
+import dev.skald.core.routing.Search;
+import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The way in to a shard's sagas, for clients, objects' replies, calls' outcomes and timers. */
 public final class SagaEngine {
@@ -145,7 +149,9 @@ public final class SagaEngine {
     json.text(
         "step",
         saga.ended() || !saga.reason.isEmpty() ? saga.failedStep : machine.currentStep(saga));
-    return json.text("reason", saga.reason).text("stalled", saga.ended() ? "" : stalled(saga));
+    return markDecided(saga, json)
+        .text("reason", saga.reason)
+        .text("stalled", saga.ended() ? "" : stalled(saga));
   }
 
   /** A saga that waits for a signal has not yet tried to use its plan, but will need it. */
@@ -167,6 +173,47 @@ public final class SagaEngine {
             .text("id", address.key())
             .number("version", saga.terms.version())
             .number("startedAt", saga.startedAt));
+  }
+
+  /** Adds the status of {@code owner}, if that is a saga. */
+  public JsonObject addStatus(Address owner, JsonObject json) {
+    SagaRow saga = store.load(owner);
+    return saga == null ? json : markDecided(saga, json.text("status", saga.status.label));
+  }
+
+  /** A saga past its point of no return is still "running", but can't be cancelled. */
+  private static JsonObject markDecided(SagaRow saga, JsonObject json) {
+    return saga.status == SagaRow.Status.FINISHING ? json.json("decided", Json.write(true)) : json;
+  }
+
+  public Response find(Search.Sagas search, String cursor, int limit) throws Failure {
+    if (context.env.catalog().saga(search.type()) == null) {
+      throw new Failure(ResultCode.NOT_FOUND, "there is no saga type \"" + search.type() + "\"");
+    }
+    // Only running sagas have an input, and they are far fewer than those that have ended.
+    Table table = search.onlyUnfinished() ? Table.SAGA_INPUT : Table.SAGA;
+    return Scan.ofShard(
+        context,
+        table,
+        cursor,
+        limit,
+        "sagas",
+        key -> match(search, Address.read(key.from(Table.OWNER_AT))));
+  }
+
+  private @Nullable JsonObject match(Search.Sagas search, Address address) {
+    SagaRow saga = search.names(address) ? store.load(address) : null;
+    if (saga == null || !search.matches(saga.status.label, saga.startedAt)) {
+      return null;
+    }
+    JsonObject json = new JsonObject().text("type", address.type()).text("id", address.key());
+    if (saga.startedAt != 0) {
+      json.number("startedAt", saga.startedAt);
+    }
+    if (saga.startedAt != 0 && saga.ended()) {
+      json.number("endedAt", saga.phaseAt);
+    }
+    return describe(saga, json);
   }
 
   public Response journal(Address address, String cursor, int limit) throws Failure {

@@ -54,7 +54,7 @@ final class SagaRow implements Row {
   SagaModel.Terms terms = new SagaModel.Terms(0, 0, 0, false);
   long startedAt;
 
-  /** When the latest stage, or the undoing, began. */
+  /** When the latest stage, or the undoing, began; or when it ended. */
   long phaseAt;
 
   /** The due time of its timer, or 0 if it has none. */
@@ -155,6 +155,10 @@ final class SagaRow implements Row {
       signals.add(new Signal(in.varint(), in.string(), in.i64()));
     }
     if (ended()) {
+      if (in.remaining() > 0) { // Format 1 kept no times.
+        startedAt = in.varlong();
+        phaseAt = startedAt + in.varlong();
+      }
       return this;
     }
     nonce = in.i64();
@@ -185,6 +189,7 @@ final class SagaRow implements Row {
       out.varint(signal.step()).string(signal.name()).i64(signal.fingerprint());
     }
     if (ended()) {
+      out.varint(startedAt).varint(phaseAt - startedAt);
       return;
     }
     terms.writeTo(out.i64(nonce));

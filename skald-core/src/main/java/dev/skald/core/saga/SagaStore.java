@@ -133,6 +133,7 @@ final class SagaStore {
     }
     saga.signals.forEach(signal -> rows.delete(detailKey(saga, true, signal.step())));
     saga.expiresAt = context.expiry();
+    saga.phaseAt = Math.max(saga.startedAt, context.now()); // Clocks can step back.
   }
 
   void putDetail(SagaRow saga, int index, Detail detail) {

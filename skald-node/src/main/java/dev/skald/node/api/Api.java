@@ -6,6 +6,7 @@ import static dev.skald.node.api.Access.BATCH;
 import static dev.skald.node.api.Access.CALL;
 import static dev.skald.node.api.Access.CANCEL;
 import static dev.skald.node.api.Access.INSPECT;
+import static dev.skald.node.api.Access.LIST;
 import static dev.skald.node.api.Access.METRICS;
 import static dev.skald.node.api.Access.READ;
 import static dev.skald.node.api.Access.SIGNAL;
@@ -29,6 +30,7 @@ import dev.skald.node.http.Router;
 import dev.skald.node.http.WebSocket;
 import dev.skald.node.monitor.RequestMeters;
 import dev.skald.node.monitor.RequestMeters.Kind;
+import dev.skald.node.security.Caller;
 import dev.skald.node.security.Scope;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -71,6 +73,7 @@ public final class Api implements Router {
   private final Core core;
   private final Views views;
   private final Supplier<Topology> topology;
+  private final Finding finding;
   private final Guard guard;
   private final RequestMeters meters;
 
@@ -85,6 +88,7 @@ public final class Api implements Router {
     this.core = core;
     this.views = views;
     this.topology = topology;
+    finding = new Finding(core, topology);
     this.guard = guard;
     this.meters = meters;
 
@@ -105,6 +109,11 @@ public final class Api implements Router {
             ask(
                 new Request.Cancel(
                     in.address(2), in.caller.name(), in.caller.may(Scope.Verb.ADMIN))));
+    add(GET, "v1/objects/*/*/schedules", READ, finding::schedules);
+    add(GET, "v1/objects/*", LIST, finding::objects);
+    add(GET, "v1/sagas/*", LIST, finding::sagas);
+    add(GET, "v1/changes/*", LIST, finding::changes);
+    add(GET, "v1/token", TOKEN, in -> now(describe(in.caller)));
     add(GET, "v1/openapi.json", TOKEN, in -> later(views::openApi));
     add(GET, "v1/routes", TOKEN, in -> now(views.routes()));
 
@@ -130,8 +139,16 @@ public final class Api implements Router {
     add(PUT, "v1/admin/builds/next", ADMIN, in -> directory("announce", ""));
     add(POST, "v1/admin/builds/withdraw", ADMIN, in -> directory("withdraw", ""));
     add(GET, "v1/admin/needs", INSPECT, this::needs);
-    add(GET, "v1/admin/running", INSPECT, in -> list(in, Request.ListRunning::new, "sagas"));
-    add(GET, "v1/admin/stalled", INSPECT, in -> list(in, Request.ListStalled::new, "stalled"));
+    add(
+        GET,
+        "v1/admin/running",
+        INSPECT,
+        in -> finding.list(in, Request.ListRunning::new, "sagas"));
+    add(
+        GET,
+        "v1/admin/stalled",
+        INSPECT,
+        in -> finding.list(in, Request.ListStalled::new, "stalled"));
     add(GET, "v1/admin/locate/*/*", INSPECT, this::locate);
     add(POST, "v1/admin/retry/*/*", ADMIN, in -> ask(new Request.Retry(in.address(3))));
     add(GET, "v1/admin/paused", INSPECT, in -> pausing(Verb.LIST, "", ""));
@@ -282,10 +299,9 @@ public final class Api implements Router {
     };
   }
 
-  private Action list(Incoming in, Listing.Part part, String field) throws Rejection {
-    Listing page = new Listing(topology.get(), part, field, in.parameter("cursor"), in.pageSize());
-    return (body, done) ->
-        core.submit(List.copyOf(page.requests), parts -> done.accept(page.answer(parts)));
+  private static Answer describe(Caller caller) {
+    List<String> scopes = caller.scopes().stream().map(Scope::toString).toList();
+    return Answer.json(Map.of("name", caller.name(), "scopes", scopes));
   }
 
   private Action needs(Incoming in) throws Rejection {

@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads a request's path, query and headers, strictly. What is absent is the empty string. */
 final class Incoming {
@@ -78,6 +79,19 @@ final class Incoming {
       }
     }
     return "";
+  }
+
+  boolean hasParameter(String name) {
+    return Stream.of(query.split("&", -1)).anyMatch(pair -> pair.split("=", -1)[0].equals(name));
+  }
+
+  /** A misspelt filter must not pass for none. */
+  void allowOnly(String... names) throws Rejection {
+    for (String pair : query.split("&", -1)) {
+      if (!pair.isEmpty() && !List.of(names).contains(pair.split("=", -1)[0])) {
+        throw new Rejection(400, "This route takes only the parameters " + List.of(names));
+      }
+    }
   }
 
   int pageSize() throws Rejection {

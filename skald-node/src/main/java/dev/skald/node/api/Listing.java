@@ -39,8 +39,9 @@ final class Listing {
     this.field = field;
     this.limit = limit;
     int from = hashOf(cursor);
-    shards =
-        topology.shards().stream().skip(topology.ordinalOf(from)).limit(SHARDS_A_PAGE).toList();
+    // From inside a shard, the page will probably end there too, and other answers would be wasted.
+    int asked = cursor.isEmpty() || cursor.equals(cursorBefore(from)) ? SHARDS_A_PAGE : 1;
+    shards = topology.shards().stream().skip(topology.ordinalOf(from)).limit(asked).toList();
     for (ShardSpec shard : shards) {
       requests.add(
           part.of(
@@ -64,7 +65,7 @@ final class Listing {
         }
         part.path(field).forEach(rows::add);
         next = part.hasNonNull("next") ? part.get("next").asString() : "";
-      } else if (response.status() == 400) {
+      } else if (response.status() == 400 || response.status() == 404) {
         return Answer.of(response);
       } else {
         unavailable.add(shards.get(i).id());

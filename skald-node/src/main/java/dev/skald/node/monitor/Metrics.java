@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /** A node's Prometheus metrics, as docs/monitoring.md lists them. */
 public final class Metrics implements Observer, AutoCloseable {
@@ -80,6 +81,9 @@ public final class Metrics implements Observer, AutoCloseable {
     PrometheusMeterRegistry snapshot = newRegistry();
     try {
       shards.forEach(shard -> describe(snapshot, node, shard));
+      WorkMeters work = new WorkMeters(System.currentTimeMillis());
+      shards.forEach(shard -> work.add(shard.work()));
+      work.register(snapshot);
       return registry.scrape() + snapshot.scrape();
     } finally {
       snapshot.close();
@@ -110,13 +114,20 @@ public final class Metrics implements Observer, AutoCloseable {
     level(out, "appliedIndex", tags, shard.applied());
     level(out, "checkpointedIndex", tags, shard.checkpointed());
     shard.gauges().forEach((name, value) -> level(out, name, tags, value));
-    shard.hot().forEach((key, turns) -> level(out, "hotTurns", tags.and("object", key), turns));
     shard
         .restrained()
         .forEach(
             (code, how) ->
                 level(out, "restrainedHandler", tags.and("handler", code, "how", how), 1));
+    // A label for each key would make a new series whenever another object became busy.
+    shard.hot().entrySet().stream()
+        .collect(Collectors.toMap(hot -> typeOf(hot.getKey()), Map.Entry::getValue, Math::max))
+        .forEach((type, turns) -> level(out, "hotTurns", tags.and("type", type), turns));
     shard.counters().forEach((name, n) -> out.counter(nameOf(name), tags).increment((double) n));
+  }
+
+  private static String typeOf(String address) {
+    return address.substring(0, address.indexOf('/'));
   }
 
   private static void level(MeterRegistry out, String name, Tags tags, long value) {

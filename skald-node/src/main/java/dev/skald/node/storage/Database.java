@@ -187,11 +187,27 @@ final class Database implements AutoCloseable {
     return value;
   }
 
-  /** Visits the user's rows, but for those of the tables that have windows. */
+  /** Visits the user's rows. */
   void scan(byte[] from, byte[] to, Store.RowVisitor visitor) throws RocksDBException {
     if (scanPart(rows, from, earlier(to, FIRST_JOURNAL), visitor)
-        && scanPart(journal, later(from, FIRST_JOURNAL), earlier(to, FIRST_EXPIRING), visitor)) {
+        && scanPart(journal, later(from, FIRST_JOURNAL), earlier(to, FIRST_EXPIRING), visitor)
+        && scanExpiring(later(from, FIRST_EXPIRING), earlier(to, AFTER_EXPIRING), visitor)) {
       scanPart(rows, later(from, AFTER_EXPIRING), earlier(to, new byte[] {OWN_TABLE}), visitor);
+    }
+  }
+
+  /** It looks at the families in the same order as {@link #get}, and for the same reason. */
+  private boolean scanExpiring(byte[] from, byte[] to, Store.RowVisitor visitor)
+      throws RocksDBException {
+    if (Arrays.compareUnsigned(from, to) >= 0) {
+      return true;
+    }
+    try (MergedScan scan = new MergedScan(from, to)) {
+      scan.add(rows);
+      for (Window window : windows) {
+        scan.add(window.family());
+      }
+      return scan.visit(visitor);
     }
   }
 

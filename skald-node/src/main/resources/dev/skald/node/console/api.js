@@ -8,6 +8,15 @@ export const session = {
   end: () => sessionStorage.removeItem(TOKEN),
 };
 
+let scopes = [];
+
+/** Learns what the token may do, so that the console offers nothing else. */
+export async function loadScopes() {
+  ({ scopes } = await request("GET", ["token"]));
+}
+
+export const may = (verb, type) => ["admin", verb, `${verb}:*`, `${verb}:${type}`].some((scope) => scopes.includes(scope));
+
 /** Keeps the digits of a number that a double would round, such as a large amount of money. */
 function exactly(key, value, context) {
   const rounded = typeof value === "number" && context?.source.replace(/\D/g, "").length > 15;
@@ -15,13 +24,14 @@ function exactly(key, value, context) {
 }
 
 /** Gives the body of a 2xx answer, or throws an Error whose `status` is 0 if none came. */
-export async function request(method, segments, query = {}) {
+export async function request(method, segments, query = {}, sent = undefined) {
   const path = segments.map(encodeURIComponent).join("/");
   const search = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
   let response, body;
   try {
     response = await fetch(`/v1/${path}${search.size ? `?${search}` : ""}`, {
       method,
+      body: sent,
       headers: { Authorization: `Bearer ${session.token()}` },
       cache: "no-store",
       signal: AbortSignal.timeout(10_000),
@@ -38,14 +48,14 @@ export async function request(method, segments, query = {}) {
 }
 
 /** Joins pages, which may be short or empty before the end, until there are `limit` rows. */
-export async function list(segments, field, limit, cursor) {
+export async function list(segments, field, limit, cursor, query = {}, mostRequests = Infinity) {
   const joined = { rows: [], unavailable: new Set(), next: cursor };
   do {
     const wanted = Math.min(1000, limit - joined.rows.length);
-    const page = await request("GET", segments, { cursor: joined.next, limit: wanted });
+    const page = await request("GET", segments, { ...query, cursor: joined.next, limit: wanted });
     joined.rows.push(...page[field]);
     page.unavailable?.forEach((shard) => joined.unavailable.add(shard));
     joined.next = page.next;
-  } while (joined.next && joined.rows.length < limit);
+  } while (joined.next && joined.rows.length < limit && --mostRequests > 0);
   return joined;
 }

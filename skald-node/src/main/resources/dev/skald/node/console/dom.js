@@ -22,6 +22,9 @@ export function show(parent, ...children) {
 }
 
 function merge(parent, wanted) {
+  if (parent.tagName === "TBODY" && parent.firstChild?.dataset.key && parent.matches(":hover")) {
+    return mergeInPlace(parent, wanted);
+  }
   wanted.forEach((fresh, i) => {
     const old = parent.childNodes[i];
     if (!old) parent.append(fresh);
@@ -29,6 +32,18 @@ function merge(parent, wanted) {
     else merge(old, [...fresh.childNodes]);
   });
   while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
+}
+
+/** Under the pointer no row moves: one that has gone is greyed out, and new ones go at the end. */
+function mergeInPlace(body, wanted) {
+  const fresh = new Map(wanted.map((row) => [row.dataset.key, row]));
+  for (const old of body.children) {
+    const row = fresh.get(old.dataset.key);
+    fresh.delete(old.dataset.key);
+    old.inert = !row;
+    if (row) merge(old, [...row.childNodes]);
+  }
+  body.append(...[...fresh.values()].slice(0, Math.max(0, 2 * wanted.length - body.children.length)));
 }
 
 export const badge = (tone, text) => el(`span.badge.${tone}`, text);
@@ -39,12 +54,18 @@ export const empty = (text) => el("p.empty", text);
 export const card = (title, aside, ...body) =>
   el("section.card", el("div.row.wrap", el("h2", title), el("div.row.end", aside)), body);
 
-/** `columns` are [heading, function from a row to its cell, optional class]. */
-export function table(columns, rows, whenEmpty) {
+/**
+ * `columns` are [heading, function from a row to its cell, optional class]. Rows that come and go
+ * need `keyOf`, which names a row, so that they stay still under the pointer.
+ */
+export function table(columns, rows, whenEmpty, keyOf) {
   if (rows.length === 0) return empty(whenEmpty);
   const head = columns.map(([heading, , kind = ""]) => el(`th.${kind}`, heading));
-  const body = rows.map((row) =>
-    el("tr", columns.map(([, cell, kind = ""]) => el(`td.${kind}`, [cell(row)]))));
+  const body = rows.map((row) => {
+    const line = el("tr", columns.map(([, cell, kind = ""]) => el(`td.${kind}`, [cell(row)])));
+    if (keyOf) line.dataset.key = keyOf(row);
+    return line;
+  });
   return el("div.scroll", el("table", el("thead", el("tr", head)), el("tbody", body)));
 }
 

@@ -1,13 +1,14 @@
 // Signing in, choosing the page, and refreshing it every second.
 
-import { request, session } from "./api.js";
+import { loadScopes, request, session } from "./api.js";
 import { el, empty, pageOf, show } from "./dom.js";
+import { findPage } from "./find.js";
 import { objectPage } from "./object.js";
 import { overviewPage } from "./overview.js";
 import { History } from "./rates.js";
 import { sagaPage } from "./saga.js";
 import { shardsPage } from "./shards.js";
-import { loadStalled, runningPage, stalledCount, stalledPage } from "./work.js";
+import { loadStalled, runningPage, stalledCauses, stalledPage } from "./work.js";
 
 const byId = (id) => document.getElementById(id);
 
@@ -16,11 +17,12 @@ const PAGES = new Map(Object.entries({
   shards: shardsPage,
   running: runningPage,
   stalled: stalledPage,
+  find: findPage,
   open: (state, type, ...rest) =>
     (state.cluster.sagas.includes(type) ? sagaPage : objectPage)(type, ...rest),
 }));
 
-const state = { cluster: null, stalled: null, history: new History() };
+const state = { cluster: null, stalled: null, directory: null, history: new History() };
 
 /** The address whose page is being loaded, so that a slow page never piles up requests. */
 let loading = null;
@@ -48,10 +50,11 @@ async function draw() {
 
 async function refreshCluster() {
   try {
+    if (!state.cluster) await loadScopes();
     state.cluster = await request("GET", ["admin", "cluster"]);
   } catch (problem) {
     if (problem.status === 401 || problem.status === 403) {
-      return signOut("That is not an admin token of this cluster.");
+      return signOut("That is not an admin token of this cluster, nor one with the scope inspect.");
     }
     state.history.interrupt();
     byId("offline").textContent = `${problem.message} What you see may be out of date. Any other node serves this console too.`;
@@ -63,14 +66,20 @@ async function refreshCluster() {
   document.title = `${app} · Skald`;
   show(byId("app-name"), app);
   show(byId("find-type"), [...sagas, ...objects].map((type) => el("option", type)));
+  const stalled = stalledCauses(state.cluster);
+  show(byId("stalled-count"), stalled.total > 0 && stalled.text);
   byId("offline").hidden = true;
   showApp(true);
   draw();
 }
 
 async function refreshStalled() {
-  state.stalled = await loadStalled().catch(() => null);
-  show(byId("stalled-count"), state.stalled?.rows.length > 0 && stalledCount(state.stalled));
+  state.stalled = await loadStalled("", 3).catch(() => null);
+}
+
+/** The directory may be down while the rest of the cluster serves. */
+async function refreshDirectory() {
+  state.directory = await request("GET", ["admin", "nodes"]).catch(() => null);
 }
 
 function showApp(signedIn) {
@@ -95,6 +104,7 @@ async function repeat(task, millis) {
 function start() {
   repeat(refreshCluster, 1000);
   repeat(refreshStalled, 2000);
+  repeat(refreshDirectory, 2000);
 }
 
 byId("sign-in").onsubmit = (event) => {

@@ -2,7 +2,7 @@
 
 import { list, request } from "./api.js";
 import { badge, card, el, inline, json, link, muted, pageOf, table } from "./dom.js";
-import { count, instant } from "./format.js";
+import { count, duration, instant } from "./format.js";
 import { pager } from "./work.js";
 
 const TONES = { applied: "good", undone: "warn", refused: "bad", failed: "bad" };
@@ -12,14 +12,29 @@ export const outcomeBadge = (outcome) => outcome && badge(TONES[outcome] ?? "pla
 /** A link if `name` is an object's or a saga's, and otherwise plain text such as "client". */
 export const party = (name = "") => (/^[\w-]+\/./s.test(name) ? link(...name.split(/\/(.*)/s)) : name);
 
+const repeats = ({ everyMillis, cron, zone }) =>
+  everyMillis ? `every ${duration(everyMillis)}` : cron ? `${cron} in ${zone}` : "no";
+
 export async function objectPage(type, key, cursor) {
-  const [{ state }, journal] = await Promise.all([
+  const [{ state, written = true }, schedules, journal] = await Promise.all([
     request("GET", ["objects", type, key]),
+    list(["objects", type, key, "schedules"], "schedules", 100),
     list(["objects", type, key, "journal"], "entries", 25, cursor),
   ]);
   return [
     el("h1", `${type}/${key}`),
-    card("State", "", json(state)),
+    !written && el("p.banner.warn", el("strong", "Never written, or deleted. "),
+      "No object has the key ", el("code.exact", JSON.stringify(key)),
+      key === key.trim() ? "." : ", which starts or ends with a space.", " Below is the type's initial state."),
+    card(written ? "State" : "Initial state", "", json(state)),
+    schedules.rows.length > 0 && card("Schedules", schedules.next && muted("Only the first 100"), table([
+      ["Name", (schedule) => schedule.name, "text"],
+      ["Due (UTC)", (schedule) => instant(schedule.dueAt)],
+      ["Repeats", repeats],
+      ["Message", (schedule) => schedule.message],
+      ["Body", (schedule) => inline(schedule.body), "text"],
+      ["Failures", (schedule) => schedule.failures, "number"],
+    ], schedules.rows.toSorted((a, b) => a.dueAt - b.dueAt))),
     card("Journal", muted("Newest first"), table([
       ["#", (entry) => count(entry.number), "number"],
       ["Time (UTC)", (entry) => instant(entry.time)],

@@ -5,12 +5,14 @@ import { card, el, legend, link, meter, muted, table } from "./dom.js";
 import { compact, count, duration } from "./format.js";
 import { sum } from "./rates.js";
 import { nodesCard, shardsOf } from "./shards.js";
-import { stalledCount, stalledTable } from "./work.js";
+import { stalledCauses, stalledTable } from "./work.js";
 
 const tile = (label, value, note, tone = "") =>
   el("div.card.tile", muted(label), el(`strong.${tone}`, value), muted(note));
 
-export function overviewPage({ cluster, history, stalled }) {
+export function overviewPage(state) {
+  const { cluster, history, stalled } = state;
+  const counted = stalledCauses(cluster);
   const shards = shardsOf(cluster);
   const led = shards.filter((shard) => shard.leader).map((shard) => shard.leader.shard);
   const healthy = cluster.nodes.filter((node) => node.healthy).length;
@@ -25,16 +27,16 @@ export function overviewPage({ cluster, history, stalled }) {
       tile("Turns/s", count(now.turns), `from ${count(now.requests)} requests/s`),
       tile("Latency, p99", duration(now.p99), `median ${duration(now.p50)}`),
       tile("Outside calls", count(sum(led, (shard) => shard.gauges.callsInFlight)), "in flight now"),
-      tile("Stalled", stalledCount(stalled), "failing, or awaiting you", stalled?.rows.length ? "warn" : "")),
+      tile("Stalled", counted.text, "failing, or awaiting you", counted.total ? "warn" : "")),
     el("div.columns.three",
       graph("Sagas a second", compact, ["completed", "accent", "completed"], ["compensated", "warn", "undone"]),
       graph("Throughput a second", compact, ["turns", "accent", "turns"], ["requests", "second", "requests"]),
       graph("Request latency", duration, ["p50", "accent", "median"], ["p99", "second", "p99"])),
     el("div.columns.wide-first",
       el("div.stack",
-        nodesCard(cluster, history),
-        card("Stalled work", stalled?.rows.length > 3 && el("a", { href: "#/stalled" }, "See all"),
-          stalledTable(stalled, cluster, 3))),
+        nodesCard(state),
+        card("Stalled work", counted.total > 3 && el("a", { href: "#/stalled" }, "See all"),
+          stalledTable(stalled, 3))),
       hotCard(led)),
   ];
 }
@@ -46,5 +48,5 @@ function hotCard(led) {
     ["Object", ([name]) => linkTo(name), "text"],
     ["", ([, turns]) => meter(turns / hot[0][1])],
     ["Turns", ([, turns]) => count(turns), "number"],
-  ], hot, "No object is busy."));
+  ], hot, "No object is busy.", ([name]) => name));
 }

@@ -1,16 +1,20 @@
 // The nodes, and the replicas on them.
 
-import { badge, card, el, meter, muted, table } from "./dom.js";
+import { may, request } from "./api.js";
+import { badge, button, card, el, meter, muted, table } from "./dom.js";
 import { count, duration } from "./format.js";
 import { leads } from "./rates.js";
 
 /** Each shard once, with its replicas on reachable nodes and its leader's view, if it has one. */
 export function shardsOf(cluster) {
   const replicas = cluster.nodes.flatMap((node) => node.shards.map((shard) => ({ node, shard })));
-  return [...Map.groupBy(replicas, ({ shard }) => shard.shard)]
-    .sort(([a], [b]) => a - b)
-    .map(([id, copies]) => ({
+  const reported = Map.groupBy(replicas, ({ shard }) => shard.shard);
+  // The map lists even a shard whose nodes are all unreachable.
+  return cluster.shards
+    .map(({ shard, nodes }) => [shard, nodes, reported.get(shard) ?? []])
+    .map(([id, names, copies]) => ({
       id,
+      names,
       copies,
       leader: copies
         .filter(({ node, shard }) => leads(node, shard))
@@ -27,11 +31,33 @@ function condition(node, shard) {
 
 function nodeState(node) {
   if (!node.reachable) return badge("bad", "unreachable");
+  if (node.slow) return badge("warn", "slow");
   if (!node.healthy) return badge("warn", "not ready");
   return node.steady ? badge("good", "healthy") : badge("warn", "unsteady");
 }
 
-export function nodesCard(cluster, history) {
+/** What the directory says of a node that is joining or being emptied. */
+function membership(listed) {
+  if (!listed || listed.state === "active") return null;
+  const emptying = listed.state === "draining" || listed.state === "leaving";
+  const progress = listed.replicas ? `${listed.state}, ${listed.replicas} replicas left` : "drained";
+  return badge("second", emptying ? progress : listed.state);
+}
+
+function drainButton(listed) {
+  if (!listed || !may("admin")) return null;
+  const order = (label, verb, question) =>
+    button(label, `${verb} ${listed.name}`, async () => {
+      if (!confirm(question)) return "";
+      const { nodes } = await request("POST", ["admin", "nodes", listed.name, verb]);
+      return `${listed.name} is ${nodes.find((node) => node.id === listed.id).state}.`;
+    });
+  if (listed.state === "active") return order("Drain", "drain", `Move every replica off ${listed.name}?`);
+  return listed.state === "draining" && order("Activate", "activate", `Let ${listed.name} hold replicas again?`);
+}
+
+export function nodesCard({ cluster, history, directory }, withActions = false) {
+  const listed = (node) => directory?.nodes.find(({ id }) => id === node.node);
   const replicas = (node) =>
     el("div.replicas", node.shards.map((shard) => {
       const [tone, text] = condition(node, shard);
@@ -42,21 +68,25 @@ export function nodesCard(cluster, history) {
     ([tone, text]) => [el(`span.replica.${tone}`), muted(text)]);
   return card("Nodes", key, table([
     ["Node", (node) => [el("strong", node.name), " ", muted(new URL(node.http).host)]],
-    ["State", nodeState],
+    ["State", (node) => el("div.row", nodeState(node), membership(listed(node)))],
     ["Shards", replicas],
     ["Turns/s", (node) => count(rates(node)?.turns), "number"],
     ["Cores busy", (node) => rates(node)?.cores.toFixed(1) ?? "–", "number"],
     ["Heap", (node) => node.stats && meter(node.stats.heapBytes / node.stats.maxHeapBytes)],
     ["Up", (node) => duration(node.stats?.uptimeMillis), "number"],
+    ...(withActions ? [["", (node) => el("div.row", el("span.end"), drainButton(listed(node)))]] : []),
   ], cluster.nodes));
 }
 
-export function shardsPage({ cluster, history }) {
-  const replicas = ({ copies }) =>
-    el("div.row", copies[0].shard.nodes.map((number) => {
-      const name = cluster.nodes[number].name;
-      const copy = copies.find(({ node }) => node.node === number);
-      const [tone, text] = copy ? condition(copy.node, copy.shard) : ["bad", "unreachable"];
+export function shardsPage(state) {
+  const { cluster } = state;
+  const replicas = ({ names, copies }) =>
+    el("div.row", names.map((name) => {
+      const copy = copies.find(({ node }) => node.name === name);
+      const absence = cluster.nodes.find((node) => node.name === name)?.reachable
+        ? ["warn", "starting"]
+        : ["bad", "unreachable"];
+      const [tone, text] = copy ? condition(copy.node, copy.shard) : absence;
       return badge(tone === "accent" ? "plain" : tone, `${name} ${text}`);
     }));
   const fromLeader = (valueOf) => (row) => count(row.leader && valueOf(row.leader.shard));
@@ -65,7 +95,7 @@ export function shardsPage({ cluster, history }) {
     return count(Math.max(...applied) - Math.min(...applied));
   };
   return [
-    nodesCard(cluster, history),
+    nodesCard(state, true),
     card("Shards", muted("A shard is named after the first hash of its range"), table([
       ["Shard", (row) => el("code", String(row.id))],
       ["Replicas", replicas],
@@ -76,6 +106,6 @@ export function shardsPage({ cluster, history }) {
       ["Queued requests", fromLeader((shard) => shard.gauges.queuedRequests), "number"],
       ["Inbox bytes", fromLeader((shard) => shard.gauges.inboxBytes), "number"],
       ["Outbox bytes", fromLeader((shard) => shard.gauges.outboxBytes), "number"],
-    ], shardsOf(cluster), "No node has reported a shard.")),
+    ], shardsOf(cluster), "")),
   ];
 }

@@ -1,35 +1,57 @@
 // Running sagas and stalled work, and what an operator can do about them.
 
-import { list, request } from "./api.js";
-import { badge, button, card, el, empty, link, muted, table } from "./dom.js";
+import { list, may, request } from "./api.js";
+import { badge, button, card, el, empty, inline, link, muted, table } from "./dom.js";
 import { age, count } from "./format.js";
+import { sum } from "./rates.js";
+import { resolveButton } from "./resolve.js";
+import { shardsOf } from "./shards.js";
 
 const PAGE = 100;
 const TONES = { running: "second", compensating: "warn", completed: "good", compensated: "plain" };
 
 export const statusBadge = (status) => badge(TONES[status], status);
 
-export const loadStalled = (cursor) => list(["admin", "stalled"], "stalled", PAGE, cursor);
+export const loadStalled = (cursor, limit = PAGE) => list(["admin", "stalled"], "stalled", limit, cursor);
 
-export function stalledCount(stalled) {
-  if (!stalled) return "–";
-  return `${stalled.rows.length}${stalled.next || stalled.unavailable.size ? "+" : ""}`;
+/** The leaders' counts of stalled work, added up by cause, with the commonest first. */
+export function stalledCauses(cluster) {
+  const shards = shardsOf(cluster);
+  const counted = shards.flatMap(({ leader }) => leader?.shard.work.stalled ?? []);
+  const causes = [...Map.groupBy(counted, ({ type, kind, service, reason }) => JSON.stringify([type, kind, service, reason]))]
+    .map(([, same]) => ({
+      ...same[0],
+      count: sum(same, (each) => each.count),
+      since: Math.min(...same.map((each) => each.since)),
+    }))
+    .sort((a, b) => b.count - a.count);
+  const total = sum(causes, (cause) => cause.count);
+  // The work of a shard with no leader can't be counted.
+  return { causes, total, text: `${count(total)}${shards.every(({ leader }) => leader) ? "" : "+"}` };
 }
 
 export const retryButton = (type, key) =>
-  button("Retry", `${type}/${key}`, async () => {
+  may("admin") && button("Retry", `${type}/${key}`, async () => {
     await request("POST", ["admin", "retry", type, key]);
     return `Trying ${type}/${key} again.`;
   });
 
-export const cancelButton = (type, id) =>
-  button("Cancel", `${type}/${id}`, async () => {
+/** Only for a saga that has not yet decided, either way. */
+export const cancelButton = (type, id, { status, decided }) =>
+  status === "running" && !decided && may("cancel", type) && button("Cancel", `${type}/${id}`, async () => {
     if (!confirm(`Cancel ${type}/${id}? Every step that it has applied will be undone.`)) return "";
-    const { status } = await request("POST", ["sagas", type, id, "cancel"]);
-    return `${type}/${id} is ${status}.`;
+    const now = await request("POST", ["sagas", type, id, "cancel"]);
+    return `${type}/${id} is ${now.status}.`;
   }, "danger");
 
-const incomplete = ({ unavailable }) =>
+const dismissButton = ({ type, key, refused }) =>
+  button("Dismiss", `${type}/${key}/${refused}`, async () => {
+    if (!confirm(`Discard this message to ${type}/${key}? It will never be delivered.`)) return "";
+    await request("POST", ["admin", "dismiss", type, key, refused]);
+    return "The message is discarded.";
+  }, "danger");
+
+export const incomplete = ({ unavailable }) =>
   unavailable.size > 0 &&
   el("p.banner.warn", `This list is incomplete: ${unavailable.size} of the shards did not answer.`);
 
@@ -40,38 +62,52 @@ export const pager = (base, cursor, next, first, more) =>
     cursor && el("a", { href: base }, `← ${first}`),
     next && el("a.end", { href: `${base}/${encodeURIComponent(next)}` }, `${more} →`));
 
-export function stalledTable(stalled, cluster, limit = PAGE) {
+export function stalledTable(stalled, limit = PAGE) {
   if (!stalled) return empty("Asking the shards…");
-  const actions = ({ type, key }) =>
-    el("div.row", el("span.end"), retryButton(type, key), cluster.sagas.includes(type) && cancelButton(type, key));
+  // The buttons that come and go are on the left, where they move no other.
+  const actions = (row) =>
+    el("div.row", el("span.end"),
+      cancelButton(row.type, row.key, row),
+      row.refused && may("admin") && dismissButton(row),
+      row.call && may("admin") && resolveButton(row),
+      retryButton(row.type, row.key));
   return [
-    incomplete(stalled),
     table([
-      ["Owner", (row) => link(row.type, row.key), "text"],
-      ["Work", (row) => row.what, "text"],
-      ["Reason", (row) => row.reason, "text"],
+      ["Owner", (row) => [link(row.type, row.key), row.status && el("div.muted", row.status)], "text"],
+      ["Work", (row) => [el("div", row.reason), el("div.muted", row.what), inline(row.body)], "text"],
       ["For", (row) => age(row.since), "number"],
       ["Failures", (row) => count(row.failures), "number"],
       ["", actions],
-    ], stalled.rows.slice(0, limit), stalled.unavailable.size ? "" : "Nothing is stalled."),
+    ], stalled.rows.slice(0, limit), stalled.unavailable.size ? "" : "Nothing is stalled.",
+    (row) => JSON.stringify([row.type, row.key, row.what])),
+    incomplete(stalled),
   ];
 }
 
 export async function stalledPage({ cluster }, cursor) {
   const stalled = await loadStalled(cursor);
-  return card("Stalled work", muted("Nothing here is ever skipped. Retry tries it again now."),
-    stalledTable(stalled, cluster), pager("#/stalled", cursor, stalled.next, "First page", "More"));
+  const { causes, text } = stalledCauses(cluster);
+  const describe = ({ type, kind, service, reason }) =>
+    [el("div", reason || "Other causes"), el("div.muted", `${type}, ${service ? `calls to ${service}` : kind}`)];
+  return el("div.columns.wide-first.top",
+    card("Stalled work", muted("Nothing here is ever skipped. Retry tries it again now."),
+      stalledTable(stalled), pager("#/stalled", cursor, stalled.next, "First page", "More")),
+    card("By cause", muted(`${text} in all`), table([
+      ["Cause", describe, "text"],
+      ["Oldest", (cause) => age(cause.since), "number"],
+      ["Count", (cause) => count(cause.count), "number"],
+    ], causes, "None has been counted.")));
 }
 
 export async function runningPage(state, cursor) {
   const running = await list(["admin", "running"], "sagas", PAGE, cursor);
-  return card("Running sagas", muted("In shard order"), incomplete(running), table([
+  return card("Running sagas", muted("In shard order"), table([
     ["Saga", (saga) => link(saga.type, saga.id), "text"],
     ["Status", (saga) => statusBadge(saga.status)],
     ["Step", (saga) => saga.step],
     ["Stalled by", (saga) => saga.stalled, "text"],
     ["Age", (saga) => age(saga.startedAt), "number"],
-    ["", (saga) => el("div.row", el("span.end"), saga.status === "running" && cancelButton(saga.type, saga.id))],
-  ], running.rows, running.unavailable.size ? "" : "No saga is running."),
-  pager("#/running", cursor, running.next, "First page", "More"));
+    ["", (saga) => el("div.row", el("span.end"), cancelButton(saga.type, saga.id, saga))],
+  ], running.rows, running.unavailable.size ? "" : "No saga is running.", (saga) => `${saga.type}/${saga.id}`),
+  incomplete(running), pager("#/running", cursor, running.next, "First page", "More"));
 }

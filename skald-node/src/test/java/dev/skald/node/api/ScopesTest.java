@@ -19,11 +19,18 @@ import tools.jackson.databind.JsonNode;
 class ScopesTest extends ApiFixture {
   private static final Map<String, String> SCOPES =
       Map.of(
-          "marketing", "call:customer/track",
-          "psp", "signal:checkout/paid",
-          "shop", "start:checkout cancel:checkout call:wallet/*",
-          "support", "read:* inspect",
-          "prometheus", "metrics");
+          "marketing",
+          "call:customer/track",
+          "psp",
+          "signal:checkout/paid",
+          "shop",
+          "start:checkout cancel:checkout call:wallet/*",
+          "support",
+          "read:* inspect",
+          "warehouse",
+          "list:wallet",
+          "prometheus",
+          "metrics");
 
   /** Each route, and who besides the admin may use it. */
   private static final String ROUTES =
@@ -45,7 +52,13 @@ class ScopesTest extends ApiFixture {
       POST /v1/sagas/refund/c/signals/paid    | client
       POST /v1/sagas/checkout/c/cancel        | client shop
       POST /v1/objects/%2A/c/%2A              | client
-      GET /v1/openapi.json                    | client marketing psp shop support prometheus
+      GET /v1/openapi.json                    | client marketing psp shop support prometheus warehouse
+      GET /v1/objects/wallet/c/schedules      | client support
+      GET /v1/objects/wallet                  | warehouse
+      GET /v1/changes/wallet                  | warehouse
+      GET /v1/objects/customer                |
+      GET /v1/changes/customer                |
+      GET /v1/sagas/checkout                  |
       GET /metrics                            | prometheus
       GET /v1/admin/cluster                   | support
       GET /v1/admin/nodes                     | support

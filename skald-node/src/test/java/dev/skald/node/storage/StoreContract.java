@@ -66,7 +66,6 @@ abstract class StoreContract {
       model.map.forEach((key, value) -> assertThat(store.get(key)).isEqualTo(value));
     }
     model.map.values().removeIf(value -> value == null);
-    model.map.subMap(new byte[] {2}, new byte[] {4}).clear();
     assertThat(scan(store, START, END)).isEqualTo(text(model.map));
     byte[] from = journalKey(0, 10);
     byte[] to = key(4, 7);

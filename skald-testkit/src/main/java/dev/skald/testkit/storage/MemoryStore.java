@@ -106,10 +106,6 @@ final class MemoryStore implements Store {
       return;
     }
     for (Map.Entry<byte[], byte[]> row : home.contents().rows.subMap(from, to).entrySet()) {
-      int table = row.getKey()[0];
-      if (table > JOURNAL_TABLE && table <= LAST_EXPIRING_TABLE) {
-        continue;
-      }
       check(row.getKey());
       if (!visitor.visit(row.getKey().clone(), row.getValue().clone())) {
         return;

@@ -1,0 +1,84 @@
+# Run with: promtool test rules alerts-test.yml
+# Each case has a sample every 15 s, and lists all the alerts that fire.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a restart, an election, a passing failure and a short burst fire nothing
+    interval: 15s
+    input_series:
+      - {series: 'up{job="skald",instance="n1"}', values: 1x40}
+      - {series: 'up{job="skald",instance="n2"}', values: 1 0 0 1x37}
+      - {series: 'skald_steady{job="skald",instance="n2"}', values: 1 stale _ 0x4 1x32}
+      - {series: 'skald_shards{job="skald",instance="n1"}', values: 1x40}
+      - {series: 'skald_shard_leader{job="skald",instance="n1",shard="0"}', values: 1 0 1x38}
+      - {series: 'skald_stalled_oldest_seconds{job="skald",type="checkout",kind="call",service="payments"}', values: 2 8 3 9 1 stale}
+      - {series: 'skald_schedules_late_seconds{job="skald",type="customer"}', values: 5 20 35 0x37}
+      - {series: 'skald_shard_refused_as_busy_total{job="skald",shard="0"}', values: 0 0 900x38}
+      - {series: 'skald_certificate_expiry_seconds{job="skald",instance="n1"}', values: 9000000x40}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: []}
+
+  - name: a node dies and the provider fails, and both fire within 70 s
+    interval: 15s
+    input_series:
+      - {series: 'up{job="skald",instance="n1"}', values: 1x8}
+      - {series: 'up{job="skald",instance="n2"}', values: 1 0x7}
+      # Its leader changes, and the next one's count misses a scrape.
+      - {series: 'skald_stalled_oldest_seconds{job="skald",instance="n1",type="checkout",kind="call",service="payments"}', values: _ 14 stale}
+      - {series: 'skald_stalled_oldest_seconds{job="skald",instance="n3",type="checkout",kind="call",service="payments"}', values: _x3 44+15x5}
+    promql_expr_test:
+      - expr: count by (alertname, instance, service) (ALERTS{alertstate="firing"})
+        eval_time: 70s
+        exp_samples:
+          - {labels: '{alertname="SkaldNodeDown",instance="n2"}', value: 1}
+          - {labels: '{alertname="SkaldServiceFailing",service="payments"}', value: 1}
+
+  - name: a shard with no live replica is missed
+    interval: 15s
+    input_series:
+      - {series: 'up{job="skald",instance="n1"}', values: 1x8}
+      - {series: 'skald_shards{job="skald",instance="n1"}', values: 2x8}
+      - {series: 'skald_shard_leader{job="skald",instance="n1",shard="0"}', values: 1x8}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="SkaldShardWithoutLeader"}', value: 1}]
+
+  - name: every node is down
+    interval: 15s
+    input_series:
+      - {series: 'up{job="skald",instance="n1"}', values: 0x8}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="SkaldNodeDown"}', value: 1}
+          - {labels: '{alertname="SkaldNotScraped"}', value: 1}
+
+  - name: every other trouble at once, with no leader at all
+    interval: 15s
+    input_series:
+      - {series: 'up{job="skald",instance="n1"}', values: 1x30}
+      - {series: 'skald_shards{job="skald",instance="n1"}', values: 1x30}
+      - {series: 'skald_shard_leader{job="skald",instance="n1",shard="0"}', values: 0x30}
+      - {series: 'skald_steady{job="skald",instance="n1"}', values: 0x30}
+      - {series: 'skald_shard_disk_trouble{job="skald",instance="n1",shard="0"}', values: 1x30}
+      - {series: 'skald_certificate_expiry_seconds{job="skald",instance="n1"}', values: 86400x30}
+      - {series: 'skald_service_oldest_wait_seconds{job="skald",service="mail"}', values: 0+15x30}
+      - {series: 'skald_stalled_oldest_seconds{job="skald",type="wallet",kind="events"}', values: 0+15x30}
+      - {series: 'skald_schedules_late_seconds{job="skald",type="customer"}', values: 0+15x30}
+      - {series: 'skald_abandoned_threads_total{job="skald",instance="n1"}', values: 0x10 1x20}
+      - {series: 'skald_shard_refused_as_busy_total{job="skald",shard="0"}', values: 0+100x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="SkaldShardWithoutLeader"}', value: 1}
+          - {labels: '{alertname="SkaldNodeNotSteady"}', value: 1}
+          - {labels: '{alertname="SkaldDiskTrouble"}', value: 1}
+          - {labels: '{alertname="SkaldCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="SkaldServiceBacklog"}', value: 1}
+          - {labels: '{alertname="SkaldWorkStalled"}', value: 1}
+          - {labels: '{alertname="SkaldSchedulesLate"}', value: 1}
+          - {labels: '{alertname="SkaldHandlerHung"}', value: 1}
+          - {labels: '{alertname="SkaldRefusingRequests"}', value: 1}

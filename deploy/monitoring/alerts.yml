@@ -1,0 +1,94 @@
+# Prometheus alerting rules for Skald. They expect the nodes to be scraped under the job "skald".
+# Each runbook annotation names a section of docs/runbook.md.
+groups:
+  - name: skald-nodes
+    rules:
+      - alert: SkaldNodeDown
+        expr: up{job="skald"} == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, or refuses the metrics token."
+          runbook: a-node-is-down
+      - alert: SkaldNotScraped
+        expr: absent(up{job="skald"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node answers, so no other alert can fire.
+          runbook: a-node-is-down
+      - alert: SkaldShardWithoutLeader
+        # Every node reports the number of shards, so this also notices one that has no live replica.
+        expr: >-
+          max by (job) (skald_shards)
+          - (count by (job) (max by (job, shard) (skald_shard_leader) == 1) or 0 * max by (job) (skald_shards)) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shard(s) have no leader, so their keys get 503."
+          runbook: requests-get-503
+      - alert: SkaldNodeNotSteady
+        expr: skald_steady == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is catching up, or is cut off from a peer. Do not stop another node."
+          runbook: a-node-is-not-healthy-or-not-steady
+      - alert: SkaldDiskTrouble
+        expr: max by (job, instance) (skald_shard_disk_trouble) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or failing."
+          runbook: a-disk-is-full-or-damaged
+      - alert: SkaldCertificateExpiring
+        expr: skald_certificate_expiry_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 30 days."
+          runbook: a-certificate-is-about-to-expire
+
+  - name: skald-work
+    # A new leader needs a moment to count its work, so these look back over the last few scrapes.
+    rules:
+      - alert: SkaldServiceFailing
+        expr: max by (job, service) (max_over_time(skald_stalled_oldest_seconds{kind="call"}[30s])) > 10
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Calls to {{ $labels.service }} keep failing, or wait for an operator."
+          runbook: an-outside-service-is-failing
+      - alert: SkaldServiceBacklog
+        expr: max by (job, service) (skald_service_oldest_wait_seconds) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Calls wait over 10 s for their turn at {{ $labels.service }}."
+          runbook: an-outside-service-is-failing
+      - alert: SkaldWorkStalled
+        expr: max by (job, type, kind) (max_over_time(skald_stalled_oldest_seconds{kind!="call"}[30s])) > 10
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "Work of the kind {{ $labels.kind }} keeps failing on {{ $labels.type }}."
+          runbook: work-is-stalled
+      - alert: SkaldSchedulesLate
+        expr: max by (job) (skald_schedules_late_seconds) > 30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Schedules are firing over 30 s late.
+          runbook: schedules-are-late
+      - alert: SkaldHandlerHung
+        expr: increase(skald_abandoned_threads_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A handler on {{ $labels.instance }} did not return."
+          runbook: work-is-stalled
+      - alert: SkaldRefusingRequests
+        expr: sum by (job) (rate(skald_shard_refused_as_busy_total[1m])) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster keeps refusing requests as too busy.
+          runbook: requests-get-429-or-are-slow

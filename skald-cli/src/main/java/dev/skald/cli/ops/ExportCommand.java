@@ -1,0 +1,65 @@
+package dev.skald.cli.ops;
+
+import dev.skald.client.HttpCall;
+import dev.skald.client.Transport;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@CommandLine.Command(
+    name = "export",
+    description = "Print every object of a type, as one line of JSON each.")
+final class ExportCommand extends RemoteCommand {
+  private static final int TRIES_OF_A_PAGE = 5;
+
+  @Parameters(index = "0", paramLabel = "TYPE")
+  private String type = "";
+
+  @Option(names = "--prefix", paramLabel = "TEXT", description = "What their keys start with.")
+  private String prefix = "";
+
+  @Option(
+      names = "--cursor",
+      paramLabel = "CURSOR",
+      description = "Go on from an export that failed.")
+  private String cursor = "";
+
+  @Override
+  int run(Transport cluster) {
+    HttpCall objects =
+        HttpCall.of("GET", "v1", "objects", type).query("prefix", prefix).query("state", "true");
+    long unreadable = 0;
+    boolean finished = false;
+    try {
+      do {
+        JsonNode page = wholePage(cluster, objects.page(cursor, Paging.LARGEST_PAGE));
+        if (!page.path("unavailable").isEmpty()) {
+          return fail(FAILED, 503, "these shards did not answer: " + page.path("unavailable"));
+        }
+        if (!out().jsonLines(page.path("objects"))) {
+          return fail(FAILED, 500, "the output could not be written");
+        }
+        unreadable += page.path("objects").valueStream().filter(row -> row.has("error")).count();
+        cursor = Text.of(page.path("next"));
+      } while (!cursor.isEmpty());
+      finished = true;
+    } finally {
+      if (!finished && !cursor.isEmpty()) {
+        err().line("skald: the export is incomplete. To go on, add --cursor=" + cursor);
+      }
+    }
+    return unreadable == 0
+        ? OK
+        : fail(FAILED, 500, unreadable + " object(s) have \"error\" in place of \"state\"");
+  }
+
+  /** A listing passes over a shard that does not answer, but an export must not. */
+  private static JsonNode wholePage(Transport cluster, HttpCall call) {
+    JsonNode page = cluster.send(call).join();
+    for (int i = 1; i < TRIES_OF_A_PAGE && !page.path("unavailable").isEmpty(); i++) {
+      page = cluster.send(call).join();
+    }
+    return page;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.skald.cli.ops;
+
+import dev.skald.cli.ops.Screen.Column;
+import dev.skald.client.HttpCall;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@CommandLine.Command(name = "objects", description = "List the objects of a type.")
+final class ObjectsCommand extends ListingCommand {
+  @Parameters(index = "0", paramLabel = "TYPE")
+  private String type = "";
+
+  @Option(names = "--prefix", paramLabel = "TEXT", description = "What their keys start with.")
+  private String prefix = "";
+
+  ObjectsCommand() {
+    super(
+        "objects",
+        "No object matches.",
+        Column.field("KEY", "key"),
+        new Column("STATE", object -> Text.brief(object.path("state"))),
+        Column.field("ERROR", "error"));
+  }
+
+  @Override
+  HttpCall request() {
+    return HttpCall.of("GET", "v1", "objects", type).query("prefix", prefix).query("state", "true");
+  }
+}

@@ -1,0 +1,67 @@
+package dev.skald.cli.ops;
+
+import dev.skald.client.SkaldException;
+import dev.skald.client.Transport;
+import dev.skald.core.json.BadJsonException;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What the operator's commands share: finding the cluster, reporting failures, and exit codes. */
+abstract class RemoteCommand implements Callable<Integer> {
+  static final int OK = 0;
+  static final int FAILED = 1;
+  static final int BAD_USAGE = 2;
+  static final int UNKNOWN = 3;
+
+  @Option(names = "--json", description = "Print one line of JSON.")
+  boolean json;
+
+  @Mixin private Connection connection = new Connection();
+
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  @Spec
+  private CommandSpec spec;
+
+  /** Returns the exit code. */
+  abstract int run(Transport cluster) throws IOException;
+
+  @Override
+  public final Integer call() throws IOException {
+    try (Transport cluster = connection.open()) {
+      return run(cluster);
+    } catch (IllegalArgumentException | BadJsonException e) {
+      return fail(BAD_USAGE, 400, String.valueOf(e.getMessage()));
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof SkaldException failure) {
+        int code = failure.outcomeUnknown() ? UNKNOWN : FAILED;
+        return fail(code, failure.status(), String.valueOf(failure.getMessage()));
+      }
+      throw e;
+    }
+  }
+
+  final int fail(int exitCode, int status, String detail) {
+    if (json) {
+      ObjectNode problem = JsonNodeFactory.instance.objectNode().put("status", status);
+      out().json(problem.put("detail", detail).put("outcomeUnknown", exitCode == UNKNOWN));
+    } else {
+      err().line(status == 422 ? "skald: refused: " + detail : "skald: " + detail);
+    }
+    return exitCode;
+  }
+
+  final Screen out() {
+    return new Screen(spec.commandLine().getOut());
+  }
+
+  final Screen err() {
+    return new Screen(spec.commandLine().getErr());
+  }
+}

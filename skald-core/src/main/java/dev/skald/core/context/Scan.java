@@ -1,0 +1,94 @@
+package dev.skald.core.context;
+
+import dev.skald.core.routing.Cursors;
+import dev.skald.core.routing.JsonObject;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one page of a search that has no index, by looking at a bounded number of rows. So a page
+ * holds up the shard's other work only briefly, and it may be empty before the end.
+ */
+public final class Scan {
+  private static final int ROWS_EXAMINED = 1024;
+  private static final int PAGE_BYTES = 1 << 20;
+
+  private Scan() {}
+
+  /**
+   * Goes through this shard's part of a table whose keys start with their owner's hash. After the
+   * shard's last row, the page's {@code next} leads into the shard above.
+   *
+   * @param describe gives null for a row that is not wanted
+   */
+  public static Response ofShard(
+      Context context,
+      Table table,
+      String cursor,
+      int limit,
+      String field,
+      Function<Key, @Nullable JsonObject> describe)
+      throws Failure {
+    // After a split, rows that expire by themselves stay in both halves.
+    Key first = Key.of(table.key().i32(context.shard.id()));
+    Key end = Key.of(table.key().i32(context.shard.end()));
+    Key from = after(table.key(), cursor);
+    List<Key> keys =
+        context.rows.keys(from.compareTo(first) > 0 ? from : first, end, ROWS_EXAMINED + 1);
+    return page(keys, 1, limit, field, describe, Cursors.before(context.shard.end()));
+  }
+
+  /** Goes through the rows whose keys start with {@code prefix}. */
+  public static Response ofPrefix(
+      Context context,
+      Output prefix,
+      String cursor,
+      int limit,
+      String field,
+      Function<Key, @Nullable JsonObject> describe)
+      throws Failure {
+    int length = prefix.size();
+    Key end = Key.of(prefix).endOfPrefix();
+    List<Key> keys = context.rows.keys(after(prefix, cursor), end, ROWS_EXAMINED + 1);
+    return page(keys, length, limit, field, describe, null);
+  }
+
+  private static Response page(
+      List<Key> keys,
+      int prefixLength,
+      int limit,
+      String field,
+      Function<Key, @Nullable JsonObject> describe,
+      byte @Nullable [] afterLast) {
+    List<JsonObject> rows = new ArrayList<>();
+    int at = 0;
+    for (int bytes = 0;
+        at < Math.min(keys.size(), ROWS_EXAMINED) && rows.size() < limit && bytes < PAGE_BYTES;
+        at++) {
+      JsonObject row = describe.apply(keys.get(at));
+      if (row != null) {
+        rows.add(row);
+        bytes += row.size();
+      }
+    }
+    byte[] next =
+        at < keys.size() ? keys.get(at).from(prefixLength).copyRest().toBytes() : afterLast;
+    return Response.ok(Cursors.page(field, rows, next));
+  }
+
+  private static Key after(Output prefix, String cursor) throws Failure {
+    try {
+      return Key.of(prefix.raw(Cursors.decode(cursor)));
+    } catch (MalformedException notOurs) {
+      throw new Failure(ResultCode.INVALID, "the cursor is not one of this list's");
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.skald.core.journal;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.FeedCursor;
+import dev.skald.core.routing.JsonObject;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads a shard's journal in the order in which it was written, and picks out the entries of one
+ * type of object. It stores nothing: the reader keeps its own place, in a {@link FeedCursor}.
+ */
+public final class ChangeFeed {
+  /** A page stops at the end of the batch in which it reaches one of these, or its limit. */
+  private static final int BATCHES_EXAMINED = 256;
+
+  private static final int BYTES_EXAMINED = 512 << 10;
+
+  private final Context context;
+  private final Journal journal;
+
+  public ChangeFeed(Context context, Journal journal) {
+    this.context = context;
+    this.journal = journal;
+  }
+
+  /** {@code retention} is how long the type's entries are kept. */
+  public Response page(String type, Duration retention, String cursorText, int limit)
+      throws Failure {
+    FeedCursor cursor = check(cursorText, retention);
+    int end = Math.min(cursor.to(), context.shard.end());
+    long open = context.rows.batch();
+    boolean starting = cursor.batch() == FeedCursor.NOW;
+    long batch = starting ? open : cursor.batch();
+    long time = starting ? context.passed() : cursor.time();
+
+    List<Integer> retentions = retentionsInUse();
+    List<JsonObject> entries = new ArrayList<>();
+    long stop = Math.min(open, batch + BATCHES_EXAMINED);
+    for (int bytes = 0; batch < stop && entries.size() < limit && bytes < BYTES_EXAMINED; batch++) {
+      for (int seconds : retentions) {
+        Input block = journal.entriesOf(seconds, batch);
+        bytes += block.remaining();
+        while (block.remaining() > 0) {
+          StoredEntry stored = StoredEntry.read(block);
+          time = Math.max(time, Math.min(stored.time(), context.passed()));
+          Address object = stored.object();
+          if (object != null
+              && object.hash() >= cursor.from()
+              && object.hash() < end
+              && object.type().equals(type)) {
+            entries.add(stored.describe(new JsonObject().text("object", object.key())));
+          }
+        }
+      }
+    }
+    if (batch == open
+        && retentions.stream().allMatch(each -> journal.entriesOf(each, open).remaining() == 0)) {
+      time = context.passed();
+    }
+
+    long kept = retention.toMillis();
+    if (batch < open) { // The entries still unread may have been written under the old retention.
+      kept = Math.min(kept, cursor.retentionMillis());
+    }
+    List<String> next = new ArrayList<>();
+    next.add(new FeedCursor(cursor.from(), end, batch, time, kept).encode());
+    if (end < cursor.to()) { // The shard has split, and the upper half needs a cursor of its own.
+      next.add(cursor.startingAt(end).encode());
+    }
+    return Response.ok(
+        new JsonObject()
+            .array("entries", entries)
+            .json("next", Json.write(next))
+            .json("caughtUp", Json.write(batch == open && next.size() == 1))
+            .toBytes());
+  }
+
+  /** A reader must be told if it may have missed anything. */
+  private FeedCursor check(String text, Duration retention) throws Failure {
+    FeedCursor cursor;
+    try {
+      cursor = FeedCursor.decode(text);
+    } catch (MalformedException notOurs) {
+      throw new Failure(ResultCode.INVALID, "the cursor is not one of this feed's");
+    }
+    long kept = Math.min(cursor.retentionMillis(), retention.toMillis());
+    if (cursor.batch() != FeedCursor.NOW && context.passed() - cursor.time() >= kept) {
+      throw new Failure(
+          ResultCode.GONE, "the entries after this cursor may have expired; export again");
+    }
+    if (cursor.batch() > context.rows.batch()) {
+      throw new Failure(ResultCode.GONE, "the cursor is ahead of this cluster; export again");
+    }
+    return cursor;
+  }
+
+  /** Blocks sort by their retention first, and there are few different ones. */
+  private List<Integer> retentionsInUse() {
+    List<Integer> found = new ArrayList<>();
+    Key end = Key.of(Table.JOURNAL.key()).endOfPrefix();
+    List<Key> first = context.rows.keys(Key.of(Table.JOURNAL.key()), end, 1);
+    while (!first.isEmpty()) {
+      found.add(first.getFirst().from(1).i32());
+      Key next = Key.of(Table.JOURNAL.key().i32(found.getLast())).endOfPrefix();
+      first = context.rows.keys(next, end, 1);
+    }
+    return found;
+  }
+}

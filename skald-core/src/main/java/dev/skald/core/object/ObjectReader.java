@@ -1,0 +1,133 @@
+package dev.skald.core.object;
+
+import dev.skald.api.Recurrence;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.Scan;
+import dev.skald.core.journal.ChangeFeed;
+import dev.skald.core.journal.Journal;
+import dev.skald.core.json.Json;
+import dev.skald.core.json.Migrations;
+import dev.skald.core.model.ObjectModel;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.JsonObject;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.Search;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Shows objects to clients: one's state or schedules, or all those of a type and their changes. */
+public final class ObjectReader {
+  private static final int DUE_SCHEDULES_EXAMINED = 64;
+
+  private final Context context;
+  private final ChangeFeed feed;
+  private final ScheduleBook schedules;
+
+  ObjectReader(Context context, Journal journal, ScheduleBook schedules) {
+    feed = new ChangeFeed(context, journal);
+    this.context = context;
+    this.schedules = schedules;
+  }
+
+  Response read(Address address) throws Failure {
+    ObjectModel model = model(address.type());
+    ObjectRow object = ObjectRow.load(context.rows, address);
+    JsonObject answer = new JsonObject().json("state", state(model, object));
+    return Response.ok(
+        (object.state.length > 0 ? answer : answer.json("written", Json.write(false))).toBytes());
+  }
+
+  /** Its state in the form of this build, so after any migration. */
+  private byte[] state(ObjectModel model, ObjectRow object) throws Failure {
+    try {
+      return context.user.runFirmly(
+          object.address, () -> model.write(model.read(object.version, object.state)));
+    } catch (Failure failure) {
+      // What is stored can still be shown, such as when the object is quarantined.
+      if (object.state.length == 0
+          || object.version != model.version()
+          || failure.needsAnotherBuild()) {
+        throw failure;
+      }
+      return object.state;
+    }
+  }
+
+  public Response find(Search.Objects search, String cursor, int limit) throws Failure {
+    ObjectModel model = model(search.type());
+    return Scan.ofShard(
+        context, Table.OBJECT, cursor, limit, "objects", key -> describe(model, search, key));
+  }
+
+  private @Nullable JsonObject describe(ObjectModel model, Search.Objects search, Key key) {
+    Address address = Address.read(key.from(Table.OWNER_AT));
+    if (!address.type().equals(search.type()) || !address.key().startsWith(search.prefix())) {
+      return null;
+    }
+    ObjectRow object = ObjectRow.load(context.rows, address);
+    if (object.state.length == 0) {
+      return null; // It has only refused or parked messages.
+    }
+    JsonObject row =
+        new JsonObject().text("key", address.key()).number("number", object.journal.number());
+    try {
+      return search.withState() ? row.json("state", state(model, object)) : row;
+    } catch (Failure unreadable) {
+      return row.text("error", unreadable.reason());
+    }
+  }
+
+  public Response changes(Search.Changes search, String cursor, int limit) throws Failure {
+    Duration retention = model(search.type()).journalRetention(context.env.settings().retention());
+    return feed.page(search.type(), retention, cursor, limit);
+  }
+
+  /** For every type, how far overdue its oldest schedule is, if that is at the queue's front. */
+  public Map<String, Long> lateSchedulesMillis() {
+    Map<String, Long> late = new HashMap<>();
+    context.env.catalog().objects().forEach(model -> late.put(model.name(), 0L));
+    schedules.findLate(
+        DUE_SCHEDULES_EXAMINED, (type, millis) -> late.merge(type, millis, Math::max));
+    return late;
+  }
+
+  public Response schedules(Search.Schedules search, String cursor, int limit) throws Failure {
+    model(search.type());
+    ObjectRow object = ObjectRow.load(context.rows, new Address(search.type(), search.key()));
+    return Scan.ofPrefix(
+        context, object.childKey(Table.SCHEDULE), cursor, limit, "schedules", this::describe);
+  }
+
+  private JsonObject describe(Key row) {
+    ScheduleBook.Due pending = schedules.at(row);
+    Schedule schedule = pending.schedule();
+    JsonObject json =
+        new JsonObject()
+            .text("name", pending.timer().name())
+            .number("dueAt", schedule.occurrence())
+            .text("message", schedule.handler())
+            .json("body", Migrations.untagged(schedule.body()));
+    if (schedule.failures() > 0) {
+      json.number("failures", schedule.failures());
+    }
+    try {
+      return switch (schedule.recurrence()) {
+        case null -> json;
+        case Recurrence.Every every -> json.number("everyMillis", every.period().toMillis());
+        case Recurrence.Cron cron ->
+            json.text("cron", cron.expression()).text("zone", cron.zone().getId());
+      };
+    } catch (Failure unknownZone) {
+      return json.text("error", unknownZone.reason());
+    }
+  }
+
+  private ObjectModel model(String type) throws Failure {
+    return ObjectEngine.model(context, new Address(type, ""));
+  }
+}

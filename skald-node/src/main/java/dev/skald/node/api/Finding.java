@@ -1,0 +1,130 @@
+package dev.skald.node.api;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.FeedCursor;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ResultCode;
+import dev.skald.core.routing.Search;
+import dev.skald.core.routing.Topology;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.node.http.Answer;
+import dev.skald.node.http.Rejection;
+import dev.skald.node.http.Router.Action;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The routes that find objects, sagas and schedules, and that follow changes. */
+final class Finding {
+  private final Core core;
+  private final Supplier<Topology> topology;
+
+  Finding(Core core, Supplier<Topology> topology) {
+    this.core = core;
+    this.topology = topology;
+  }
+
+  Action objects(Incoming in) throws Rejection {
+    in.allowOnly("prefix", "state", "cursor", "limit");
+    String state = in.parameter("state");
+    if (!List.of("", "true", "false").contains(state)) {
+      throw new Rejection(400, "state must be true or false");
+    }
+    Search search = new Search.Objects(in.segment(2), in.parameter("prefix"), state.equals("true"));
+    return list(in, search, "objects");
+  }
+
+  Action sagas(Incoming in) throws Rejection {
+    in.allowOnly("prefix", "status", "from", "to", "cursor", "limit");
+    Search search =
+        new Search.Sagas(
+            in.segment(2),
+            in.parameter("prefix"),
+            in.parameter("status"),
+            time(in, "from", Long.MIN_VALUE),
+            time(in, "to", Long.MAX_VALUE));
+    return list(in, search, "sagas");
+  }
+
+  Action schedules(Incoming in) throws Rejection {
+    Address object = in.address(2);
+    Search search = new Search.Schedules(object.type(), object.key());
+    return ask(new Request.Find(object.hash(), search, in.parameter("cursor"), in.pageSize()));
+  }
+
+  Action changes(Incoming in) throws Rejection {
+    in.allowOnly("cursor", "limit");
+    Search search = new Search.Changes(in.segment(2));
+    if (!in.hasParameter("cursor")) { // An empty one must not skip to the present.
+      return startFollowing(search);
+    }
+    String cursor = in.parameter("cursor");
+    try {
+      return ask(new Request.Find(FeedCursor.decode(cursor).from(), search, cursor, in.pageSize()));
+    } catch (MalformedException notOurs) {
+      throw new Rejection(400, "The cursor must be one from the \"next\" of an earlier answer");
+    }
+  }
+
+  /** Asks every shard where its journal ends now. */
+  private Action startFollowing(Search search) {
+    List<Request> requests =
+        topology.get().shards().stream()
+            .<Request>map(s -> new Request.Find(s.id(), search, FeedCursor.atNow(s).encode(), 1))
+            .toList();
+    return (body, done) -> core.submit(requests, responses -> done.accept(firstCursors(responses)));
+  }
+
+  static Answer firstCursors(List<Response> responses) {
+    ObjectNode answer = Json.mapper().createObjectNode();
+    answer.putArray("entries");
+    ArrayNode cursors = answer.putArray("next");
+    for (Response response : responses) {
+      if (response.code() != ResultCode.OK) {
+        return Answer.of(response);
+      }
+      JsonNode next = Json.tree(response.body()).path("next");
+      if (next.size() > 1) { // The second has no place yet, so it would miss changes.
+        return Answer.problem(503, "A shard has just split; ask again");
+      }
+      cursors.add(next.path(0));
+    }
+    return Answer.json(answer.put("caughtUp", true));
+  }
+
+  private Action list(Incoming in, Search search, String field) throws Rejection {
+    return list(in, (hash, cursor, limit) -> new Request.Find(hash, search, cursor, limit), field);
+  }
+
+  Action list(Incoming in, Listing.Part part, String field) throws Rejection {
+    Listing page = new Listing(topology.get(), part, field, in.parameter("cursor"), in.pageSize());
+    return (body, done) ->
+        core.submit(List.copyOf(page.requests), parts -> done.accept(page.answer(parts)));
+  }
+
+  private Action ask(Request request) {
+    return (body, done) ->
+        core.submit(List.of(request), responses -> done.accept(Answer.of(responses.getFirst())));
+  }
+
+  private static long time(Incoming in, String name, long ifAbsent) throws Rejection {
+    String text = in.parameter(name);
+    try {
+      if (text.isEmpty()) {
+        return ifAbsent;
+      }
+      return text.matches("\\d{1,18}")
+          ? Long.parseLong(text)
+          : OffsetDateTime.parse(text).toInstant().toEpochMilli();
+    } catch (DateTimeException | ArithmeticException notATime) {
+      throw new Rejection(
+          400, name + " must be epoch milliseconds, or a time such as 2030-01-31T09:00:00Z");
+    }
+  }
+}
