@@ -91,6 +91,21 @@ class SlowHostTest {
   }
 
   @Test
+  void aSlowHostDoesNotReturnMerelyBecauseTheOthersHaveBecomeBusy() {
+    Stage.play(
+        new Layout(3, 2, SHARDS, SETTINGS),
+        1,
+        stage -> {
+          writeToEveryShard(stage);
+          Node slow = stage.cluster.node(1);
+          hold(stage, slow, () -> 80);
+          stage.await(() -> slow.host().health().slow());
+          stage.others(slow).forEach(other -> hold(stage, other, () -> 20));
+          assertThat(stage.time.runUntil(() -> !slow.host().health().slow(), 10_000)).isFalse();
+        });
+  }
+
+  @Test
   void aSlowHostServesAndLeadsWhenItIsNeeded() {
     Stage.play(
         new Layout(3, 2, SHARDS, SETTINGS),

@@ -1,7 +1,7 @@
 package dev.skald.core.health;
 
-import dev.skald.core.health.ReplicaHealth.Pace;
 import dev.skald.core.port.Loop;
+import dev.skald.core.replication.Lag;
 import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.NodeSpec;
@@ -82,7 +82,9 @@ public final class NodeHealth {
   }
 
   private void judgePace(long now) {
-    boolean lagging = count(r -> r.pace() == Pace.LAGGING) > count(r -> r.pace() == Pace.NORMAL);
+    // It takes much lag to become slow, and only some to stay so.
+    int laggards = count(r -> r.lag() == Lag.MUCH || (slow && r.lag() == Lag.SOME));
+    boolean lagging = 2 * laggards > count(replica -> replica.lag() != null);
     if (slowness.update(lagging, now) != slow) {
       slow = !slow;
       if (slow) {

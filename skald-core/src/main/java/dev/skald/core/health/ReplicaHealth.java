@@ -1,6 +1,8 @@
 package dev.skald.core.health;
 
+import dev.skald.core.replication.Lag;
 import dev.skald.core.routing.ShardSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One voting replica, as of its loop's last tick.
@@ -8,19 +10,13 @@ import dev.skald.core.routing.ShardSpec;
  * @param sound whether it holds all that it should, and can take more
  * @param led whether it knows its leader, and counts in its group's quorums
  * @param allInSync whether the other two members could go on without it
- * @param pace how its leader finds it, beside the other follower
+ * @param lag how its leader finds it, or null unless it is a follower that has caught up
  */
 public record ReplicaHealth(
-    ShardSpec group, boolean sound, boolean led, boolean allInSync, Pace pace) {
-  /** Only a follower that has caught up can be compared with another. */
-  public enum Pace {
-    UNKNOWN,
-    NORMAL,
-    LAGGING
-  }
+    ShardSpec group, boolean sound, boolean led, boolean allInSync, @Nullable Lag lag) {
 
   /** A replica that is being replaced. */
   public static ReplicaHealth absent(ShardSpec group) {
-    return new ReplicaHealth(group, false, false, false, Pace.UNKNOWN);
+    return new ReplicaHealth(group, false, false, false, null);
   }
 }

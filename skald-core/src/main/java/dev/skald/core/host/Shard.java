@@ -440,16 +440,13 @@ final class Shard implements Replica.Owner {
     // Being left out later is its peers' doing, and it is taken back as soon as they hear it.
     rejoined |= level;
     boolean led = replica.leader() != Replica.NOBODY;
-    ReplicaHealth.Pace pace = ReplicaHealth.Pace.UNKNOWN;
-    if (level && led && !leads() && !replica.behind()) {
-      pace = replica.lagging() ? ReplicaHealth.Pace.LAGGING : ReplicaHealth.Pace.NORMAL;
-    }
+    boolean comparable = level && led && !leads() && !replica.behind();
     return new ReplicaHealth(
         spec,
         rejoined && replica.caughtUp() && log.trouble() == null && !succession.ended(),
         led && !replica.excluded(),
         replica.allInSync(),
-        pace);
+        comparable ? replica.lag() : null);
   }
 
   boolean leads() {

@@ -16,7 +16,7 @@ final class Latency {
   /** Smaller differences are not worth changing which follower is sent to first. */
   private static final long MARGIN_NANOS = 1_000_000;
 
-  /** A follower lags if it takes this many times as long as the other, and this much more. */
+  /** A follower lags much if it takes this many times as long as the other, and this much more. */
   private static final int LAG_FACTOR = 3;
 
   private static final long LAG_NANOS = 10_000_000;
@@ -56,10 +56,14 @@ final class Latency {
     return other.waited(now) > 2 * own + MARGIN_NANOS || other.average > 1.25 * own + MARGIN_NANOS;
   }
 
-  /** Whether this follower has lately been much slower than {@code other}. */
-  boolean farAbove(Latency other) {
+  /** How this follower has lately compared with {@code other}. Some lag is half of much. */
+  Lag behind(Latency other) {
     double others = Math.max(other.average, (double) other.waited(loop.nanos()));
-    return average > LAG_FACTOR * others + LAG_NANOS;
+    double much = LAG_FACTOR * others + LAG_NANOS;
+    if (average > much) {
+      return Lag.MUCH;
+    }
+    return average > much / 2 ? Lag.SOME : Lag.NONE;
   }
 
   private long waited(long now) {

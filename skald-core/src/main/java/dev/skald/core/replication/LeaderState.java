@@ -249,15 +249,16 @@ final class LeaderState {
 
   private void compare(Progress follower, Progress other) {
     excludeIfSilent(follower, other);
-    if (lags(follower, other)) {
-      context.send(follower.peer, new Lagging(term));
+    Lag lag = lag(follower, other);
+    if (lag != Lag.NONE) {
+      context.send(follower.peer, new Lagging(term, lag == Lag.MUCH));
     }
   }
 
-  private static boolean lags(Progress follower, Progress other) {
-    return follower.heardWithin(Timing.LEADER_TIMEOUT)
-        && other.electable()
-        && follower.latency.farAbove(other.latency);
+  private static Lag lag(Progress follower, Progress other) {
+    return follower.heardWithin(Timing.LEADER_TIMEOUT) && other.electable()
+        ? follower.latency.behind(other.latency)
+        : Lag.NONE;
   }
 
   /** Why this replica should stop leading, or null if it should go on. */
@@ -293,7 +294,7 @@ final class LeaderState {
     return target.electable()
         && counts(target)
         && log.last().index() - target.match() <= CLOSE_BEHIND
-        && followers.stream().noneMatch(other -> lags(target, other));
+        && followers.stream().noneMatch(other -> lag(target, other) == Lag.MUCH);
   }
 
   void transferTo(int peer) {

@@ -59,8 +59,8 @@ sealed interface Message {
   /** The leader of {@code term} has stepped down, so there is no need to wait for a time-out. */
   record SteppedDown(int term) implements Message {}
 
-  /** The follower answers its leader much more slowly than the other follower does. */
-  record Lagging(int term) implements Message {}
+  /** The follower answers more slowly than the other does: see {@link Lag}. */
+  record Lagging(int term, boolean much) implements Message {}
 
   /** A replica that has just started asks what its peer has. */
   record Probe(long nonce) implements Message {}

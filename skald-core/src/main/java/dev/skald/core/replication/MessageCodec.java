@@ -98,7 +98,7 @@ final class MessageCodec {
       case Report m ->
           put(start(out, Kind.REPORT).i64(m.nonce()).i32(m.term()), m.last())
               .varint(m.excluded() + 1);
-      case Lagging m -> start(out, Kind.LAGGING).i32(m.term());
+      case Lagging m -> start(out, Kind.LAGGING).i32(m.term()).bool(m.much());
       case Offer m -> {
         put(start(out, Kind.OFFER).i32(m.term()).i64(m.id()), m.position());
         out.varint(m.parts().size());
@@ -124,7 +124,7 @@ final class MessageCodec {
           case STEPPED_DOWN -> new SteppedDown(term(in));
           case PROBE -> new Probe(in.i64());
           case REPORT -> new Report(in.i64(), term(in), position(in), in.varint() - 1);
-          case LAGGING -> new Lagging(term(in));
+          case LAGGING -> new Lagging(term(in), in.bool());
           case OFFER -> new Offer(term(in), number(in), position(in), parts(in));
           case PULL -> pull(in);
           case CHUNK -> chunk(in);

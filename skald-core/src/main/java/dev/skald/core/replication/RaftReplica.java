@@ -42,6 +42,7 @@ public final class RaftReplica implements Replica {
   private int toldLeader = NOBODY;
   private int leadingTerm;
   private boolean telling;
+  private Lag lag = Lag.NONE;
   private long laggingUntil = Long.MIN_VALUE;
 
   /** Whether its group has just been made by a split or a move, and has had no leader yet. */
@@ -186,8 +187,8 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
-  public boolean lagging() {
-    return context.now() < laggingUntil;
+  public Lag lag() {
+    return context.now() < laggingUntil ? lag : Lag.NONE;
   }
 
   @Override
@@ -369,6 +370,7 @@ public final class RaftReplica implements Replica {
       case SteppedDown m -> joined.onSteppedDown(from, m);
       case Lagging m -> {
         if (m.term() == joined.term()) {
+          lag = m.much() ? Lag.MUCH : Lag.SOME;
           laggingUntil = context.now() + Timing.MISSED_BEATS;
         }
       }

@@ -135,8 +135,8 @@ public interface Replica {
   /** Whether its leader has just found all members fit to lead, so that any one may stop. */
   boolean allInSync();
 
-  /** Whether its leader has just found it much slower to answer than the other follower. */
-  boolean lagging();
+  /** How its leader has just found it, beside the other follower. */
+  Lag lag();
 
   /** Whether this replica leads, and {@code node} is in touch, caught up and close behind. */
   boolean canHandOverTo(int node);

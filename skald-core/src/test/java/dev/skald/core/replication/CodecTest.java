@@ -115,7 +115,7 @@ class CodecTest {
             Combinators.combine(
                     nonces, terms(), positions(), Arbitraries.integers().between(-1, 999))
                 .as(Report::new),
-            terms().map(Message.Lagging::new),
+            Combinators.combine(terms(), flags).as(Message.Lagging::new),
             Combinators.combine(terms(), numbers(), positions(), parts.list().ofMaxSize(3))
                 .as(Offer::new),
             pulls,

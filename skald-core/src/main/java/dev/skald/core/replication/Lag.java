@@ -1,0 +1,10 @@
+package dev.skald.core.replication;
+
+/** How much longer a follower takes to answer its leader than the other follower does. */
+public enum Lag {
+  NONE,
+  /** Clearly longer, as an ordinary difference between hosts or links may explain. */
+  SOME,
+  /** Several times as long. */
+  MUCH
+}
