@@ -217,7 +217,7 @@ final class LeaderState {
 
   private void excludeIfSilent(Progress follower, Progress other) {
     if (log.inSync.excluded() == NOBODY
-        && !follower.heardWithin(Timing.EXCLUSION)
+        && follower.gone()
         && other.answering()
         && other.electable()
         && mayChangeSet()) {

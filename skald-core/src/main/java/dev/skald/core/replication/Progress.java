@@ -55,6 +55,7 @@ final class Progress {
   private long entriesSentAt;
   private boolean gathering;
   private boolean heard;
+  private boolean suspected;
   private long lastHint = -1;
   private long sentAt;
   private long heardAt;
@@ -91,6 +92,16 @@ final class Progress {
   /** Whether it has really been heard from lately, and not just given the benefit of the doubt. */
   boolean answering() {
     return heard && heardWithin(Timing.MISSED_BEATS);
+  }
+
+  /** Its connection has broken. */
+  void suspect() {
+    suspected = true;
+  }
+
+  /** Whether it has been silent for long enough to be left out. */
+  boolean gone() {
+    return !heardWithin(suspected ? Timing.MISSED_BEATS : Timing.EXCLUSION);
   }
 
   /** The latest round that it has answered in this term. */
@@ -176,6 +187,7 @@ final class Progress {
 
   private void heard(long round) {
     heard = true;
+    suspected = false;
     heardAt = context.now();
     answeredRound = Math.max(answeredRound, round);
   }

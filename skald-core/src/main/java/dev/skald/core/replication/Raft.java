@@ -150,9 +150,11 @@ final class Raft {
     }
   }
 
-  /** Campaigns soon, unless {@code peer} is not the leader or its next heartbeat arrives. */
+  /** Unless {@code peer} is soon heard from, replaces it as leader or leaves it out as follower. */
   void suspect(int peer) {
-    if (peer == leader && peer != context.node) {
+    if (leaderState != null && context.peers.contains(peer)) {
+      leaderState.progress(peer).suspect();
+    } else if (peer == leader && peer != context.node) {
       leaderSuspected = true;
       timer.hurry(Timing.TICK + Timing.TICK / 10);
     }

@@ -317,29 +317,7 @@ public final class RaftReplica implements Replica {
     if (raft == null) {
       return startup.obstacle();
     }
-    if (raft.frozen()) {
-      return "installing a snapshot";
-    }
-    String receiving = snapshots.progress();
-    if (receiving != null) {
-      return receiving;
-    }
-    if (context.learner) {
-      return "taking a copy, at entry " + raft.log.last().index();
-    }
-    if (!caughtUp()) {
-      return "catching up, at entry " + raft.log.last().index() + " of " + guard.bar().index();
-    }
-    int excluded = raft.log.inSync.excluded();
-    String without =
-        excluded == NOBODY ? "" : ", with " + ReplicaContext.name(excluded) + " left out";
-    if (leader() == NOBODY) {
-      return "waiting for an election after term " + raft.term() + without;
-    }
-    return (leader() == context.node ? "leading" : "following " + ReplicaContext.name(leader()))
-        + " in term "
-        + raft.term()
-        + without;
+    return Activity.of(context, raft, guard, snapshots);
   }
 
   @Override

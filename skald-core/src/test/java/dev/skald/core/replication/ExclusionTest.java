@@ -59,6 +59,17 @@ class ExclusionTest {
   }
 
   @Test
+  void aMemberWhoseConnectionBrokeIsLeftOutSoonerUnlessItAnswers() {
+    group.run(0).replica.suspect(1);
+    group.run(0).replica.suspect(2);
+    group.kill(2);
+    group.pass(500);
+    group.restart(1, Machine.Backup.empty());
+    group.await(500, group::level);
+    assertThat(group.committed()).as("the first two, the exclusion and one after it").isEqualTo(4);
+  }
+
+  @Test
   void aRestartWaitsIfTheThirdIsNotYetOut() {
     group.lose = packet -> packet.to() == 1 && carriesExclusion(packet);
     group.kill(2);
