@@ -74,7 +74,7 @@ public final class Worker {
     this.index = index;
     this.router = router;
     this.replicas = replicas;
-    scheduler = new Scheduler(loop);
+    scheduler = new Scheduler(loop::nanos);
     this.health = health;
   }
 

@@ -27,8 +27,13 @@ final class Admission {
   private final List<RequestQueue> all;
   private final Inbox inbox;
 
+  /** What the queues of new work may hold together. Control may hold a quarter as much again. */
+  private final long maxBytes;
+
   Admission(Context context, Dispatcher dispatcher, ObjectEngine objects, Inbox inbox) {
     this.inbox = inbox;
+    // That setting follows from the node's memory and its number of replicas.
+    maxBytes = Math.clamp(2L * context.env.settings().checkpointBytes(), 4 << 20, 32 << 20);
     control = new RequestQueue(context, dispatcher, objects, false);
     starts = new RequestQueue(context, dispatcher, objects, true);
     calls = new RequestQueue(context, dispatcher, objects, true);
@@ -38,17 +43,22 @@ final class Admission {
 
   void add(Exchange.Caller caller, List<Request> requests, int bytes) {
     Request first = requests.getFirst();
-    if (first.isControl()) {
-      control.add(caller, requests, bytes);
-    } else if (!(first instanceof Request.Start)) {
-      (!heavy.isEmpty() && requests.stream().allMatch(this::isHeavy) ? heavyCalls : calls)
-          .add(caller, requests, bytes);
-    } else if (inbox.excessMillis() > 0) {
-      // Every saga needs its own shard's inbox, whatever else it needs.
-      starts.refuse(caller, requests);
+    boolean start = first instanceof Request.Start;
+    RequestQueue queue = first.isControl() ? control : start ? starts : queueForCalls(requests);
+    boolean full =
+        first.isControl()
+            ? control.bytes() > maxBytes / 4
+            : queue.hasWork() && starts.bytes() + calls.bytes() + heavyCalls.bytes() > maxBytes;
+    // Every saga needs its own shard's inbox, whatever else it needs.
+    if (full || (start && inbox.excessMillis() > 0)) {
+      queue.refuse(caller, requests);
     } else {
-      starts.add(caller, requests, bytes);
+      queue.add(caller, requests, bytes);
     }
+  }
+
+  private RequestQueue queueForCalls(List<Request> requests) {
+    return !heavy.isEmpty() && requests.stream().allMatch(this::isHeavy) ? heavyCalls : calls;
   }
 
   private boolean isHeavy(Request request) {

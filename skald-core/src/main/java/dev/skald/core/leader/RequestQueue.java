@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestQueue {
 
-  private static final long MAX_BYTES = 32 << 20;
-
   private static final Response BUSY =
       Response.problem(ResultCode.BUSY, "the shard has more work than it can take");
   private static final Response SLOW =
@@ -102,7 +100,7 @@ final class RequestQueue {
   private long waitingBytes;
   private int waitingRequests;
 
-  /** A queue that never {@code sheds} is bounded only by its bytes. */
+  /** A queue that never {@code sheds} takes all that it is given, however long that must wait. */
   RequestQueue(Context context, Dispatcher dispatcher, ObjectEngine objects, boolean sheds) {
     this.objects = objects;
     this.context = context;
@@ -113,8 +111,7 @@ final class RequestQueue {
 
   void add(Exchange.Caller caller, List<Request> requests, int bytes) {
     Group group = new Group(caller, requests, bytes + 128 * requests.size());
-    if (waitingBytes > MAX_BYTES
-        || (sheds && congestion.excessMillis(waitingRequests, delayMillis(group.arrivedAt)) > 0)) {
+    if (sheds && congestion.excessMillis(waitingRequests, delayMillis(group.arrivedAt)) > 0) {
       refuse(caller, requests);
     } else {
       group.rows = context.prefetch(requests, RequestQueue::listRows);
@@ -254,6 +251,10 @@ final class RequestQueue {
       }
       group.answer(position, failure.toResponse());
     }
+  }
+
+  long bytes() {
+    return waitingBytes;
   }
 
   int size() {

@@ -43,7 +43,7 @@ public final class Rehearsal {
   private record Part(CommittedState state, Leader leader) {}
 
   private final ClosedLoop loop = new ClosedLoop(this::receive);
-  private final Scheduler scheduler = new Scheduler(loop);
+  private final Scheduler scheduler = new Scheduler(loop::nanos);
   private final Map<Integer, Part> parts = new TreeMap<>();
   private final Gateway gateway;
 

@@ -1,10 +1,10 @@
 package dev.skald.core.scheduler;
 
 import dev.skald.core.port.DamagedException;
-import dev.skald.core.port.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,7 @@ public final class Scheduler {
     boolean hadSlice;
   }
 
-  private final Loop loop;
+  private final LongSupplier clock;
 
   /** Reused from round to round. The first {@code offered} are this round's. */
   private final List<Entry> entries = new ArrayList<>();
@@ -46,8 +46,9 @@ public final class Scheduler {
   private long endedAt;
   private boolean workLeft;
 
-  public Scheduler(Loop loop) {
-    this.loop = loop;
+  /** {@code clock} gives monotonic nanoseconds. */
+  public Scheduler(LongSupplier clock) {
+    this.clock = clock;
   }
 
   /** Forgets the last round's tasks, even if that round was abandoned half-way. */
@@ -84,7 +85,7 @@ public final class Scheduler {
       workLeft = false;
       return false;
     }
-    long now = loop.nanos();
+    long now = clock.getAsLong();
     // With nothing left the loop may have slept, and that gap is no measure of its speed.
     roundNanos = Math.max(ROUND_NANOS, workLeft ? (now - endedAt) / PARTS_OF_THE_GAP : 0);
     long end = now + roundNanos;
@@ -152,7 +153,7 @@ public final class Scheduler {
     } catch (DamagedException damage) {
       withdraw(entry, damage);
     }
-    long ended = loop.nanos();
+    long ended = clock.getAsLong();
     task.virtualTime += 1 + (ended - began) / task.workClass().weight;
     return ended;
   }

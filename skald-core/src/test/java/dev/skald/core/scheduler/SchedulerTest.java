@@ -1,0 +1,120 @@
+package dev.skald.core.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.skald.core.port.DamagedException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SchedulerTest {
+  private long nanos;
+  private final Scheduler scheduler = new Scheduler(() -> nanos);
+
+  /** So many turns, of one cost each. */
+  private class Turns extends Task {
+    final long cost;
+    long left;
+    long spent;
+
+    Turns(WorkClass workClass, long cost, long count) {
+      super(workClass);
+      this.cost = cost;
+      left = count;
+    }
+
+    @Override
+    public boolean ready() {
+      return left > 0;
+    }
+
+    @Override
+    public void run(long now, long end) {
+      for (; left > 0 && nanos < end; left--) {
+        nanos += cost;
+        spent += cost;
+      }
+    }
+  }
+
+  @Test
+  void equalsGetEqualTimeWhateverTheirTurnsCost() {
+    Turns cheap = endless(WorkClass.NEW, 5000);
+    Turns dear = endless(WorkClass.NEW, 3_000_000);
+    rounds(1000, cheap, dear);
+
+    assertThat((double) dear.spent / cheap.spent).isCloseTo(1, within(0.02));
+  }
+
+  @Test
+  void acceptedWorkGetsMostOfTheTimeAndNothingStarves() {
+    Turns undos = endless(WorkClass.URGENT, 10_000);
+    Turns steps = endless(WorkClass.RUNNING, 10_000);
+    Turns starts = endless(WorkClass.NEW, 10_000);
+    Turns parked = endless(WorkClass.BACKGROUND, 10_000);
+    rounds(1000, parked, starts, steps, undos);
+
+    assertThat(undos.spent).isGreaterThan(steps.spent);
+    assertThat(steps.spent).isGreaterThan(3 * starts.spent);
+    assertThat(parked.spent).isGreaterThan(nanos / 50);
+  }
+
+  @Test
+  void anUndoRunsInTheRoundInWhichItArrivesAndIdleTimeIsNotSavedUp() {
+    Turns starts = endless(WorkClass.NEW, 10_000);
+    Turns undos = new Turns(WorkClass.URGENT, 10_000, 0);
+    rounds(1000, starts, undos);
+    undos.left = 10;
+    rounds(1, starts, undos);
+    assertThat(undos.left).isZero();
+
+    undos.left = Long.MAX_VALUE;
+    long before = starts.spent;
+    rounds(10, starts, undos);
+    assertThat(starts.spent).isGreaterThan(before);
+  }
+
+  @Test
+  void workThatNobodyWaitsForMakesShorterRounds() {
+    rounds(1, endless(WorkClass.NEW, 10_000));
+    long usual = nanos;
+    rounds(1, endless(WorkClass.SCHEDULED, 10_000));
+
+    assertThat(nanos - usual).isLessThan(usual / 2);
+  }
+
+  @Test
+  void aDamagedShardLeavesTheRoundAndTheOthersGoOn() {
+    Turns damaged =
+        new Turns(WorkClass.URGENT, 1, 1) {
+          @Override
+          public void run(long now, long end) {
+            throw new DamagedException("a checksum failed", null);
+          }
+        };
+    Turns sibling = new Turns(WorkClass.NEW, 1, 1);
+    Turns other = new Turns(WorkClass.NEW, 1, 1);
+    List<DamagedException> reported = new ArrayList<>();
+    scheduler.beginRound();
+    scheduler.offer(List.of(damaged, sibling), reported::add);
+    scheduler.offer(List.of(other), reported::add);
+
+    assertThat(scheduler.run()).isFalse();
+    assertThat(reported).hasSize(1);
+    assertThat(sibling.left).isOne();
+    assertThat(other.left).isZero();
+  }
+
+  private Turns endless(WorkClass workClass, long cost) {
+    return new Turns(workClass, cost, Long.MAX_VALUE);
+  }
+
+  private void rounds(int count, Task... tasks) {
+    for (int i = 0; i < count; i++) {
+      scheduler.beginRound();
+      scheduler.offer(List.of(tasks), damage -> {});
+      scheduler.run();
+    }
+  }
+}
