@@ -53,6 +53,39 @@ class BadNeighboursTest {
   }
 
   @Test
+  void aSlowStep() {
+    Shop.Stream pokes = shop.stream(id -> poke(id, id, 100_000)).rate(20);
+    shop.run(3);
+    Period period = assertCheckoutsGoOn(3);
+
+    assertThat(pokes.sentIn(period)).allMatch(visit -> visit.answer.contains("completed"));
+    assertThat(pokes.p99(period)).isLessThan(300);
+  }
+
+  @Test
+  void aSlowStepThatIsCancelledWhileItWaitsNeverTakesEffect() {
+    checkouts.rate(0);
+    for (int i = 0; i < 20; i++) {
+      shop.anyNode().submit(List.of(poke("p" + i, "one", 100_000)), answers -> {});
+    }
+    shop.run(0.6);
+    int completed = 0;
+    for (int i = 0; i < 20; i++) {
+      shop.ask(Request.cancel("poke", "p" + i));
+    }
+    shop.run(4);
+    for (int i = 0; i < 20; i++) {
+      String status =
+          Json.tree(ask(Request.inspect("poke", "p" + i)).body()).path("status").asString();
+      assertThat(status).isIn("completed", "compensated");
+      completed += status.equals("completed") ? 1 : 0;
+    }
+
+    assertThat(completed).isBetween(1, 15);
+    assertThat(state("one").turns()).isEqualTo(completed);
+  }
+
+  @Test
   void aSlowHandlerOnASchedule() {
     ask(call("one", new Pest.Repeat(1000, 400_000), "k"));
     shop.run(3.5);
@@ -65,8 +98,7 @@ class BadNeighboursTest {
   @Test
   void slowEventsKeepTheirOrderAndCountOnceWhileStepsOvertakeThemAndTheLeaderDies() {
     checkouts.rate(0);
-    Shop.Stream pokes =
-        shop.stream(id -> Request.start("poke", id, Json.write(new Pest.Poke("poked", 0)), 5000));
+    Shop.Stream pokes = shop.stream(id -> poke(id, "poked", 0));
     pokes.rate(20);
     ask(call("sender", new Pest.Pass("poked", 50, 30_000), "k1"));
     ask(call("sender", new Pest.Pass("calm", 50, 30_000), "k2"));
@@ -212,6 +244,10 @@ class BadNeighboursTest {
   private static Request call(String key, Record message, String idempotencyKey) {
     String handler = message.getClass().getSimpleName().toLowerCase(Locale.ROOT);
     return Request.call("pest", key, handler, Json.write(message), idempotencyKey);
+  }
+
+  private static Request poke(String id, String key, long micros) {
+    return Request.start("poke", id, Json.write(new Pest.Poke(key, micros)), 5000);
   }
 
   private Response ask(Request request) {

@@ -66,10 +66,23 @@ public sealed interface Envelope {
     };
   }
 
+  /** A message for one of an object's handlers, which can be parked there until its turn. */
+  sealed interface ForHandler extends Envelope, Row {
+    Address from();
+
+    Address to();
+
+    String handler();
+
+    static ForHandler read(Input in) {
+      return (ForHandler) Envelope.read(in);
+    }
+  }
+
   /** An event, or a callback whose {@code outcome} is a result or, if {@code refused}, a reason. */
   record Event(
       Address from, Address to, String handler, byte[] body, boolean refused, byte[] outcome)
-      implements Envelope, Row {
+      implements ForHandler {
     @Override
     public int destination() {
       return to.hash();
@@ -88,7 +101,17 @@ public sealed interface Envelope {
 
   /** A saga's forward step, which is {@code undoable} unless it is past the point of no return. */
   record Step(Address saga, Address to, StepKey key, String handler, byte[] body, boolean undoable)
-      implements Envelope {
+      implements ForHandler {
+    @Override
+    public Address from() {
+      return saga;
+    }
+
+    @Override
+    public int weight() {
+      return body.length;
+    }
+
     @Override
     public int destination() {
       return to.hash();

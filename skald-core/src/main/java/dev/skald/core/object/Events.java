@@ -15,34 +15,19 @@ import dev.skald.core.context.Troubles;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Handler;
 import dev.skald.core.routing.Address;
-import dev.skald.core.state.DueQueue;
-import dev.skald.core.state.Key;
-import dev.skald.core.state.Row;
-import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers events and callbacks. One that can't be handled now is parked on disk, with all that
- * follow it from the same sender, so that its channel and other senders carry on.
+ * follow it from the same sender, so that its channel and other senders carry on. It also runs what
+ * has been parked, slow steps included.
  */
 final class Events {
   /** Beyond this many parked events, an object refuses steps and its senders are throttled. */
   static final int QUOTA = 10_000;
-
-  /** One sender's parked events at one object, numbered from {@code head} up to {@code tail}. */
-  private record Parked(long head, long tail, long due, int failures) implements Row {
-    static Parked read(Input in) {
-      return new Parked(in.varlong(), in.varlong(), in.varlong(), in.varint());
-    }
-
-    @Override
-    public void writeTo(Output out) {
-      out.varint(head).varint(tail).varint(due).varint(failures);
-    }
-  }
 
   private final Context context;
   private final Turns turns;
@@ -51,7 +36,8 @@ final class Events {
   private final SlowTurns slow;
   private final Spacing spacing;
   private final Cascades cascades = new Cascades();
-  private final DueQueue timers;
+  private final Parking parking;
+  private final Steps steps;
 
   Events(
       Context context,
@@ -59,46 +45,40 @@ final class Events {
       Outbox outbox,
       RefusedMessages refused,
       SlowTurns slow,
-      Spacing spacing) {
+      Spacing spacing,
+      Parking parking,
+      Steps steps) {
     this.refused = refused;
     this.slow = slow;
     this.spacing = spacing;
     this.context = context;
     this.turns = turns;
     this.outbox = outbox;
-    timers = context.newQueue(Table.PARKED_TIMER.key());
+    this.parking = parking;
+    this.steps = steps;
   }
 
   void deliver(Envelope.Event event) {
     ObjectRow object = ObjectRow.load(context.rows, event.to());
-    Parked parked =
-        object.parkedEvents == 0
-            ? null
-            : context.rows.get(queueKey(event.to(), event.from()), Parked::read);
-    if (parked == null) {
-      CodeName code = codeOf(event);
-      boolean mustWait = cascades.isDemoted(code) || slow.mustQueue(event.to(), code);
-      Failure failure = mustWait ? null : handle(object, event);
-      if (!mustWait && failure == null) {
+    Parking.Queue queue = parking.find(object, event.from());
+    CodeName code = codeOf(event);
+    if (queue != null) {
+      parking.append(object, queue, event);
+    } else if (cascades.isDemoted(code) || slow.mustQueue(event.to(), code)) {
+      parking.begin(object, event, dueTime(code), 0);
+    } else {
+      Failure failure = handle(object, event);
+      if (failure == null) {
         return;
       }
-      parked =
-          failure == null
-              ? new Parked(0, 0, dueTime(code), 0)
-              : failed(event, new Parked(0, 0, 0, 0), failure);
-      timers.add(timerKey(event.to(), event.from(), parked), Row.Raw.EMPTY);
+      parking.begin(object, event, reportFailure(event, failure, 1), 1);
     }
-    context.rows.insert(eventKey(event.to(), event.from(), parked.tail()), event);
-    context.rows.put(
-        queueKey(event.to(), event.from()),
-        new Parked(parked.head(), parked.tail() + 1, parked.due(), parked.failures()));
-    if (++object.parkedEvents > QUOTA) {
+    if (object.parkedEvents > QUOTA) {
       outbox.post(new Envelope.Crowded(event.from().hash(), event.to()));
     }
-    object.save(context.rows);
   }
 
-  private static CodeName codeOf(Envelope.Event event) {
+  private static CodeName codeOf(Envelope.ForHandler event) {
     return new CodeName(event.to().type(), event.handler());
   }
 
@@ -156,8 +136,8 @@ final class Events {
         });
   }
 
-  private Parked failed(Envelope.Event event, Parked before, Failure failure) {
-    int failures = before.failures() + 1;
+  /** Lists the event as stalled, and gives the time of its next try. */
+  private long reportFailure(Envelope.Event event, Failure failure, int failures) {
     context.troubles.report(
         event.to(),
         Troubles.Kind.EVENTS,
@@ -165,63 +145,61 @@ final class Events {
         event.handler() + ": " + failure.reason(),
         failures,
         event.from().writeTo(new Output(32)).toBytes());
-    long due = spacing.next(codeOf(event), context.passed(), context.retryTime(failures));
-    return new Parked(before.head(), before.tail(), due, failures);
+    return spacing.next(codeOf(event), context.passed(), context.retryTime(failures));
   }
 
   boolean anyDue() {
-    return timers.firstDue(context.passed()) != null;
+    return parking.anyDue();
   }
 
-  /** Tries the parked events whose time has come. */
+  /** Tries the parked messages whose time has come. */
   void run() {
-    for (Key timer; (timer = timers.firstDue(context.passed())) != null && context.hasRoom(); ) {
-      unpark(timer);
+    for (Parking.Queue queue; (queue = parking.firstDue()) != null && context.hasRoom(); ) {
+      unpark(queue);
     }
   }
 
-  private void unpark(Key timer) {
-    Input in = timers.rest(timer);
-    Address to = Address.read(in);
-    Address from = Address.read(in);
-    Parked parked = context.rows.require(queueKey(to, from), Parked::read);
-    Key first = eventKey(to, from, parked.head());
-    Envelope.Event event = context.rows.require(first, row -> (Envelope.Event) Envelope.read(row));
-    CodeName code = codeOf(event);
-    if (slow.mustQueue(to, code)) {
-      if (slow.enqueue(to, code, () -> unparkIfTaken(timer), null)) {
-        timers.take(timer);
-      } else {
-        long later = spacing.next(code, context.passed(), context.retryTime(1));
-        replace(
-            to, from, parked, new Parked(parked.head(), parked.tail(), later, parked.failures()));
+  private void unpark(Parking.Queue queue) {
+    Envelope.ForHandler message = parking.first(queue);
+    if (message != null && slow.mustQueue(queue.to(), codeOf(message))) {
+      waitInLine(queue, codeOf(message));
+      return;
+    }
+    ObjectRow object = ObjectRow.load(context.rows, queue.to());
+    long next = context.passed();
+    switch (message) {
+      case null -> {}
+      case Envelope.Step step -> steps.take(object, step);
+      case Envelope.Event event -> {
+        Failure failure = handle(object, event);
+        if (failure != null) {
+          int failures = queue.failures() + 1;
+          parking.reschedule(queue, reportFailure(event, failure, failures), failures);
+          return;
+        }
+        next = queue.head() + 1 < queue.tail() ? dueTime(codeOf(event)) : next;
       }
-      return;
     }
-    ObjectRow object = ObjectRow.load(context.rows, to);
-    Failure failure = handle(object, event);
-    if (failure != null) {
-      replace(to, from, parked, failed(event, parked, failure));
-      return;
+    if (queue.failures() > 0) {
+      context.troubles.clear(queue.to(), Troubles.Kind.EVENTS, queue.from().toString());
     }
-    if (parked.failures() > 0) {
-      context.troubles.clear(to, Troubles.Kind.EVENTS, from.toString());
-    }
-    context.rows.delete(first);
-    object.parkedEvents--;
-    object.save(context.rows);
-    long next = parked.head() + 1;
-    replace(
-        to,
-        from,
-        parked,
-        new Parked(next, parked.tail(), next < parked.tail() ? dueTime(code) : 0, 0));
+    parking.removeFirst(object, queue, next);
   }
 
-  /** An operator's retry may have replaced the timer while it waited in line. */
-  private void unparkIfTaken(Key timer) {
-    if (timers.isTaken(timer)) {
-      unpark(timer);
+  private void waitInLine(Parking.Queue queue, CodeName code) {
+    Runnable attempt =
+        () -> {
+          // An operator's retry may have rescheduled it meanwhile.
+          Parking.Queue current = parking.findTaken(queue.to(), queue.from());
+          if (current != null) {
+            unpark(current);
+          }
+        };
+    if (slow.enqueue(queue.to(), code, attempt, null)) {
+      parking.take(queue);
+    } else {
+      long later = spacing.next(code, context.passed(), context.retryTime(1));
+      parking.reschedule(queue, later, queue.failures());
     }
   }
 
@@ -233,37 +211,11 @@ final class Events {
 
   /** Makes one sender's parked events due now. */
   void retry(Address to, Address from) {
-    Parked parked = context.rows.require(queueKey(to, from), Parked::read);
-    replace(
-        to,
-        from,
-        parked,
-        new Parked(parked.head(), parked.tail(), context.passed(), parked.failures()));
+    Parking.Queue queue = Objects.requireNonNull(parking.find(to, from), "a trouble has no queue");
+    parking.reschedule(queue, context.passed(), queue.failures());
   }
 
   long nextDue() {
-    return timers.nextDue();
-  }
-
-  private void replace(Address to, Address from, Parked before, Parked after) {
-    timers.remove(timerKey(to, from, before));
-    if (after.head() == after.tail()) {
-      context.rows.delete(queueKey(to, from));
-    } else {
-      context.rows.put(queueKey(to, from), after);
-      timers.add(timerKey(to, from, after), Row.Raw.EMPTY);
-    }
-  }
-
-  private static Key queueKey(Address to, Address from) {
-    return Key.of(from.writeTo(Table.PARKED_QUEUE.key(to)));
-  }
-
-  private static Key eventKey(Address to, Address from, long number) {
-    return Key.of(from.writeTo(Table.PARKED_EVENT.key(to)).i64(number));
-  }
-
-  private Key timerKey(Address to, Address from, Parked parked) {
-    return Key.of(from.writeTo(to.writeTo(timers.key(parked.due()))));
+    return parking.nextDue();
   }
 }

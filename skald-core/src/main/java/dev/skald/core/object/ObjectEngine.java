@@ -42,11 +42,12 @@ public final class ObjectEngine {
     purger = new Purger(context, schedules);
     slow = new SlowTurns(context);
     Spacing spacing = new Spacing();
+    Parking parking = new Parking(context);
     StepKeys stepKeys = new StepKeys(context);
     Turns turns = new Turns(context, journal, outbox, calls, schedules, purger, stepKeys, slow);
     clients = new ClientCalls(context, turns);
-    steps = new Steps(context, turns, outbox, stepKeys);
-    events = new Events(context, turns, outbox, refused, slow, spacing);
+    steps = new Steps(context, turns, outbox, stepKeys, parking);
+    events = new Events(context, turns, outbox, refused, slow, spacing, parking, steps);
     alarms = new Alarms(context, turns, schedules, slow, spacing);
   }
 

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * attempt is made again, and this time is given the outcome. So an attempt must change nothing
  * before it reaches its handler.
  *
- * <p>Steps and undos can't wait, since they hold up their channel. They overtake a side turn, which
- * is then run again.
+ * <p>Quick steps and all undos never wait, since stock may be held meanwhile. They overtake a side
+ * turn, which is then run again.
  */
 final class SlowTurns implements SideTurn.Listener {
   /** The most threads that one handler has for one shard. */

@@ -8,6 +8,7 @@ import dev.skald.api.StepWithResult;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.StepKey;
+import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.journal.Entry;
@@ -31,8 +32,10 @@ final class Steps {
   private final Turns turns;
   private final Outbox outbox;
   private final StepKeys keys;
+  private final Parking parking;
 
-  Steps(Context context, Turns turns, Outbox outbox, StepKeys keys) {
+  Steps(Context context, Turns turns, Outbox outbox, StepKeys keys, Parking parking) {
+    this.parking = parking;
     this.context = context;
     this.turns = turns;
     this.outbox = outbox;
@@ -45,6 +48,26 @@ final class Steps {
       return;
     }
     ObjectRow object = ObjectRow.load(context.rows, step.to());
+    Parking.Queue earlier = parking.find(object, step.saga());
+    if (earlier != null) {
+      parking.append(object, earlier, step);
+    } else if (object.parkedEvents <= Events.QUOTA && isSlow(step)) {
+      parking.begin(object, step, context.passed(), 0);
+    } else {
+      take(object, step, key);
+    }
+  }
+
+  private boolean isSlow(Envelope.Step step) {
+    return context.env.slowCode().isSlow(new CodeName(step.to().type(), step.handler()), step.to());
+  }
+
+  /** Runs a step that was parked. Its undo would have withdrawn it, so it has no fence. */
+  void take(ObjectRow object, Envelope.Step step) {
+    take(object, step, StepKeys.keyOf(step.to().hash(), step.key()));
+  }
+
+  private void take(ObjectRow object, Envelope.Step step, Key key) {
     try {
       if (object.parkedEvents > Events.QUOTA) {
         throw new Refusal("the object has too many events waiting");
@@ -141,7 +164,8 @@ final class Steps {
     Key key = StepKeys.keyOf(undo.to().hash(), undo.key());
     Taken taken = keys.find(key);
     if (taken == null) {
-      keys.add(key, Taken.CLOSED); // The step has not arrived, and this is its fence.
+      keys.add(key, Taken.CLOSED); // The step has not run, and this is its fence.
+      withdrawIfParked(undo);
     } else if (taken.object() != null) {
       ObjectRow object = ObjectRow.load(context.rows, undo.to());
       try {
@@ -167,6 +191,17 @@ final class Steps {
       }
     }
     reply(undo, Envelope.StepReply.Kind.UNDONE, Bytes.EMPTY);
+  }
+
+  /**
+   * The fence would not stop a parked step, since the saga may release it before the step's turn.
+   */
+  private void withdrawIfParked(Envelope.Undo undo) {
+    Parking.Queue queue = parking.find(ObjectRow.load(context.rows, undo.to()), undo.saga());
+    if (queue != null) {
+      parking.withdraw(
+          queue, message -> message instanceof Envelope.Step step && step.key().equals(undo.key()));
+    }
   }
 
   private void reply(Envelope.Undo undo, Envelope.StepReply.Kind kind, byte[] reason) {

@@ -25,8 +25,8 @@ public final class StoredWork {
         }
       }
       case PARKED_EVENT -> {
-        Envelope.Event event = rows.require(key, in -> (Envelope.Event) Envelope.read(in));
-        needed.accept(Parts.handler(event.to().type(), event.handler()));
+        Envelope.ForHandler message = rows.require(key, Envelope.ForHandler::read);
+        needed.accept(Parts.handler(message.to().type(), message.handler()));
       }
       default -> throw new IllegalArgumentException(table + " holds no work of objects");
     }
