@@ -228,7 +228,7 @@ final class SimLoop implements Loop {
   private void runNow(SideJob job) {
     job.run(Supplier::get);
     // Code that was found slow by chance mostly stays so, or this path would be little used.
- long micros = Delay.takeMicros() + (handlerMicros > 0 ? random.nextInt(60_000) : 0);
+    long micros = Delay.takeMicros() + (handlerMicros > 0 ? random.nextInt(60_000) : 0);
     try {
       Hang.throwIfWanted();
       time.afterMicros(micros, () -> take(() -> job.ended(micros * 1000)));
