@@ -164,8 +164,8 @@ public final class Plan<I> {
   }
 
   /**
-   * Shows a result to clients, under {@code results} in the saga's status, from when it is known
-   * until the saga ends or begins to undo. A null or empty one is left out.
+   * Shows a result to clients, under "results" in the saga's status, from when it is known until
+   * the saga ends or begins to undo. A null or empty one is left out.
    */
   public Plan<I> publish(String name, Result<?> result) {
     Names.check("published result", name);
