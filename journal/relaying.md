@@ -1,5 +1,7 @@
 # Relaying through a grid
 
+The grid and the pacing below were [replaced](peers-and-liveness.md) in 0.2.0. The measurements on real hosts, and the part on small parcels, still hold.
+
 ## The problem
 
 Throughput for each 8-core host fell from 7,300 checkouts a second at 6 hosts to 3,300 at 25. Every loop wrote to every
