@@ -49,6 +49,7 @@ final class Shard implements Replica.Owner {
   private final Birth.Nursery nursery;
   private final Consumer<DamagedException> onDamage;
   private final LeaderPlacement placement;
+  private final ExpiryClock expiry;
   private final Hangs hangs = new Hangs();
   private ShardSpec spec;
   private ShardClock clock;
@@ -81,6 +82,7 @@ final class Shard implements Replica.Owner {
     this.nursery = nursery;
     placement = new LeaderPlacement(env, loop);
     clock = new ShardClock(loop, spec, env.node());
+    expiry = new ExpiryClock(env.node(), loop, log, store);
     state = new CommittedState(store);
     checkpointer = newCheckpointer(state);
     replica = new RaftReplica(env.node(), spec, loop, log, store, this);
@@ -170,7 +172,9 @@ final class Shard implements Replica.Owner {
           loop.send(node, env.atlas().about(spec.id()).toFrame());
         } else if (replica.hears(node)) {
           clock.read(node, frame);
-          replica.receive(node, frame);
+          if (frame.remaining() > 0) {
+            replica.receive(node, frame);
+          }
         }
       }
       case REQUEST -> receiveRequests(node, frame);
@@ -411,8 +415,7 @@ final class Shard implements Replica.Owner {
       birth.offer(store, nursery, loop.millis());
     }
     checkpointer.tick();
-    // A learner's clock has no other to check it against.
-    store.expire(spec.isOn(env.node()) ? clock.passed() : state.time());
+    expiry.tick(spec, clock, this);
     succession.tick();
     if (replica.fetching()) {
       env.readiness().mayFetch(spec.id(), loop.millis());

@@ -1,0 +1,72 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.port.Settings;
+import dev.skald.core.routing.Request;
+import dev.skald.core.state.Table;
+import dev.skald.simulation.check.FinalState;
+import dev.skald.simulation.load.Provider;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.tidewell.Tidewell;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Stores drop what has expired though their shard commits nothing, and never sooner. */
+class ExpiryTest {
+  private static final long RETENTION_MILLIS = 30_000;
+
+  private final Cluster cluster =
+      new Cluster(
+          Tidewell.app(Provider.ADDRESS),
+          new Layout(3, 1, 1, new Settings(Duration.ofMillis(RETENTION_MILLIS), 1 << 20, 64)),
+          1,
+          null);
+
+  @BeforeEach
+  void storeAKeyAndAJournalEntry() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.ask(cluster.node(0), deposit("first"));
+    FinalState.awaitCheckpoints(cluster);
+    assertThat(cluster.nodes()).allMatch(node -> expiringRows(node) == 2);
+  }
+
+  @Test
+  void onAnIdleCluster() {
+    cluster.time().runFor(2 * RETENTION_MILLIS);
+    assertThat(cluster.nodes()).allMatch(node -> expiringRows(node) == 0);
+  }
+
+  @Test
+  void whenEveryDiskIsFullAndNobodyLeads() {
+    cluster.nodes().forEach(node -> node.disk().setFull(true));
+    cluster.node(0).submit(List.of(deposit("second")), answers -> {});
+    cluster.time().runFor(2 * RETENTION_MILLIS);
+    assertThat(cluster.nodes()).allMatch(node -> expiringRows(node) == 0);
+  }
+
+  @Test
+  void butNotByOneFastClock() {
+    cluster.node(0).setClockError(10 * RETENTION_MILLIS);
+    cluster.time().runFor(5000);
+    cluster.network().isolate(List.of(0));
+    cluster.time().runFor(10_000);
+    assertThat(cluster.nodes()).allMatch(node -> expiringRows(node) == 2);
+  }
+
+  private static Request deposit(String key) {
+    return Request.call("wallet", "w", "deposit", Json.write(Map.of("amount", 1)), key);
+  }
+
+  private static long expiringRows(Node node) {
+    return node.disk().rows(0).keySet().stream()
+        .filter(key -> key[0] == Table.JOURNAL.id() || key[0] == Table.CLIENT_KEY.id())
+        .count();
+  }
+}
