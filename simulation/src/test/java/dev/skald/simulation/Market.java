@@ -3,7 +3,10 @@ package dev.skald.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
+import dev.skald.api.HttpAction;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.core.json.Json;
@@ -11,6 +14,7 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.Request;
 import dev.skald.core.routing.Response;
+import dev.skald.simulation.load.Operator;
 import dev.skald.simulation.load.Provider;
 import dev.skald.testkit.FakeRequest;
 import dev.skald.testkit.FakeResponse;
@@ -18,7 +22,6 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Timeline;
-import dev.skald.tidewell.Payments;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +32,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Open-loop sagas that each make a charge, and a provider that times every call. It is the
@@ -38,7 +43,44 @@ import java.util.stream.IntStream;
 final class Market {
   private static final long PATIENCE_MILLIS = 10_000;
 
-  record Sale(long amount) {}
+  /** What becomes of a sale's charge. */
+  enum Card {
+    GOOD,
+    /** The action throws before it can send anything. */
+    BUGGY,
+    /** The provider answers 429, with an hour's {@code Retry-After}. */
+    THROTTLED,
+    /** The charge is made, and the saga then waits to be cancelled. */
+    RETURNED
+  }
+
+  record Sale(Card card) {}
+
+  record Gateway() {
+    record Charge(String reference, Card card)
+        implements HttpAction<Gateway, Integer>, ExternalStep<Gateway, Integer> {
+      @Override
+      public Http.Request request(Gateway gateway, Attempt attempt) {
+        if (card == Card.BUGGY) {
+          throw new IllegalStateException("a bug");
+        }
+        return Http.post(Provider.ADDRESS.resolve("/v1/charges"), this);
+      }
+
+      @Override
+      public Integer read(Http.Response answer) {
+        if (answer.status() != 200) {
+          throw answer.retryLater();
+        }
+        return 200;
+      }
+
+      @Override
+      public CompletionStage<?> undo(Gateway gateway, Integer result, Attempt attempt) {
+        return attempt.http(Http.post(Provider.ADDRESS.resolve("/v1/refunds"), this), this::read);
+      }
+    }
+  }
 
   /** One client's saga. Times are in milliseconds. */
   static final class Visit {
@@ -64,6 +106,9 @@ final class Market {
   final List<Visit> flood = new ArrayList<>();
   final List<Long> calls = new ArrayList<>();
 
+  /** When each start was sent that was not refused. */
+  final List<Long> taken = new ArrayList<>();
+
   double rate;
   long latencyMillis = 50;
   double failingShare;
@@ -74,6 +119,12 @@ final class Market {
   /** Requests sent before this time are held up, and all arrive then. */
   long heldUntil;
 
+  /** How long a refund takes to fail, or 0 if refunds work. */
+  long refundsFailAfterMillis;
+
+  /** The provider answers 429 to any call beyond so many at once. */
+  int capacity = Integer.MAX_VALUE;
+
   int refunds;
   int mostInFlight;
 
@@ -83,27 +134,36 @@ final class Market {
   private final Map<String, Long> heldMillis = new HashMap<>();
   private int ids;
 
-  Market(int nodes, int shards, Duration deadline, int maxPerSecond, int maxInFlight) {
-    this(new Layout(nodes, 1, shards, Settings.DEFAULT), deadline, maxPerSecond, maxInFlight);
+  Market(long seed, int nodes, int shards, Duration deadline, int maxPerSecond, int maxInFlight) {
+    this(seed, new Layout(nodes, 1, shards, Settings.DEFAULT), deadline, maxPerSecond, maxInFlight);
   }
 
-  Market(Layout layout, Duration deadline, int maxPerSecond, int maxInFlight) {
-    Saga<Sale, String> saga =
+  Market(long seed, Layout layout, Duration deadline, int maxPerSecond, int maxInFlight) {
+    Saga<Sale, Integer> saga =
         Saga.of(
             "sale",
             Sale.class,
             plan -> {
               plan.deadline(deadline);
-              return plan.step(
-                  "charge", (sale, done) -> new Payments.Charge(done.id(), sale.amount, "ok"));
+              return plan.step("charge", (sale, done) -> new Gateway.Charge(done.id(), sale.card));
+            });
+    Saga<Sale, Boolean> loan =
+        Saga.of(
+            "loan",
+            Sale.class,
+            plan -> {
+              plan.deadline(Duration.ofDays(1));
+              plan.step("charge", (sale, done) -> new Gateway.Charge(done.id(), sale.card));
+              return plan.awaitSignal("keep", Boolean.class, Duration.ofDays(1));
             });
     App app =
         App.named("market")
             .saga(saga)
+            .saga(loan)
             .service(
-                Service.of("payments", Payments.class, Payments.at(Provider.ADDRESS))
+                Service.of("payments", Gateway.class, new Gateway())
                     .withLimits(maxPerSecond, maxInFlight));
-    cluster = new Cluster(app, layout, 1, null);
+    cluster = new Cluster(app, layout, seed, null);
     time = cluster.time();
     random = cluster.newRandom();
     cluster.outside().serve(Provider.ADDRESS.getHost(), this::deliver);
@@ -111,6 +171,11 @@ final class Market {
       time.runFor(10);
     }
     arrive();
+  }
+
+  /** The seeds for tests of pacing. {@code -Dmarket.seeds=N} runs more. */
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Integer.getInteger("market.seeds", 1));
   }
 
   long now() {
@@ -146,20 +211,52 @@ final class Market {
     }
   }
 
+  /** Starts so many sagas of that type at once, and gives their ids. Nobody waits for them. */
+  List<String> startAll(String type, Card card, int count) {
+    List<String> started = IntStream.range(0, count).mapToObj(i -> "s" + ids++).toList();
+    started.forEach(id -> persist(Request.start(type, id, Json.write(new Sale(card)), 0)));
+    return started;
+  }
+
+  void persist(Request request) {
+    cluster
+        .node(0)
+        .submit(
+            List.of(request),
+            answers -> {
+              if (answers.getFirst().status() >= 300) {
+                time.afterMillis(1000, () -> persist(request));
+              }
+            });
+  }
+
+  /** The first page of each shard's stalled work. */
+  String stalled() {
+    return cluster.topology().shards().stream()
+        .map(
+            shard ->
+                new String(cluster.ask(cluster.node(0), Operator.listStalled(shard)).body(), UTF_8))
+        .collect(Collectors.joining());
+  }
+
   private void start(Visit visit, int failures) {
     List<Node> up = cluster.nodes().stream().filter(Node::up).toList();
     up = up.isEmpty() ? cluster.nodes() : up;
-    byte[] sale = Json.write(new Sale(1));
+    byte[] sale = Json.write(new Sale(Card.GOOD));
+    long sentAt = now();
     up.get(random.nextInt(up.size()))
         .submit(
             List.of(Request.start("sale", visit.id, sale, 30_000)),
-            answers -> answered(visit, failures, answers.getFirst()));
+            answers -> answered(visit, sentAt, failures, answers.getFirst()));
   }
 
-  private void answered(Visit visit, int failures, Response answer) {
+  private void answered(Visit visit, long sentAt, int failures, Response answer) {
     boolean refused = answer.status() == 429;
     visit.refused |= refused;
     visit.accepted |= answer.status() < 300;
+    if (!refused) {
+      taken.add(sentAt);
+    }
     if (answer.status() == 200) {
       visit.over = true;
       visit.missedDeadline = !new String(answer.body(), UTF_8).contains("\"completed\"");
@@ -187,7 +284,15 @@ final class Market {
 
   private CompletionStage<Http.Response> serve(Http.Request request) {
     calls.add(now());
-    String key = new FakeRequest(request).header("Idempotency-Key").orElseThrow();
+    FakeRequest sent = new FakeRequest(request);
+    String key = sent.header("Idempotency-Key").orElseThrow();
+    Gateway.Charge charge = sent.json(Gateway.Charge.class);
+    if (charge.card == Card.THROTTLED || keysInProgress.size() >= capacity) {
+      String wait = charge.card == Card.THROTTLED ? "3600" : "1";
+      return CompletableFuture.completedFuture(
+          FakeResponse.status(429).withHeader("Retry-After", wait));
+    }
+    boolean failingRefund = refundsFailAfterMillis > 0 && !Provider.isCharge(sent);
     if (!keysInProgress.add(key)) {
       return CompletableFuture.completedFuture(FakeResponse.status(409));
     }
@@ -195,9 +300,12 @@ final class Market {
     if (keysToBreak > 0 && brokenKeys.add(key)) {
       keysToBreak--;
     }
-    boolean fails = random.nextDouble() < failingShare || brokenKeys.contains(key);
-    long millis = (long) (latencyMillis * random.nextDouble(0.8, 1.2));
-    if (request.body() instanceof Payments.Charge charge) {
+    boolean fails = random.nextDouble() < failingShare || brokenKeys.contains(key) || failingRefund;
+    long millis =
+        (long)
+            ((failingRefund ? refundsFailAfterMillis : latencyMillis)
+                * random.nextDouble(0.8, 1.2));
+    if (Provider.isCharge(sent)) {
       heldMillis.merge(charge.reference(), millis, Long::sum);
     } else if (!fails) {
       refunds++;

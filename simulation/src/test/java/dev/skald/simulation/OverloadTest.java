@@ -16,7 +16,7 @@ class OverloadTest {
 
   @Test
   void aShardWithSlowCommitsGetsOverABurst() {
-    Market market = new Market(3, 1, Duration.ofSeconds(30), 0, 0);
+    Market market = new Market(1, 3, 1, Duration.ofSeconds(30), 0, 0);
     market.cluster.network().setWeather(new Network.Weather(0, 0, 1, 25));
     market.rate = RATE;
     market.run(2);
@@ -34,7 +34,7 @@ class OverloadTest {
   @Test
   void aShardWhoseLoopIsFullFinishesWhatItAcceptsInFewCommits() {
     Layout slow = new Layout(3, 1, 1, Settings.DEFAULT, true);
-    Market market = new Market(slow, Duration.ofSeconds(30), 0, 0);
+    Market market = new Market(1, slow, Duration.ofSeconds(30), 0, 0);
     market.flood(0, 100, 0.001);
     market.drain();
     double capacity =

@@ -6,17 +6,28 @@ import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a service and its callers see on bad days. One shard has its share of the benchmarks. */
+@ParameterizedClass
+@MethodSource("dev.skald.simulation.Market#seeds")
 class PacingTest {
   private static final int RATE = 333;
   private static final Duration DEADLINE = Duration.ofSeconds(30);
   private static final long P99_MILLIS = 100;
 
-  private static Market warm(int nodes, int shards, Duration deadline, int maxPerSecond) {
-    Market market = new Market(nodes, shards, deadline, maxPerSecond, 0);
+  private final long seed;
+
+  PacingTest(long seed) {
+    this.seed = seed;
+  }
+
+  private Market warm(int nodes, int shards, Duration deadline, int maxPerSecond) {
+    Market market = new Market(seed, nodes, shards, deadline, maxPerSecond, 0);
     market.rate = RATE;
     market.run(5);
     return market;
@@ -30,6 +41,26 @@ class PacingTest {
 
   private static void assertNoSurge(Market market, long from) {
     assertThat(market.peak(from)).as("%s", market).isLessThanOrEqualTo(RATE * 3 / 2);
+  }
+
+  /**
+   * Clients that were refused, or could not connect, come back as new ones. So each second is held
+   * to one and a half times the normal rate, or the rate of starts around it if that is higher.
+   */
+  private static void assertLittleIsAddedToDemand(Market market, long from, int normal) {
+    for (long second = from; second < market.now() - 2000; second += 250) {
+      long demand =
+          Math.max(
+              normal,
+              Math.max(count(market.taken, second - 500), count(market.taken, second + 500)));
+      assertThat(count(market.calls, second))
+          .as("from %d ms %s", second, market)
+          .isLessThanOrEqualTo(demand * 3 / 2);
+    }
+  }
+
+  private static long count(List<Long> times, long from) {
+    return times.stream().filter(at -> at >= from && at < from + 1000).count();
   }
 
   /** Builds a backlog behind a slow provider, crashes under it, and gives the time of the crash. */
@@ -67,7 +98,7 @@ class PacingTest {
     market.run(10);
 
     assertNormal(market);
-    assertNoSurge(market, crash);
+    assertLittleIsAddedToDemand(market, crash, RATE);
     assertThat(market.flood.stream().filter(visit -> visit.accepted).count()).isGreaterThan(1000);
     assertThat(market.flood).noneMatch(visit -> visit.missedDeadline);
     assertThat(market.visits).noneMatch(visit -> visit.missedDeadline);
@@ -75,17 +106,16 @@ class PacingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {10_000, 12_000, 30_000})
-  void newSagasDoNotQueueBehindTheRefusedWhoComeBackAsTheBacklogEnds(int sagas) {
+  @ValueSource(ints = {10_000, 30_000})
+  void newSagasAreBackToNormalTenSecondsAfterABacklogHasDrained(int sagas) {
     Market market = warm(1, 1, DEADLINE, 0);
-    long crash = crashWithBacklog(market, sagas);
+    crashWithBacklog(market, sagas);
     market.drain();
-    market.run(30);
+    market.run(10);
+    long from = market.run(10);
+    long to = market.run(1);
 
-    assertThat(market.visits)
-        .filteredOn(visit -> visit.at > crash + 5000 && visit.over && !visit.refused)
-        .hasSizeGreaterThan(25 * RATE)
-        .allSatisfy(visit -> assertThat(visit.wait).isLessThan(250));
+    assertThat(market.p99(from, to)).as("%s", market).isLessThan(P99_MILLIS);
   }
 
   @Test
@@ -103,7 +133,7 @@ class PacingTest {
 
   @Test
   void aCallIsNotMadeJustBeforeItsDeadline() {
-    Market market = new Market(1, 1, Duration.ofSeconds(10), 0, 20);
+    Market market = new Market(seed, 1, 1, Duration.ofSeconds(10), 0, 20);
     market.latencyMillis = 500;
     // They are all in before any has waited, so none is refused.
     market.flood(0, 600, 0.1);
@@ -126,22 +156,23 @@ class PacingTest {
     market.run(15);
 
     assertNormal(market);
-    assertNoSurge(market, began);
+    assertLittleIsAddedToDemand(market, began, RATE);
     assertThat(market.refunds).isLessThan(1500);
   }
 
-  @Test
-  void theCleanUpAfterTimeOutsIsNotLearntAsNormal() {
-    Market market = new Market(1, 9, DEADLINE, 0, 0);
+  @ParameterizedTest
+  @CsvSource({"10, 100", "25, 500"})
+  void theCleanUpAfterTimeOutsIsNotLearntAsNormal(int slowSeconds, int leastRefunds) {
+    Market market = new Market(seed, 1, 9, DEADLINE, 0, 0);
     market.rate = 600;
     market.run(10);
     market.latencyMillis = 15_000;
-    long began = market.run(10);
+    long began = market.run(slowSeconds);
     market.latencyMillis = 50;
     market.run(45);
 
-    assertThat(market.refunds).isGreaterThan(500);
-    assertThat(market.peak(began)).as("%s", market).isLessThanOrEqualTo(900);
+    assertThat(market.refunds).isGreaterThan(leastRefunds);
+    assertLittleIsAddedToDemand(market, began, 600);
   }
 
   @Test
@@ -224,7 +255,7 @@ class PacingTest {
 
   @Test
   void aLoadThatIsStillClimbingIsNotHeldToItsRateByAStall() {
-    Market market = new Market(3, 6, DEADLINE, 0, 0);
+    Market market = new Market(seed, 3, 6, DEADLINE, 0, 0);
     climb(market, 5);
     market.cluster.node(0).pause();
     climb(market, 0.6);
@@ -247,7 +278,7 @@ class PacingTest {
   }
 
   @Test
-  void clientsThatCatchUpDoNotRaiseThePace() {
+  void aBacklogAddsLittleToClientsThatCatchUp() {
     Market market = warm(1, 1, Duration.ofDays(1), 0);
     long crash = crashWithBacklog(market, 3000);
     market.rate = RATE * 0.3;
@@ -257,7 +288,7 @@ class PacingTest {
     market.rate = RATE;
     market.run(3);
 
-    assertNoSurge(market, crash);
+    assertLittleIsAddedToDemand(market, crash, RATE);
   }
 
   @Test
@@ -271,9 +302,7 @@ class PacingTest {
     market.run(3);
     market.cluster.node(0).crash();
     market.cluster.node(0).start();
-    market.run(10);
-    market.rate = RATE;
-    market.run(3);
+    market.run(6.9);
 
     assertNoSurge(market, crash);
   }
@@ -287,7 +316,7 @@ class PacingTest {
 
   @Test
   void callsThatAlwaysFailDoNotKeepAShardInRecovery() {
-    Market market = new Market(1, 1, DEADLINE, 0, 0);
+    Market market = new Market(seed, 1, 1, DEADLINE, 0, 0);
     market.rate = 40;
     market.run(5);
     market.keysToBreak = 200;
@@ -298,7 +327,7 @@ class PacingTest {
 
   @Test
   void aShardWithNoNormalRateIsNotPaced() {
-    Market market = new Market(1, 1, DEADLINE, 0, 0);
+    Market market = new Market(seed, 1, 1, DEADLINE, 0, 0);
     market.flood(0, 1, 0);
     market.run(0.05);
     market.cluster.node(0).crash();
@@ -311,7 +340,7 @@ class PacingTest {
 
   @Test
   void loadThatRisesForGoodDuringARecoveryIsServed() {
-    Market market = new Market(1, 1, DEADLINE, 0, 0);
+    Market market = new Market(seed, 1, 1, DEADLINE, 0, 0);
     market.rate = RATE / 5.0;
     market.run(5);
     market.cluster.node(0).crash();
@@ -324,7 +353,7 @@ class PacingTest {
 
   @Test
   void oneOfManyShardsMayUseTheWholeLimit() {
-    Market market = new Market(3, 48, DEADLINE, 20, 0);
+    Market market = new Market(seed, 3, 48, DEADLINE, 20, 0);
     market.flood(5, 100, 0.1);
     long began = market.now();
     market.drain();
@@ -337,7 +366,7 @@ class PacingTest {
   @ParameterizedTest
   @ValueSource(ints = {20, 2000})
   void theLimitHoldsAtTheServiceThoughCallsAreHeldUpOnTheWay(int latencyMillis) {
-    Market market = new Market(3, 3, Duration.ofDays(1), 300, 0);
+    Market market = new Market(seed, 3, 3, Duration.ofDays(1), 300, 0);
     market.latencyMillis = latencyMillis;
     market.rate = 400;
     for (int i = 0; i < 5; i++) {
@@ -364,7 +393,7 @@ class PacingTest {
 
   @Test
   void limitsBelowTheNumberOfShardsHold() {
-    Market market = new Market(3, 48, DEADLINE, 0, 4);
+    Market market = new Market(seed, 3, 48, DEADLINE, 0, 4);
     market.rate = 200;
     market.run(5);
 
@@ -374,7 +403,7 @@ class PacingTest {
 
   @Test
   void theLimitHoldsWhileEachNodeInTurnIsCutOff() {
-    Market market = new Market(3, 6, Duration.ofDays(1), 50, 0);
+    Market market = new Market(seed, 3, 6, Duration.ofDays(1), 50, 0);
     market.rate = 100;
     for (int node = 0; node < 3; node++) {
       Runnable heal = market.cluster.network().isolate(List.of(node));

@@ -4,4 +4,12 @@ package dev.skald.api;
 public non-sealed interface Callback<S, R> extends Message<S> {
   /** Returns the new state. If it throws, it is tried again. */
   S apply(S state, Outcome<R> outcome, Turn<S> turn);
+
+  /**
+   * Returns the new state after an action has {@linkplain Retry#withMaxAttempts given up}. It may
+   * or may not have been applied. If an operator later settles it, {@link #apply} follows.
+   */
+  default S unknown(S state, String reason, Turn<S> turn) {
+    return state;
+  }
 }

@@ -1,7 +1,6 @@
 package dev.skald.api;
 
 import java.net.URI;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -43,11 +42,12 @@ public final class Http {
     /** Reads the body as JSON, ignoring fields that {@code type} lacks. */
     <T> T json(Class<T> type);
 
-    /** The failure for an answer that settles nothing. It obeys {@code Retry-After} in seconds. */
+    /**
+     * The failure for an answer that settles nothing. It obeys {@code Retry-After}, given in
+     * seconds or as a date.
+     */
     default RetryLater retryLater() {
-      long seconds =
-          header("Retry-After").filter(s -> s.matches("\\d{1,6}")).map(Long::parseLong).orElse(0L);
-      return new RetryLater("the service answered " + status(), Duration.ofSeconds(seconds));
+      return new RetryLater("the service answered " + status(), RetryAfter.of(this));
     }
   }
 }

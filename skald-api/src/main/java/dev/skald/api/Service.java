@@ -1,6 +1,9 @@
 package dev.skald.api;
 
+import java.net.URI;
 import java.time.Duration;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something outside that {@link Action}s call, with its limits.
@@ -10,6 +13,8 @@ import java.time.Duration;
  * @param maxInFlight the most attempts at once from the whole cluster, or 0 for no limit
  * @param keyLifetime how long the service remembers an idempotency key. A call that is still
  *     unknown at nine tenths of this is not repeated, and waits for an operator.
+ * @param proxy the proxy for its HTTP requests, or null for the one that the environment names
+ * @param tls whom its HTTPS requests trust, and their client certificate; or null for the JVM's
  */
 public record Service<P>(
     String name,
@@ -18,29 +23,53 @@ public record Service<P>(
     Retry retry,
     int maxPerSecond,
     int maxInFlight,
-    Duration keyLifetime) {
+    Duration keyLifetime,
+    @Nullable URI proxy,
+    @Nullable SSLContext tls) {
   public Service {
     Names.check("service", name);
     Names.checkPositive("The key lifetime", keyLifetime);
     if (maxPerSecond < 0 || maxInFlight < 0) {
       throw new IllegalArgumentException("The limits of service " + name + " can't be negative");
     }
+    if (proxy != null
+        && (proxy.getRawAuthority() == null
+            || !String.valueOf(proxy.getScheme()).matches("(?i)http|socks5h?"))) {
+      throw new IllegalArgumentException(
+          "The proxy of service " + name + " must start with http:// or socks5://");
+    }
   }
 
   /** With the default retries, no limits, and keys that last 24 hours. */
   public static <P> Service<P> of(String name, Class<P> type, P instance) {
-    return new Service<>(name, type, instance, Retry.DEFAULT, 0, 0, Duration.ofHours(24));
+    return new Service<>(
+        name, type, instance, Retry.DEFAULT, 0, 0, Duration.ofHours(24), null, null);
   }
 
   public Service<P> withRetry(Retry retry) {
-    return new Service<>(name, type, instance, retry, maxPerSecond, maxInFlight, keyLifetime);
+    return new Service<>(
+        name, type, instance, retry, maxPerSecond, maxInFlight, keyLifetime, proxy, tls);
   }
 
   public Service<P> withLimits(int maxPerSecond, int maxInFlight) {
-    return new Service<>(name, type, instance, retry, maxPerSecond, maxInFlight, keyLifetime);
+    return new Service<>(
+        name, type, instance, retry, maxPerSecond, maxInFlight, keyLifetime, proxy, tls);
   }
 
   public Service<P> withKeyLifetime(Duration keyLifetime) {
-    return new Service<>(name, type, instance, retry, maxPerSecond, maxInFlight, keyLifetime);
+    return new Service<>(
+        name, type, instance, retry, maxPerSecond, maxInFlight, keyLifetime, proxy, tls);
+  }
+
+  /** Sends its requests through {@code http://[USER:PASSWORD@]HOST:PORT}, or a SOCKS5 proxy. */
+  public Service<P> withProxy(URI proxy) {
+    return new Service<>(
+        name, type, instance, retry, maxPerSecond, maxInFlight, keyLifetime, proxy, tls);
+  }
+
+  /** Makes its HTTPS connections with {@code tls}. The host's name is always checked as well. */
+  public Service<P> withTls(SSLContext tls) {
+    return new Service<>(
+        name, type, instance, retry, maxPerSecond, maxInFlight, keyLifetime, proxy, tls);
   }
 }

@@ -7,6 +7,7 @@ import dev.skald.core.host.ShardStatus;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.http.Answer;
+import dev.skald.node.loop.OffLoop;
 import dev.skald.node.storage.FoundingFile;
 import dev.skald.node.storage.FoundingFile.State;
 import java.io.IOException;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -30,7 +30,6 @@ final class Founding {
       "This node started with an empty disk, and waits to copy its shards from its peers. If the cluster is new, start all its nodes and run: skald found";
 
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
-  private static final Executor OFF_LOOP = Thread::startVirtualThread;
 
   /** The question for a node's {@link State}. A ticket may follow, for the node to take first. */
   private static final String QUESTION = "found ";
@@ -77,7 +76,8 @@ final class Founding {
     String ticket = question.substring(QUESTION.length());
     return node.host
         .status()
-        .thenApplyAsync(shards -> stateAfter(ticket, shards).text().getBytes(UTF_8), OFF_LOOP);
+        .thenApplyAsync(
+            shards -> stateAfter(ticket, shards).text().getBytes(UTF_8), OffLoop.THREADS);
   }
 
   private State stateAfter(String ticket, List<ShardStatus> shards) {
@@ -102,7 +102,7 @@ final class Founding {
     if (config.node() >= config.founders()) {
       return completedFuture(alreadyFounded(config.name()));
     }
-    return CompletableFuture.supplyAsync(this::askFounders, OFF_LOOP);
+    return CompletableFuture.supplyAsync(this::askFounders, OffLoop.THREADS);
   }
 
   private Answer askFounders() {

@@ -1,6 +1,7 @@
 package dev.skald.node;
 
 import dev.skald.api.Http;
+import dev.skald.api.Service;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.SideJob;
@@ -99,12 +100,13 @@ final class NodeLoop implements Loop {
   }
 
   @Override
-  public CompletionStage<Http.Response> http(Http.Request request, long timeoutMillis) {
-    return caller.send(request, timeoutMillis);
+  public CompletionStage<Http.Response> http(
+      Service<?> service, Http.Request request, long timeoutMillis) {
+    return caller.send(service, request, timeoutMillis);
   }
 
   @Override
-  public <T> CompletionStage<T> blocking(Callable<T> work, long timeoutMillis) {
-    return Blocking.run(reactor, work, timeoutMillis);
+  public <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis) {
+    return Blocking.of(service.name()).run(reactor, work, timeoutMillis);
   }
 }

@@ -16,6 +16,7 @@ import dev.skald.core.wire.Bytes;
 import dev.skald.node.api.Views;
 import dev.skald.node.config.NodeConfig.Member;
 import dev.skald.node.http.Answer;
+import dev.skald.node.loop.OffLoop;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +25,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,6 @@ import tools.jackson.databind.node.ObjectNode;
 /** What a node tells operators of itself and of its cluster. It is put together off the loops. */
 final class NodeViews implements Views {
   private static final Logger LOG = LoggerFactory.getLogger(NodeViews.class);
-  private static final Executor OFF_LOOP = Thread::startVirtualThread;
 
   // Questions between nodes.
   private static final String VIEW = "view";
@@ -108,7 +107,7 @@ final class NodeViews implements Views {
           }
           return new Answer(200, known, Map.of());
         },
-        OFF_LOOP);
+        OffLoop.THREADS);
   }
 
   @Override
@@ -236,7 +235,7 @@ final class NodeViews implements Views {
   }
 
   private CompletableFuture<Answer> fromStatus(Function<List<ShardStatus>, Answer> view) {
-    return node.host.status().orTimeout(5, TimeUnit.SECONDS).thenApplyAsync(view, OFF_LOOP);
+    return node.host.status().orTimeout(5, TimeUnit.SECONDS).thenApplyAsync(view, OffLoop.THREADS);
   }
 
   private CompletableFuture<Answer> askAll(
@@ -251,7 +250,7 @@ final class NodeViews implements Views {
           asked.forEach((number, answer) -> answers.put(number, answer.join()));
           return view.apply(answers);
         },
-        OFF_LOOP);
+        OffLoop.THREADS);
   }
 
   private ObjectNode heading(int number, boolean reachable) {

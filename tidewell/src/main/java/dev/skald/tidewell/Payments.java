@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
+import dev.skald.api.HttpAction;
 import dev.skald.api.Refusal;
 import java.net.URI;
 import java.util.concurrent.CompletionStage;
@@ -19,26 +20,31 @@ public record Payments(URI charges, URI refunds) {
 
   /** Charges a card, with the charge's id as its result. Its undo is a refund. */
   public record Charge(String reference, long amount, String card)
-      implements ExternalStep<Payments, String> {
+      implements HttpAction<Payments, String>, ExternalStep<Payments, String> {
     @Override
-    public CompletionStage<String> run(Payments payments, Attempt attempt) {
-      return attempt.http(
-          post(payments.charges, this, attempt),
-          answer ->
-              switch (answer.status()) {
-                case 200 -> answer.json(Receipt.class).id;
-                case 402 -> throw new Refusal("the card was declined");
-                default -> throw answer.retryLater();
-              });
+    public Http.Request request(Payments payments, Attempt attempt) {
+      return Http.post(payments.charges, this);
+    }
+
+    @Override
+    public String read(Http.Response answer) throws Refusal {
+      return switch (answer.status()) {
+        case 200 -> answer.json(Receipt.class).id;
+        // The provider keeps this answer under the key, so it speaks for every attempt.
+        case 402 -> throw Refusal.keyChecked("the card was declined");
+        default -> throw answer.retryLater();
+      };
     }
 
     @Override
     public CompletionStage<?> undo(Payments payments, String chargeId, Attempt attempt) {
       return attempt.http(
-          post(payments.refunds, new Refund(chargeId), attempt),
+          Http.post(payments.refunds, new Refund(chargeId)),
           answer ->
               switch (answer.status()) {
-                case 200, 400 -> chargeId; // 400: it was already refunded.
+                // This provider answers 400 only for a charge that has been refunded already.
+                case 200, 400 -> chargeId;
+                case 404 -> throw new Refusal("the provider has no charge " + chargeId);
                 default -> throw answer.retryLater();
               });
     }
@@ -50,9 +56,5 @@ public record Payments(URI charges, URI refunds) {
     Receipt {
       requireNonNull(id, "the provider's answer has no id");
     }
-  }
-
-  private static Http.Request post(URI uri, Object body, Attempt attempt) {
-    return Http.post(uri, body).header("Idempotency-Key", attempt.idempotencyKey());
   }
 }

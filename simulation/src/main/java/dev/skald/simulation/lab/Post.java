@@ -23,7 +23,7 @@ public final class Post {
           () -> {
             post.keys.computeIfAbsent(reference, unused -> new TreeSet<>()).add(key);
             if (flaw.pass(refuse)) {
-              throw new Refusal("asked to refuse");
+              throw Refusal.keyChecked("asked to refuse");
             }
             return reference;
           });

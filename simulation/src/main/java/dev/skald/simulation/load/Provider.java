@@ -1,5 +1,6 @@
 package dev.skald.simulation.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Http;
@@ -114,7 +115,8 @@ public final class Provider implements Outside.Server {
     calls++;
     FakeRequest request = new FakeRequest(sent);
     String key = request.header("Idempotency-Key").orElseThrow();
-    if (sent.body() instanceof Payments.Charge charge) {
+    if (isCharge(request)) {
+      Payments.Charge charge = request.json(Payments.Charge.class);
       Set<String> used = chargeKeys.computeIfAbsent(charge.reference(), unused -> new TreeSet<>());
       used.add(key);
       Invariant.STEPS_APPLY_ONCE.require(used.size() == 1, () -> charge + " has the keys " + used);
@@ -148,7 +150,7 @@ public final class Provider implements Outside.Server {
 
   private void process(
       String key, FakeRequest request, long millis, Consumer<Http.Response> reply) {
-    String body = request.path() + " " + request.sent().body();
+    String body = request.path() + " " + new String(request.body(), UTF_8);
     Seen seen = keys.get(key);
     if (seen != null && time.trueMillis() - seen.millis < keyLifetimeMillis) {
       Invariant.STEPS_APPLY_ONCE.requireEqual("The request under key " + key, body, seen.body);
@@ -161,12 +163,16 @@ public final class Provider implements Outside.Server {
         millis * 1000,
         () -> {
           Http.Response answer =
-              request.sent().body() instanceof Payments.Charge charge
-                  ? charge(charge)
+              isCharge(request)
+                  ? charge(request.json(Payments.Charge.class))
                   : refund(request.json(Refund.class).charge);
           keys.put(key, new Seen(body, now, answer));
           reply.accept(answer);
         });
+  }
+
+  public static boolean isCharge(FakeRequest request) {
+    return request.path().equals("/v1/charges");
   }
 
   private Http.Response charge(Payments.Charge charge) {

@@ -30,13 +30,20 @@ final class ResolveCommand extends ClusterCommand {
       description = "The call's idempotency key, which skald stalled shows as: call KEY")
   private String call = "";
 
-  @Option(names = "--applied", description = "The service carried the call out.")
+  @Option(
+      names = "--applied",
+      description = "The service carried the call out, or you have done it by hand.")
   private boolean applied;
 
   @Option(
       names = "--not-applied",
       description = "The service did not carry it out, and never will.")
   private boolean notApplied;
+
+  @Option(
+      names = "--repeat",
+      description = "With --not-applied: make the call again, under a new idempotency key.")
+  private boolean repeat;
 
   @Option(
       names = "--result",
@@ -46,11 +53,14 @@ final class ResolveCommand extends ClusterCommand {
 
   @Override
   JsonNode ask(Transport cluster) {
-    if (applied == notApplied || (notApplied && result != null)) {
+    if (applied == notApplied || (notApplied && result != null) || (applied && repeat)) {
       throw new IllegalArgumentException(
-          "Give either --applied, with any --result, or --not-applied");
+          "Give either --applied, with any --result, or --not-applied, with or without --repeat");
     }
     ObjectNode outcome = JsonNodeFactory.instance.objectNode().put("applied", applied);
+    if (repeat) {
+      outcome.put("repeat", true);
+    }
     if (result != null) {
       try {
         outcome.set("result", Json.tree(result.getBytes(UTF_8)));
@@ -67,5 +77,8 @@ final class ResolveCommand extends ClusterCommand {
   @Override
   void show(JsonNode answer, Screen screen) {
     screen.line("Recorded the call " + call + (applied ? " as applied." : " as not applied."));
+    if (repeat) {
+      screen.line("It is being made again under a new key.");
+    }
   }
 }

@@ -20,7 +20,28 @@ final class RetryCommand extends ClusterCommand {
   }
 
   @Override
+  int exitCode(JsonNode answer) {
+    return answer.path("notSent").isEmpty() ? OK : FAILED;
+  }
+
+  @Override
   void show(JsonNode answer, Screen screen) {
-    screen.line("Any stalled work of " + owner + " is being tried again. See: skald stalled");
+    JsonNode notSent = answer.path("notSent");
+    if (notSent.isEmpty() || answer.path("retried").asInt() > 0) {
+      screen.line(
+          "Any "
+              + (notSent.isEmpty() ? "" : "other ")
+              + "stalled work of "
+              + owner
+              + " is being tried again. See: skald stalled");
+    }
+    for (JsonNode call : notSent) {
+      screen.line(
+          "The call "
+              + call.path("call").asString()
+              + " is NOT sent again, because "
+              + call.path("reason").asString()
+              + ".");
+    }
   }
 }

@@ -19,12 +19,8 @@ final class Bucket {
     return tokens;
   }
 
-  /** A bucket never goes into debt. */
-  void take() {
-    tokens = Math.max(0, tokens - 1);
-  }
-
-  void giveBack() {
-    tokens++;
+  /** Takes a token, even from an empty bucket, unless it would then owe over {@code mostDebt}. */
+  void take(double mostDebt) {
+    tokens = Math.max(-mostDebt, tokens - 1);
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * An unsettled call. It is the value of its row in a service's queue.
  *
  * @param result for an undo, what the call being undone returned
- * @param firstAt a time that had passed when it was marked as possibly made, or 0 if it was not
+ * @param trace the W3C traceparent of the request that caused it, or empty
  */
 public record Call(
     Address owner,
@@ -23,8 +23,8 @@ public record Call(
     byte[] body,
     byte[] result,
     @Nullable ReplyTo replyTo,
-    long firstAt,
-    int failures)
+    String trace,
+    History history)
     implements Row {
   /** The most bytes in an action's result. */
   public static final int MAX_RESULT = 64 << 10;
@@ -51,33 +51,34 @@ public record Call(
       byte[] body,
       byte[] result,
       @Nullable ReplyTo replyTo) {
-    return new Call(owner, key, purpose, action, body, result, replyTo, 0, 0);
+    return new Call(owner, key, purpose, action, body, result, replyTo, "", History.NONE);
   }
 
   static Call read(Input in) {
-    return new Call(
-        Address.read(in),
-        StepKey.read(in),
-        in.oneOf(PURPOSES),
-        in.string(),
-        in.bytes(),
-        in.bytes(),
-        ReplyTo.read(in),
-        in.varlong(),
-        in.varint());
+    Address owner = Address.read(in);
+    StepKey key = StepKey.read(in);
+    Purpose purpose = in.oneOf(PURPOSES);
+    String action = in.string();
+    byte[] body = in.bytes();
+    byte[] result = in.bytes();
+    ReplyTo replyTo = ReplyTo.read(in);
+    History history = History.read(in, body);
+    String trace = in.remaining() == 0 ? "" : in.string(); // Format 1 has none.
+    return new Call(owner, key, purpose, action, body, result, replyTo, trace, history);
   }
 
   @Override
   public void writeTo(Output out) {
     key.writeTo(owner.writeTo(out)).u8(purpose.ordinal()).string(action).bytes(body).bytes(result);
     ReplyTo.write(replyTo, out);
-    out.varint(firstAt).varint(failures);
+    history.writeTo(out, body);
+    out.string(trace);
   }
 
   @Override
   public int weight() {
     int callback = replyTo == null ? 0 : replyTo.object().size() + replyTo.body().length;
-    return owner.size() + body.length + result.length + callback;
+    return owner.size() + body.length + result.length + callback + history.weight();
   }
 
   /** What the service sees, on every attempt and from any node. */
@@ -87,14 +88,27 @@ public record Call(
         + hex.toHexDigits(key.nonce())
         + "-"
         + key.branch()
-        + (purpose == Purpose.UNDO ? "-undo" : "");
+        + (purpose == Purpose.UNDO ? "-undo" : "")
+        + (history.newKeys() == 0 ? "" : "-r" + history.newKeys());
+  }
+
+  /** This call as part of a trace, if {@code traceparent} is not empty. */
+  public Call traced(String traceparent) {
+    return traceparent.isEmpty()
+        ? this
+        : new Call(owner, key, purpose, action, body, result, replyTo, traceparent, history);
   }
 
   boolean mayBeRefused() {
     return purpose == Purpose.ACTION || purpose == Purpose.STEP;
   }
 
-  Call with(long firstAt, int failures) {
-    return new Call(owner, key, purpose, action, body, result, replyTo, firstAt, failures);
+  /** The action's name, as an operator reads it. */
+  String title() {
+    return purpose == Purpose.UNDO ? "undo of " + action : action;
+  }
+
+  Call with(History changed) {
+    return new Call(owner, key, purpose, action, body, result, replyTo, trace, changed);
   }
 }

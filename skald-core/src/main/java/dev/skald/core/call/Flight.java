@@ -3,20 +3,24 @@ package dev.skald.core.call;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Action;
-import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
+import dev.skald.api.HttpAction;
 import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
 import dev.skald.api.RetryLater;
+import dev.skald.api.Service;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.ServiceModel;
+import dev.skald.core.port.NotSentException;
 import dev.skald.core.routing.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -24,87 +28,126 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt at a call, from its mark to its end. */
-final class Flight implements Attempt {
-  final ServiceQueue queue;
-  final Key row;
-  final Call call;
-  final boolean retry;
+/**
+ * One attempt at a call. It is {@linkplain #prepare prepared} in the batch that marks the call as
+ * possibly made, and {@linkplain #launch launched} once that batch has committed.
+ */
+final class Flight {
+  /** The HTTP client times out first, since only it can tell whether a request left. */
+  private static final long DEADLINE_GRACE_MILLIS = 100;
+
+  final Throttle throttle;
+  final Window window;
   final long markedAt;
+
+  /** The call's row. */
+  final CallQueue queue;
+
+  final Key row;
+
+  /** The call's weight when it was chosen. */
+  final int weight;
+
+  /** Whether it is the first attempt. */
+  final boolean untried;
+
   private final Context context;
   private final Consumer<Flight> onEnd;
   private final Consumer<Runnable> inNextTurn;
-  private final DefaultKey defaultKey = new DefaultKey();
+  private final Requests requests;
+  private final FlightAttempt attempt;
+
+  /** Whether an earlier attempt, under any leader, may have been applied. */
+  private final boolean earlierInDoubt;
+
+  /** The requests that the mark's batch saves. Any other must wait for a commit of its own. */
+  private List<SavedRequest> savedAtMark = List.of();
+
+  private Call call;
   private Retry policy;
+  private @Nullable Action<Object, Object> action;
+
+  /** The request of an {@link HttpAction}. */
+  private Http.@Nullable Request request;
+
   private long deadline = Long.MAX_VALUE;
   private boolean ended;
-  private boolean keyTaken;
   private @Nullable Object value;
   private @Nullable Throwable error;
+
+  /** Set before any code has run that could reach the service by a way of its own. */
+  private boolean certainlyUnsent = true;
 
   /** Ends the attempt on the loop. Any thread may set it, by completing the action's stage. */
   private volatile @Nullable Runnable completion;
 
-  /** How an attempt ended: with a result, or a refusal, or else with neither and a reason. */
-  record Ending(byte @Nullable [] result, boolean refused, String reason, long waitMillis) {}
-
   Flight(
       Context context,
-      ServiceQueue queue,
+      Throttle.Choice choice,
+      CallQueue queue,
       Key row,
-      Call call,
-      boolean retry,
+      Call marked,
       Consumer<Flight> onEnd,
       Consumer<Runnable> inNextTurn) {
-    this.inNextTurn = inNextTurn;
     this.context = context;
     this.queue = queue;
     this.row = row;
-    this.call = call;
-    this.retry = retry;
     this.onEnd = onEnd;
+    this.inNextTurn = inNextTurn;
+    throttle = choice.throttle();
+    window = choice.window();
+    weight = choice.call().weight();
+    earlierInDoubt = choice.call().history().inDoubt();
+    untried = choice.queue().holdsOnlyUntried();
+    call = marked;
     markedAt = context.loop.millis();
-    ServiceModel model = context.env.catalog().service(queue.name);
+    requests = new Requests(marked);
+    attempt = new FlightAttempt(this, requests, marked.history().attempts());
+    ServiceModel model = context.env.catalog().service(throttle.service());
     policy = model == null ? Retry.DEFAULT : model.service().retry();
+  }
+
+  /** The call as its row has it now. */
+  Call call() {
+    return call;
   }
 
   Retry policy() {
     return policy;
   }
 
-  /** Makes the call. Its mark must have been committed. */
-  void launch() {
-    queue.launched(this);
+  /** Runs the part of the action that has no effects. A failure is kept until the launch. */
+  void prepare() {
     try {
-      CompletionStage<?> stage = context.user.run(call.owner(), this::begin);
-      stage.whenComplete(this::endFromAnyThread);
-    } catch (Refusal | Failure failure) {
-      end(null, failure);
+      context.user.runFirmly(call.owner(), this::decode);
+    } catch (Failure failure) {
+      error = failure;
     }
+    savedAtMark = requests.saved();
+    call = call.with(call.history().sending(savedAtMark));
   }
 
   @SuppressWarnings("unchecked") // The catalog has checked the action against its service.
-  private CompletionStage<?> begin() throws Failure {
-    ActionModel model = actionOf(context, queue.name, call);
-    Object service = requireNonNull(context.env.catalog().service(queue.name)).service().instance();
-    Action<Object, Object> action = (Action<Object, Object>) model.codec().fromStore(call.body());
-    policy = requireNonNull(action.retry(policy));
-    deadline = context.loop.millis() + timeout();
-    // After a long pause another leader may have settled this call, and the service forgotten it.
-    if (context.loop.millis() - markedAt > Retry.DEFAULT.timeout().toMillis()) {
-      throw new Failure(ResultCode.UNKNOWN, "the node was held up before it could make the call");
+  private Action<Object, Object> decode() throws Failure {
+    ActionModel model = actionOf(context, throttle.service(), call);
+    Action<Object, Object> decoded = (Action<Object, Object>) model.codec().fromStore(call.body());
+    policy = requireNonNull(decoded.retry(policy));
+    action = decoded;
+    if (decoded instanceof HttpAction<Object, Object> http && call.purpose() != Call.Purpose.UNDO) {
+      try {
+        request = requests.repeatable(http.request(service().instance(), attempt), true);
+      } catch (RetryLater later) {
+        error = later;
+      }
     }
-    try {
-      return requireNonNull(
-          call.purpose() == Call.Purpose.UNDO
-              ? ((ExternalStep<Object, Object>) action)
-                  .undo(service, model.resultCodec().fromStore(call.result()), this)
-              : action.run(service, this));
-    } catch (RetryLater later) {
-      return CompletableFuture.failedFuture(later);
-    }
+    return decoded;
+  }
+
+  private Service<?> service() {
+    return requireNonNull(context.env.catalog().service(throttle.service())).service();
   }
 
   static ActionModel actionOf(Context context, String service, Call call) throws Failure {
@@ -118,9 +161,114 @@ final class Flight implements Attempt {
     return action;
   }
 
+  /** Makes the call. Its mark must have been committed. */
+  void launch() {
+    throttle.launched(this);
+    deadline = context.loop.millis() + timeout() + DEADLINE_GRACE_MILLIS;
+    if (error != null || heldUpSince(markedAt)) {
+      end(null, error != null ? error : heldUp());
+      return;
+    }
+    certainlyUnsent = false;
+    attempt.open();
+    try {
+      CompletionStage<?> stage = context.user.run(call.owner(), this::begin);
+      attempt.returned(stage);
+      stage.whenComplete(this::endFromAnyThread);
+    } catch (Refusal | Failure failure) {
+      end(null, failure);
+    }
+  }
+
+  /** After a long pause another leader may have settled this call, and the service forgotten it. */
+  private boolean heldUpSince(long millis) {
+    return context.loop.millis() - millis > Retry.DEFAULT.timeout().toMillis();
+  }
+
+  private static NotSentException heldUp() {
+    return new NotSentException("the node was held up before it could make the call", null);
+  }
+
+  private CompletionStage<?> begin() throws Failure {
+    try {
+      if (request != null) {
+        HttpAction<Object, Object> http = (HttpAction<Object, Object>) requireNonNull(action);
+        return attempt.sendSaved(request, http::read);
+      }
+      if (call.purpose() != Call.Purpose.UNDO) {
+        return requireNonNull(requireNonNull(action).run(service().instance(), attempt));
+      }
+      Object result =
+          actionOf(context, throttle.service(), call).resultCodec().fromStore(call.result());
+      return requireNonNull(
+          ((ExternalStep<Object, Object>) requireNonNull(action))
+              .undo(service().instance(), result, attempt));
+    } catch (RetryLater later) {
+      return CompletableFuture.failedFuture(later);
+    }
+  }
+
+  /** Sends a request at once. Any thread may call it. */
+  CompletionStage<Http.Response> send(Http.Request outgoing) {
+    return context.loop.http(service(), outgoing, timeout());
+  }
+
+  <T> CompletionStage<T> block(Callable<T> work) {
+    return context.loop.blocking(service(), work, timeout());
+  }
+
+  /**
+   * Sends a request once all that {@link Requests} has saved is durable. Any thread may call it.
+   */
+  CompletionStage<Http.Response> sendOnceSaved(Http.Request outgoing) {
+    CompletableFuture<CompletionStage<Http.Response>> sent = new CompletableFuture<>();
+    context.loop.execute(() -> inNextTurn.accept(() -> saveAndSend(outgoing, sent)));
+    return sent.thenCompose(answer -> answer);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Requests makes a new list for each change.
+  private void saveAndSend(
+      Http.Request outgoing, CompletableFuture<CompletionStage<Http.Response>> sent) {
+    long savedAt = context.loop.millis();
+    Supplier<CompletionStage<Http.Response>> sender =
+        () ->
+            ended || heldUpSince(savedAt)
+                ? CompletableFuture.failedStage(heldUp())
+                : context.loop.http(
+                    service(),
+                    outgoing,
+                    Math.max(1, deadline - DEADLINE_GRACE_MILLIS - context.loop.millis()));
+    List<SavedRequest> saved = requests.saved();
+    if (ended || saved == savedAtMark) {
+      sent.complete(sender.get());
+      return;
+    }
+    call = call.with(call.history().sending(saved));
+    context.rows.put(row, call);
+    context.afterCommit(() -> sent.complete(sender.get()));
+  }
+
+  /** Runs what the action has chained to a stage, which is its code too and may hang as well. */
+  void continueInTurn(UserCode.Code<Boolean> continuations) {
+    inNextTurn.accept(
+        () -> {
+          try {
+            context.user.runFirmly(call.owner(), continuations);
+          } catch (Failure failure) {
+            end(null, failure);
+          }
+          // They have usually completed the action's stage, which need not wait for the next round.
+          Runnable task = completion;
+          if (task != null) {
+            task.run();
+          }
+        });
+  }
+
   void checkDeadline(long now) {
     if (now > deadline) {
-      end(null, new Failure(ResultCode.UNKNOWN, "no answer within " + timeout() + " ms"));
+      attempt.timedOut();
+      end(null, new RetryLater("no answer within " + timeout() + " ms", Duration.ZERO));
     }
   }
 
@@ -140,85 +288,52 @@ final class Flight implements Attempt {
   }
 
   Ending ending() {
-    Throwable cause = error;
-    while ((cause instanceof CompletionException || cause instanceof ExecutionException)
-        && cause.getCause() != null) {
-      cause = cause.getCause();
-    }
+    Throwable cause = unwrap(error);
     if (cause == null) {
       try {
-        return new Ending(context.user.runFirmly(call.owner(), this::encodeResult), false, "", 0);
+        return new Ending.Applied(context.user.runFirmly(call.owner(), this::encodeResult));
       } catch (Failure failure) {
         cause = failure;
       }
     }
+    if (cause instanceof Refusal refusal) {
+      return new Ending.Refused(
+          Failure.shorten(refusal.getMessage()),
+          refusal.isKeyChecked() || !(earlierInDoubt || attempt.leftInDoubt()));
+    }
     boolean ours =
-        cause instanceof Refusal || cause instanceof RetryLater || cause instanceof Failure;
+        cause instanceof RetryLater
+            || cause instanceof Failure
+            || cause instanceof NotSentException;
     long waitMillis =
         cause instanceof RetryLater later ? TimeUnit.MILLISECONDS.convert(later.delay()) : 0;
-    return new Ending(
-        null,
-        cause instanceof Refusal && call.mayBeRefused(),
+    return new Ending.Failed(
         ours ? Failure.shorten(cause.getMessage()) : Failure.describe(cause),
-        Math.min(waitMillis, Integer.MAX_VALUE));
+        cause instanceof Failure
+            ? Ending.Cause.APPLICATION
+            : attempt.metOverload() ? Ending.Cause.OVERLOAD : Ending.Cause.OTHER,
+        Math.clamp(waitMillis, 0, Integer.MAX_VALUE),
+        !earlierInDoubt && (certainlyUnsent || attempt.sentNothing()));
+  }
+
+  static @Nullable Throwable unwrap(@Nullable Throwable thrown) {
+    Throwable cause = thrown;
+    while ((cause instanceof CompletionException || cause instanceof ExecutionException)
+        && cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    return cause;
   }
 
   private byte[] encodeResult() throws Failure {
     if (call.purpose() == Call.Purpose.UNDO) {
       return Bytes.EMPTY;
     }
-    byte[] result = actionOf(context, queue.name, call).resultCodec().writeVersioned(value);
+    byte[] result = actionOf(context, throttle.service(), call).resultCodec().writeVersioned(value);
     return Failure.checkSize("the action's result", result, Call.MAX_RESULT);
   }
 
   private long timeout() {
     return policy.timeout().toMillis();
-  }
-
-  @Override
-  public String idempotencyKey() {
-    keyTaken = true;
-    return call.idempotencyKey();
-  }
-
-  @Override
-  public CompletionStage<Http.Response> http(Http.Request request) {
-    return watched(
-        context.loop.http(
-            keyTaken ? request : defaultKey.addTo(request, call.idempotencyKey()), timeout()));
-  }
-
-  @Override
-  public <T> CompletionStage<T> blocking(Callable<T> work) {
-    return watched(context.loop.blocking(work, timeout()));
-  }
-
-  /** What the action chains to a stage is the application's code too, and may hang as well. */
-  private <T> CompletionStage<T> watched(CompletionStage<T> stage) {
-    CompletableFuture<T> watched = new CompletableFuture<>();
-    stage.whenComplete(
-        (result, thrown) ->
-            inNextTurn.accept(
-                () ->
-                    resume(
-                        () ->
-                            thrown == null
-                                ? watched.complete(result)
-                                : watched.completeExceptionally(thrown))));
-    return watched;
-  }
-
-  private void resume(UserCode.Code<Boolean> continuations) {
-    try {
-      context.user.runFirmly(call.owner(), continuations);
-    } catch (Failure failure) {
-      end(null, failure);
-    }
-    // The continuations have usually completed the stage, and that need not wait for the next
-    // round.
-    Runnable task = completion;
-    if (task != null) {
-      task.run();
-    }
   }
 }

@@ -32,6 +32,14 @@ final class Keeper {
 
   private static final double BURST_SECONDS = 0.03;
 
+  /**
+   * The share of a limit in flight that held-back calls may take, for some seconds after a new
+   * call. Retries that hang would otherwise take it all.
+   */
+  private static final double HELD_IN_FLIGHT = 0.6;
+
+  private static final long NEW_CALLS_EXPECTED_MILLIS = 10_000;
+
   private static final class Holder {
     final long id;
     final int node;
@@ -41,6 +49,7 @@ final class Keeper {
     long spent;
     long ended;
     long wantedTotal;
+    long urgentTotal;
     long heardAt;
 
     Holder(long id, int node, int shard, Tally tally) {
@@ -55,10 +64,16 @@ final class Keeper {
   private final Service<?> service;
   private final Map<Long, Holder> holders = new LinkedHashMap<>();
   private final SequencedSet<Holder> asking = new LinkedHashSet<>();
+
+  /** Those of the asking that have new calls waiting. */
+  private final SequencedSet<Holder> urgent = new LinkedHashSet<>();
+
   private final Bucket bucket;
   private final LastSecond lastSecond;
   private final long opensAt;
   private long inFlight;
+  private long urgentAt;
+  private double turnsOwed;
 
   /** {@code since} is when this leader took the shard. */
   Keeper(Context context, Service<?> service, long since) {
@@ -66,6 +81,7 @@ final class Keeper {
     this.service = service;
     bucket = new Bucket(since, 0);
     lastSecond = new LastSecond(since);
+    urgentAt = since - NEW_CALLS_EXPECTED_MILLIS;
     opensAt = since + (service.maxPerSecond() > 0 ? LAST_SECOND_MILLIS : LISTEN_MILLIS);
   }
 
@@ -83,13 +99,24 @@ final class Keeper {
     grant(holder, Math.max(0, tally.received() - holder.granted));
     account(holder, tally.spent(), tally.ended());
     holder.wantedTotal = tally.received() + tally.wanted();
+    holder.urgentTotal = tally.received() + tally.urgent();
+    enqueue(holder);
+    if (wantsAnswer) {
+      announce(holder, holder.announced);
+    }
+  }
+
+  private void enqueue(Holder holder) {
     if (holder.wantedTotal > holder.granted) {
       asking.add(holder);
     } else {
       asking.remove(holder);
     }
-    if (wantsAnswer) {
-      announce(holder, holder.announced);
+    if (holder.urgentTotal > holder.granted) {
+      urgent.add(holder);
+      urgentAt = context.loop.millis();
+    } else {
+      urgent.remove(holder);
     }
   }
 
@@ -116,14 +143,14 @@ final class Keeper {
     bucket.fill(now, rate, 1 + BURST_SECONDS * rate);
     lastSecond.advance(now);
     Set<Holder> served = new LinkedHashSet<>();
-    while (!asking.isEmpty() && hasRoom(rate)) {
-      Holder holder = asking.removeFirst();
-      bucket.take();
+    while (!asking.isEmpty() && hasRoom(rate) && (!urgent.isEmpty() || hasRoomForHeld(now))) {
+      boolean heldTurn = urgent.isEmpty() || turnsOwed >= 1;
+      turnsOwed = heldTurn ? 0 : turnsOwed + Throttle.HELD_SHARE;
+      Holder holder = (heldTurn ? asking : urgent).removeFirst();
+      bucket.take(0);
       grant(holder, 1);
       served.add(holder);
-      if (holder.wantedTotal > holder.granted) {
-        asking.add(holder);
-      }
+      enqueue(holder);
     }
     for (Holder holder : served) {
       long total = holder.granted;
@@ -134,6 +161,12 @@ final class Keeper {
   private boolean hasRoom(double rate) {
     return (rate == 0 || (bucket.tokens() >= 1 && lastSecond.count() < rate))
         && (service.maxInFlight() == 0 || inFlight < service.maxInFlight());
+  }
+
+  private boolean hasRoomForHeld(long now) {
+    return service.maxInFlight() == 0
+        || now - urgentAt >= NEW_CALLS_EXPECTED_MILLIS
+        || inFlight < HELD_IN_FLIGHT * service.maxInFlight();
   }
 
   private void announce(Holder holder, long total) {
@@ -154,6 +187,7 @@ final class Keeper {
       if (now - holder.heardAt > FORGET_MILLIS) {
         account(holder, holder.granted, holder.granted);
         asking.remove(holder);
+        urgent.remove(holder);
         each.remove();
       }
     }

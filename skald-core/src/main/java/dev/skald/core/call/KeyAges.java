@@ -1,6 +1,7 @@
 package dev.skald.core.call;
 
 import dev.skald.core.context.Context;
+import dev.skald.core.model.ServiceModel;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -13,41 +14,80 @@ final class KeyAges {
   /** More than a service's unsettled calls, unless they keep failing. The oldest are dropped. */
   private static final int MOST_TIMED = 4096;
 
+  private static final long EXPIRED_RECHECK_MILLIS = 60_000;
+
+  /** For a call that may only seem too old, because the clocks disagree. */
+  private static final long DOUBTFUL_RECHECK_MILLIS = 1000;
+
+  /** Each look rewrites the call's row, so beyond this many in that time they wait as if old. */
+  private static final int MOST_DOUBTFUL = 2048;
+
   private final Context context;
 
   /** The monotonic times of first attempts, by idempotency key. */
   private final SequencedMap<String, Long> timed = new LinkedHashMap<>();
 
+  private long doubtfulSince;
+  private int doubtful;
+
   KeyAges(Context context) {
     this.context = context;
+    doubtfulSince = context.loop.millis();
   }
 
-  /** Dates a call that is about to be made for the first time. */
-  Call begin(Call call) {
+  /** The date to save for a call whose next attempt is about to be made. */
+  long dateOfAttempt(Call call) {
+    if (call.history().inDoubt()) {
+      return correct(call).history().firstAt();
+    }
     if (!context.clocksAgree()) {
       timed.put(call.idempotencyKey(), context.loop.millis());
       if (timed.size() > MOST_TIMED) {
         timed.pollFirstEntry();
       }
     }
-    return call.with(Math.max(1, context.passed()), 0);
+    return Math.max(1, context.passed());
   }
 
   /** Moves a date that a slow clock gave, so that the next leader has the right one too. */
   Call correct(Call call) {
     long date = context.passed() - longestTimed(call);
-    return date > call.firstAt() ? call.with(date, call.failures()) : call;
+    History history = call.history();
+    return history.inDoubt() && date > history.firstAt() ? call.with(history.dated(date)) : call;
+  }
+
+  /** Whether the service might take a repeat of this call for a new one. */
+  boolean mayBeForgotten(String service, Call call) {
+    return call.history().inDoubt() && most(call) >= oldestMillis(service);
+  }
+
+  /** When to look again at a call whose key {@link #mayBeForgotten}. */
+  long recheckMillis(String service, Call call) {
+    long now = context.loop.millis();
+    if (now - doubtfulSince >= DOUBTFUL_RECHECK_MILLIS) {
+      doubtfulSince = now;
+      doubtful = 0;
+    }
+    return least(call) < oldestMillis(service) && doubtful++ < MOST_DOUBTFUL
+        ? DOUBTFUL_RECHECK_MILLIS
+        : EXPIRED_RECHECK_MILLIS;
+  }
+
+  /** The age from which a call is no longer repeated. */
+  private long oldestMillis(String service) {
+    ServiceModel model = context.env.catalog().service(service);
+    return model == null ? Long.MAX_VALUE : model.service().keyLifetime().toMillis() / 10 * 9;
   }
 
   /** The most that can have passed since the first attempt. */
-  long most(Call call) {
-    return Math.min(context.latest() - call.firstAt(), longestTimed(call));
+  private long most(Call call) {
+    return Math.min(context.latest() - call.history().firstAt(), longestTimed(call));
   }
 
   /** The least that {@link #most} could become once more clocks are heard. */
   long least(Call call) {
     long start = startOf(call);
-    long byDate = context.passed() - call.firstAt();
+    long byDate = context.passed() - call.history().firstAt();
     return start == Long.MIN_VALUE ? byDate : Math.min(byDate, context.loop.millis() - start);
   }
 

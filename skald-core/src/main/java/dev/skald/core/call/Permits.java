@@ -33,7 +33,7 @@ final class Permits {
   private long used;
   private long spent;
   private long ended;
-  private Tally reported = new Tally(0, 0, 0, 0);
+  private Tally reported = new Tally(0, 0, 0, 0, 0);
   private int reportedTo = Leaders.NOBODY;
   private long reportedAt;
   private long heardAt;
@@ -70,8 +70,9 @@ final class Permits {
     }
   }
 
-  /** Gives up the permits beyond the {@code ready} calls, and tells the keeper of any change. */
-  void report(int ready) {
+  /** Gives up the permits that no ready call needs, and tells the keeper of any change. */
+  void report(int newCalls, int heldCalls) {
+    int ready = newCalls + heldCalls;
     long now = context.loop.millis();
     while (!onTheWay.isEmpty() && now - onTheWay.firstEntry().getValue() >= WAY_MILLIS) {
       onTheWay.pollFirstEntry();
@@ -82,7 +83,8 @@ final class Permits {
     spent += surplus;
     ended += surplus;
     int wanted = (int) Math.min(Tally.MOST_WANTED, ready - (received - used));
-    Tally tally = new Tally(received, spent, ended, wanted);
+    int urgent = Math.clamp(newCalls - (received - used), 0, wanted);
+    Tally tally = new Tally(received, spent, ended, wanted, urgent);
     if (reported.idle()) {
       heardAt = repeatedAt = now;
       if (tally.equals(reported)) {

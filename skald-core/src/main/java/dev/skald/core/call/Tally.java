@@ -11,20 +11,24 @@ import dev.skald.core.wire.Output;
  * @param spent those whose calls have arrived, or that were not needed
  * @param ended those of the spent that are no longer in flight
  * @param wanted how many more it could use now
+ * @param urgent how many of those are for new calls, which go ahead of any shard's held-back ones
  */
-record Tally(long received, long spent, long ended, int wanted) {
+record Tally(long received, long spent, long ended, int wanted, int urgent) {
   static final int MOST_WANTED = 256;
 
   static Tally read(Input in) {
-    Tally tally = new Tally(in.varlong(), in.varlong(), in.varlong(), in.varint());
-    if (tally.ended > tally.spent || tally.spent > tally.received || tally.wanted > MOST_WANTED) {
+    Tally tally = new Tally(in.varlong(), in.varlong(), in.varlong(), in.varint(), in.varint());
+    if (tally.ended > tally.spent
+        || tally.spent > tally.received
+        || tally.wanted > MOST_WANTED
+        || tally.urgent > tally.wanted) {
       throw new MalformedException("a tally of permits does not add up");
     }
     return tally;
   }
 
   Output writeTo(Output out) {
-    return out.varint(received).varint(spent).varint(ended).varint(wanted);
+    return out.varint(received).varint(spent).varint(ended).varint(wanted).varint(urgent);
   }
 
   boolean idle() {

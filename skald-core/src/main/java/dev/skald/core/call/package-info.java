@@ -1,5 +1,10 @@
 /**
- * Calls to the outside: queued on disk, marked before they are made, paced, and retried until
- * settled.
+ * Calls to outside services. {@link dev.skald.core.call.Calls} is the way in.
+ *
+ * <p>An unsettled {@code Call} is a row in one {@code CallQueue} of its service's {@code
+ * ServiceQueue}. The service's {@code Throttle} chooses which goes next, within a {@code Window} of
+ * calls in flight, a {@code Budget} for held-back calls, and any {@code Permits} of a declared
+ * limit. A {@code Flight} is one attempt. {@code Outcomes} records how it ended, and {@code
+ * Resolutions} records what an operator says.
  */
 package dev.skald.core.call;

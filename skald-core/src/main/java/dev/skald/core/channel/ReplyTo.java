@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The callback that an object asked for: a message of its own, still to be given an outcome. */
 public record ReplyTo(Address object, String handler, byte[] body) {
+  /** Starts the reason for an unknown outcome. A refusal's is UTF-8, which never has this byte. */
+  private static final int UNKNOWN = 0xFF;
+
   public static @Nullable ReplyTo read(Input in) {
     return in.bool() ? new ReplyTo(Address.read(in), in.string(), in.bytes()) : null;
   }
@@ -22,6 +25,20 @@ public record ReplyTo(Address object, String handler, byte[] body) {
 
   public Envelope.Event done(Address from, byte[] result) {
     return new Envelope.Event(from, object, handler, body, false, result);
+  }
+
+  public Envelope.Event unknown(Address from, String reason) {
+    byte[] text = reason.getBytes(UTF_8);
+    byte[] marked = new Output(1 + text.length).u8(UNKNOWN).raw(text).toBytes();
+    return new Envelope.Event(from, object, handler, body, true, marked);
+  }
+
+  /** The reason in an event that {@link #unknown} made, or null for any other. */
+  public static @Nullable String reasonIfUnknown(Envelope.Event event) {
+    byte[] outcome = event.outcome();
+    return event.refused() && outcome.length > 0 && (outcome[0] & 0xFF) == UNKNOWN
+        ? new String(outcome, 1, outcome.length - 1, UTF_8)
+        : null;
   }
 
   public Envelope.Event refused(Address from, String reason) {

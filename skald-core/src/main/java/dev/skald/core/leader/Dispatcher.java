@@ -25,6 +25,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -135,7 +136,7 @@ final class Dispatcher implements Calls.Listener {
       case HANDLER -> lift(trouble.owner());
       case SCHEDULE -> objects.retrySchedule(trouble);
       case EVENTS -> objects.retryEvents(trouble);
-      case CALL -> calls.retry(trouble);
+      case CALL -> calls.retry(trouble, this);
       case STATE -> objects.retryState(trouble);
       case SAGA -> sagas.retry(trouble.owner());
       case REFUSED -> {} // It has had its answer, and only an operator may ask for another.
@@ -179,10 +180,16 @@ final class Dispatcher implements Calls.Listener {
 
   private Response retry(Address address, boolean byOperator) {
     int retried = 0;
+    List<JsonObject> notSent = new ArrayList<>();
     for (Troubles.Trouble trouble : context.troubles.of(address, MAX_PAGE)) {
       if (!context.batch.hasRoomFor(WorkClass.CONTROL)) {
         // Each retry rewrites its work's row. The rest come round again by themselves.
         break;
+      }
+      String why = trouble.kind() == Troubles.Kind.CALL ? calls.whyNotRetried(trouble) : null;
+      if (why != null) {
+        notSent.add(new JsonObject().text("call", trouble.name()).text("reason", why));
+        continue;
       }
       retried++;
       if (byOperator && trouble.kind() == Troubles.Kind.REFUSED) {
@@ -191,7 +198,8 @@ final class Dispatcher implements Calls.Listener {
         retry(trouble);
       }
     }
-    return Response.ok(new JsonObject().number("retried", retried).toBytes());
+    return Response.ok(
+        new JsonObject().number("retried", retried).array("notSent", notSent).toBytes());
   }
 
   /**
@@ -245,6 +253,18 @@ final class Dispatcher implements Calls.Listener {
     } else if (call.replyTo() != null) {
       objects.deliver(call.replyTo().refused(new Address("service", service), reason));
     }
+  }
+
+  @Override
+  public void gaveUp(String service, Call call, String reason) {
+    if (call.replyTo() != null) {
+      objects.deliver(call.replyTo().unknown(new Address("service", service), reason));
+    }
+  }
+
+  @Override
+  public void unsent(Call step, long ticket) {
+    sagas.callUnsent(step, ticket);
   }
 
   @Override

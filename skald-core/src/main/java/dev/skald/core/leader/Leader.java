@@ -46,12 +46,12 @@ public final class Leader {
   private final Admission admission;
   private final Census census;
   private final List<Task> tasks;
-  private final StallWatch stalls;
+
   private final BuildChange buildChange;
 
   private List<Runnable> awaitingCommit = List.of();
   private List<Runnable> released = List.of();
-  private boolean mayHaveOutcomes;
+
   private boolean maySweep = true;
 
   public Leader(Context context) {
@@ -70,7 +70,7 @@ public final class Leader {
     tasks =
         List.of(
             messages(WorkClass.URGENT, Lane.URGENT),
-            task(WorkClass.URGENT, () -> mayHaveOutcomes, this::settleCalls),
+            task(WorkClass.URGENT, calls::hasOutcomes, () -> calls.settle(dispatcher)),
             requests(WorkClass.CONTROL, admission.control),
             task(WorkClass.RUNNING, sagas::anyDue, sagas::runDue),
             messages(WorkClass.RUNNING, Lane.ORDINARY),
@@ -86,7 +86,7 @@ public final class Leader {
             task(WorkClass.BACKGROUND, census::isDue, census::advance),
             task(WorkClass.BACKGROUND, objects::anyToPurge, objects::purge),
             task(WorkClass.BACKGROUND, () -> maySweep && context.sweep.underWay(), this::sweep));
-    stalls = new StallWatch(context, calls);
+
     buildChange = new BuildChange(context, sagas, dispatcher::retry);
   }
 
@@ -156,13 +156,8 @@ public final class Leader {
   /** Begins a round of the loop, and gives the queues that the scheduler may run in it. */
   public List<Task> beginRound() {
     context.readClocks();
-    mayHaveOutcomes = true;
-    return tasks;
-  }
 
-  private void settleCalls() {
-    calls.settle(dispatcher);
-    mayHaveOutcomes = context.slice.ranOut();
+    return tasks;
   }
 
   private void sweep() {
@@ -180,7 +175,7 @@ public final class Leader {
     outbox.endRound();
     long now = context.loop.nanos();
     context.slice.begin(WorkClass.RUNNING, now, now + nanos);
-    stalls.look(outbox.silenceMillis());
+
     calls.dispatch(dispatcher);
     boolean turnsWait = context.slice.ranOut();
     for (int i = 0; i < tasks.size() && !turnsWait; i++) {
@@ -213,12 +208,11 @@ public final class Leader {
 
   private void holdOutputs() {
 
-    stalls.sealed();
     awaitingCommit = context.batch.takeOutputs();
   }
 
   public void committed() {
-    stalls.committed();
+
     context.rows.committed();
     released = awaitingCommit;
   }

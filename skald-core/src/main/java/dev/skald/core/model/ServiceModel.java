@@ -2,9 +2,11 @@ package dev.skald.core.model;
 
 import dev.skald.api.Action;
 import dev.skald.api.ExternalStep;
+import dev.skald.api.HttpAction;
 import dev.skald.api.Service;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,6 +24,10 @@ public final class ServiceModel {
         throw new IllegalArgumentException(
             type.getName() + " must be an action of the service that it is declared in");
       }
+      if (overridesRun(type)) {
+        throw new IllegalArgumentException(
+            type.getName() + " is an HttpAction, so it must not have a run method");
+      }
       ActionModel action =
           new ActionModel(
               service.name(),
@@ -34,6 +40,17 @@ public final class ServiceModel {
       }
       Declarations.putOnce(actions, action.name(), action, service.name() + " action");
     }
+  }
+
+  private static boolean overridesRun(Class<?> type) {
+    return HttpAction.class.isAssignableFrom(type)
+        && Arrays.stream(type.getMethods())
+            .anyMatch(
+                method ->
+                    method.getName().equals("run")
+                        && method.getParameterCount() == 2
+                        && method.getDeclaringClass() != HttpAction.class
+                        && method.getDeclaringClass() != Action.class);
   }
 
   public Service<?> service() {

@@ -125,7 +125,8 @@ final class ClientCalls {
                 request.idempotencyKey(),
                 body,
                 Entry.Verdict.APPLIED,
-                done.result()));
+                done.result()),
+            request.trace());
       }
       return done.result().length == 0 ? NO_RESULT : Response.ok(done.result());
     } catch (Refusal refusal) {

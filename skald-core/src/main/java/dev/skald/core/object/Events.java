@@ -8,6 +8,7 @@ import dev.skald.api.Refusal;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.RefusedMessages;
+import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
@@ -127,12 +128,17 @@ final class Events {
         object,
         handler,
         (state, turn) -> {
+          Callback<Object, Object> callback =
+              (Callback<Object, Object>) handler.codec().fromStore(event.body());
+          String unknown = ReplyTo.reasonIfUnknown(event);
+          if (unknown != null) {
+            return callback.unknown(state, unknown, turn);
+          }
           Outcome<Object> outcome =
               event.refused()
                   ? new Outcome.Refused<>(new String(event.outcome(), UTF_8))
                   : new Outcome.Done<>(handler.resultCodec().fromStore(event.outcome()));
-          return ((Callback<Object, Object>) handler.codec().fromStore(event.body()))
-              .apply(state, outcome, turn);
+          return callback.apply(state, outcome, turn);
         });
   }
 

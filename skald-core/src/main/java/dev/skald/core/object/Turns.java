@@ -147,11 +147,16 @@ final class Turns {
   }
 
   void apply(ObjectRow object, Done done, Entry entry) {
+    apply(object, done, entry, "");
+  }
+
+  /** {@code trace} is the traceparent that the turn's actions pass on, or empty. */
+  void apply(ObjectRow object, Done done, Entry entry, String trace) {
     slow.changed(object.address);
     boolean deletes = done.turn().deletes();
     for (Effect effect : done.turn().effects()) {
       if (!deletes || effect instanceof Effect.Post || effect instanceof Effect.Invoke) {
-        carryOut(object, effect);
+        carryOut(object, effect, trace);
       }
     }
     if (deletes) {
@@ -177,10 +182,11 @@ final class Turns {
     }
   }
 
-  private void carryOut(ObjectRow object, Effect effect) {
+  private void carryOut(ObjectRow object, Effect effect, String trace) {
     switch (effect) {
       case Effect.Post post -> outbox.post(post.envelope());
-      case Effect.Invoke invoke -> calls.add(invoke.service(), invoke.call());
+      case Effect.Invoke invoke ->
+          calls.add(invoke.service(), invoke.call().traced(trace), context.now());
       case Effect.SetSchedule set -> {
         boolean hadAny = beginLife(object);
         ScheduleBook.Timer timer = new ScheduleBook.Timer(object.address, object.life, set.name());

@@ -1,6 +1,7 @@
 package dev.skald.core.port;
 
 import dev.skald.api.Http;
+import dev.skald.api.Service;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 import java.util.random.RandomGenerator;
@@ -43,9 +44,12 @@ public interface Loop {
   /** Starts a job on a thread of its own, which yields to the loops. */
   void runAside(SideJob job);
 
-  /** Sends an HTTP request. The stage completes on this loop, at the time-out at the latest. */
-  CompletionStage<Http.Response> http(Http.Request request, long timeoutMillis);
+  /**
+   * Sends an HTTP request. The stage completes on this loop, at the time-out at the latest. It
+   * fails with {@link NotSentException} only if nothing of the request has left.
+   */
+  CompletionStage<Http.Response> http(Service<?> service, Http.Request request, long timeoutMillis);
 
   /** Runs blocking code off the loop, and interrupts it at the time-out. */
-  <T> CompletionStage<T> blocking(Callable<T> work, long timeoutMillis);
+  <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis);
 }

@@ -1,6 +1,7 @@
 package dev.skald.core.relay;
 
 import dev.skald.api.Http;
+import dev.skald.api.Service;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.SideJob;
 import java.util.concurrent.Callable;
@@ -55,12 +56,13 @@ public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
   }
 
   @Override
-  public CompletionStage<Http.Response> http(Http.Request request, long timeoutMillis) {
-    return loop.http(request, timeoutMillis);
+  public CompletionStage<Http.Response> http(
+      Service<?> service, Http.Request request, long timeoutMillis) {
+    return loop.http(service, request, timeoutMillis);
   }
 
   @Override
-  public <T> CompletionStage<T> blocking(Callable<T> work, long timeoutMillis) {
-    return loop.blocking(work, timeoutMillis);
+  public <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis) {
+    return loop.blocking(service, work, timeoutMillis);
   }
 }

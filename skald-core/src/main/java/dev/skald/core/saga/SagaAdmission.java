@@ -41,14 +41,14 @@ final class SagaAdmission {
     long deadline = model.terms().deadlineMillis();
     boolean anyBehind = outbox.anyBehind();
     for (String service : services) {
-      anyBehind |= !calls.admits(service, saga.address, deadline);
+      anyBehind |= !calls.admits(service, deadline);
     }
     if (!anyBehind) {
       return;
     }
     for (Branch need : planner.forecast(saga, model, input, step -> usual(model, step))) {
       String type = need.target.type();
-      if (need.kind == Branch.Kind.CALL && !calls.admits(type, saga.address, deadline)) {
+      if (need.kind == Branch.Kind.CALL && !calls.admits(type, deadline)) {
         throw new Failure(
             ResultCode.BUSY,
             "calls to " + type + " are too far behind for it to meet its deadline");

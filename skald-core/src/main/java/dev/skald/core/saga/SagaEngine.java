@@ -285,6 +285,10 @@ public final class SagaEngine {
     machine.refused(running(call.owner()), call.key().branch(), reason);
   }
 
+  public void callUnsent(Call call, long ticket) {
+    machine.unsent(running(call.owner()), call.key().branch(), ticket);
+  }
+
   public void callStalled(Call call, String reason) {
     SagaRow saga = running(call.owner());
     saga.branches.get(call.key().branch()).stall = reason;

@@ -109,6 +109,14 @@ final class SagaMachine {
     }
   }
 
+  /** A call that was tried is known not to have been made, so it can be dropped after all. */
+  void unsent(SagaRow saga, int index, long ticket) {
+    Branch branch = saga.branches.get(index);
+    branch.time = ticket;
+    branch.state = Branch.State.PENDING;
+    proceed(saga, null);
+  }
+
   void undone(SagaRow saga, int index) {
     Branch branch = saga.branches.get(index);
     branch.settle(Branch.State.CLOSED);
@@ -312,6 +320,22 @@ final class SagaMachine {
     saga.retryAt = context.retryTime(++saga.failures);
   }
 
+  /**
+   * From when the saga has had only the runtime to wait for, as far as its row shows. A call that
+   * comes long after that has been held up.
+   */
+  private long readySince(SagaRow saga) {
+    if (!saga.branches.isEmpty() && saga.branches.getLast().kind != Branch.Kind.OBJECT) {
+      return context.now();
+    }
+    for (Branch branch : saga.branches) {
+      if (branch.kind != Branch.Kind.OBJECT) {
+        return saga.phaseAt;
+      }
+    }
+    return saga.startedAt;
+  }
+
   private void launch(SagaRow saga, SagaModel model, List<Planner.Piece> pieces) {
     boolean finishing = saga.status == SagaRow.Status.FINISHING;
     for (int step : model.conditionalWaits(saga.stages)) {
@@ -320,6 +344,7 @@ final class SagaMachine {
         saga.terms = saga.terms.sooner(model.step(step).timeout());
       }
     }
+    long since = readySince(saga);
     saga.stages++;
     saga.phaseAt = context.now();
     for (Planner.Piece piece : pieces) {
@@ -349,13 +374,15 @@ final class SagaMachine {
               calls.add(
                   branch.target.type(),
                   Call.of(
-                      saga.address,
-                      saga.keyOf(index),
-                      purpose,
-                      piece.name(),
-                      piece.body(),
-                      Bytes.EMPTY,
-                      null));
+                          saga.address,
+                          saga.keyOf(index),
+                          purpose,
+                          piece.name(),
+                          piece.body(),
+                          Bytes.EMPTY,
+                          null)
+                      .traced(saga.trace),
+                  since);
         }
         case SIGNAL, OPTIONAL_SIGNAL -> {
           branch.time = context.now() + model.step(branch.step).timeout().toMillis();
@@ -405,13 +432,15 @@ final class SagaMachine {
       calls.add(
           service,
           Call.of(
-              saga.address,
-              saga.keyOf(index),
-              Call.Purpose.UNDO,
-              detail.name(),
-              detail.body(),
-              detail.result(),
-              null));
+                  saga.address,
+                  saga.keyOf(index),
+                  Call.Purpose.UNDO,
+                  detail.name(),
+                  detail.body(),
+                  detail.result(),
+                  null)
+              .traced(saga.trace),
+          saga.phaseAt);
       branch.state = Branch.State.UNDOING;
     } else if (calls.drop(service, branch.time, saga.keyOf(index))) {
       branch.settle(Branch.State.CLOSED);

@@ -1,6 +1,7 @@
 package dev.skald.core.replication;
 
 import dev.skald.api.Http;
+import dev.skald.api.Service;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.SideJob;
@@ -231,12 +232,13 @@ final class Run implements Loop, Replica.Owner {
   }
 
   @Override
-  public CompletionStage<Http.Response> http(Http.Request request, long timeoutMillis) {
+  public CompletionStage<Http.Response> http(
+      Service<?> service, Http.Request request, long timeoutMillis) {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public <T> CompletionStage<T> blocking(Callable<T> work, long timeoutMillis) {
+  public <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis) {
     throw new UnsupportedOperationException();
   }
 }

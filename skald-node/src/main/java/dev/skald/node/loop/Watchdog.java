@@ -56,7 +56,7 @@ public final class Watchdog implements AutoCloseable {
   private final Duration period;
   private final Thread thread;
   private final CompletableFuture<ThreadStopper> stopper =
-      CompletableFuture.supplyAsync(ThreadStopper::new, Thread::startVirtualThread);
+      CompletableFuture.supplyAsync(ThreadStopper::new, OffLoop.THREADS);
 
   public Watchdog(List<Reactor> loops, Duration timeout) {
     this.timeout = timeout;

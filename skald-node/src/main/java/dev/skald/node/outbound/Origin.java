@@ -1,19 +1,69 @@
 package dev.skald.node.outbound;
 
-import java.net.URI;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** What a connection is to. */
+import java.net.IDN;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a connection is to.
+ *
+ * @param host a name in ASCII, or an address with no brackets
+ */
 record Origin(boolean tls, String host, int port) {
+  /** {@link URI#getHost} is null for names that DNS and curl accept, such as {@code pay_1}. */
+  private static final Pattern AUTHORITY =
+      Pattern.compile("(?:.*@)?(?:\\[([^]]+)]|([^:@\\[\\]]+))(?::(\\d{0,5}))?");
+
   static Origin of(URI uri) {
     boolean tls = "https".equalsIgnoreCase(uri.getScheme());
-    if (uri.getHost() == null || !(tls || "http".equalsIgnoreCase(uri.getScheme()))) {
+    if (!tls && !"http".equalsIgnoreCase(uri.getScheme())) {
       throw new IllegalArgumentException("A URI must start with http://HOST or https://HOST");
     }
-    if (uri.getRawUserInfo() != null || uri.getPort() > 65_535) {
-      throw new IllegalArgumentException(
-          "A URI needs a valid port and no user name; send credentials in a header");
+    return of(uri, tls, tls ? 443 : 80);
+  }
+
+  static Origin of(URI uri, boolean tls, int defaultPort) {
+    String host = uri.getHost();
+    int port = uri.getPort();
+    if (host == null || host.startsWith("[")) {
+      Matcher parts = AUTHORITY.matcher(uri.getRawAuthority() == null ? "" : uri.getRawAuthority());
+      if (!parts.matches()) {
+        throw new IllegalArgumentException("A URI needs a host, and a port that is a number");
+      }
+      host =
+          parts.group(1) != null ? parts.group(1).replace("%25", "%") : IDN.toASCII(parts.group(2));
+      port =
+          parts.group(3) == null || parts.group(3).isEmpty()
+              ? -1
+              : Integer.parseInt(parts.group(3));
     }
-    return new Origin(tls, uri.getHost(), uri.getPort() >= 0 ? uri.getPort() : tls ? 443 : 80);
+    if (port > 65_535) {
+      throw new IllegalArgumentException("A URI's port may be up to 65535");
+    }
+    return new Origin(tls, host.toLowerCase(Locale.ROOT), port >= 0 ? port : defaultPort);
+  }
+
+  /** The URI's {@code USER:PASSWORD}, decoded, if it has one. */
+  static @Nullable String credentialsOf(URI uri) {
+    String authority = uri.getRawAuthority();
+    int at = authority == null ? -1 : authority.lastIndexOf('@');
+    if (authority == null || at < 0) {
+      return null;
+    }
+    String raw = authority.substring(0, at).replace("+", "%2B");
+    return URLDecoder.decode(raw.contains(":") ? raw : raw + ":", UTF_8);
+  }
+
+  /** The value of the Host header. */
+  String authority() {
+    String name = host.indexOf(':') < 0 ? host : "[" + host.replaceFirst("%.*", "") + "]";
+    return port == (tls ? 443 : 80) ? name : name + ":" + port;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.skald.node.peer;
 
 import dev.skald.node.config.Endpoint;
+import dev.skald.node.loop.OffLoop;
 import dev.skald.node.loop.Sockets;
 import dev.skald.node.security.NodeName;
 import io.netty.buffer.ByteBuf;
@@ -50,7 +51,7 @@ final class Outbound extends ChannelInboundHandlerAdapter implements HandshakeLi
     }
     begun = true;
     Endpoint endpoint = transport.member(link.node).peer();
-    Thread.startVirtualThread(
+    OffLoop.THREADS.execute(
         () -> {
           try {
             InetSocketAddress address = endpoint.resolve();

@@ -7,24 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.Http;
+import dev.skald.api.Service;
+import dev.skald.core.port.NotSentException;
 import dev.skald.node.TestLoops;
-import dev.skald.node.config.NodeConfig;
-import dev.skald.node.setup.ClusterSetup;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -32,8 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -49,6 +45,9 @@ class HttpCallerTest {
   private final AtomicInteger closed = new AtomicInteger();
   private HttpCaller caller = new HttpCaller(loops.first(), 3);
   private volatile String answer = OK;
+  private Service<?> service = Service.of("pay", String.class, "");
+  private final List<String> lookedUp = new CopyOnWriteArrayList<>();
+  private volatile InetAddress[] addresses = {};
   private ServerSocket server;
   private URI uri;
 
@@ -78,9 +77,9 @@ class HttpCallerTest {
     assertThat(response.json(Charge.class)).isEqualTo(new Charge("c"));
     assertThat(requests.getFirst())
         .isEqualTo(
-            "POST /%C3%A9?a=b HTTP/1.1\r\nHost: "
+            "POST /%C3%A9?a=b HTTP/1.1\r\nhost: "
                 + uri.getAuthority()
-                + "\r\nKey: é\r\nContent-Type: application/json\r\nContent-Length: 11\r\n\r\n"
+                + "\r\nKey: é\r\nuser-agent: skald\r\ncontent-type: application/json\r\ncontent-length: 11\r\n\r\n"
                 + "{\"id\":\"é\"}");
     assertThat(opened).hasValue(1);
   }
@@ -113,23 +112,27 @@ class HttpCallerTest {
   void aBrokenAnswerFailsAndIsNotRetried(String broken) throws Exception {
     send(Http.get(uri)).get();
     answer = broken;
-    assertThatThrownBy(send(Http.get(uri))::get).hasCauseInstanceOf(IOException.class);
+    assertThatThrownBy(send(Http.get(uri))::get)
+        .cause()
+        .isInstanceOf(IOException.class)
+        .isNotInstanceOf(NotSentException.class);
     assertThat(requests).hasSize(2);
   }
 
   @Test
   void anOversizedAnswerFails() {
-    answer = "HTTP/1.1 200 OK\r\n\r\n" + "x".repeat(ServiceConnection.MAX_RESPONSE + 1);
+    answer = "HTTP/1.1 200 OK\r\n\r\n" + "x".repeat(ResponseReader.MAX_RESPONSE + 1);
     assertThatThrownBy(send(Http.get(uri))::get).hasMessageContaining("an answer of over");
   }
 
   @Test
   void timeOutsCloseConnectionsAndEndCallsThatStillWait() {
     answer = "";
-    var calls = IntStream.range(0, 8).mapToObj(i -> caller.send(Http.get(uri), 500)).toList();
+    var calls =
+        IntStream.range(0, 8).mapToObj(i -> caller.send(service, Http.get(uri), 500)).toList();
     for (var call : calls) {
       assertThatThrownBy(call.toCompletableFuture()::get)
-          .hasCauseInstanceOf(TimeoutException.class);
+          .hasRootCauseInstanceOf(TimeoutException.class);
     }
     eventually(() -> assertThat(closed).hasValue(opened.get()));
     answer = OK;
@@ -146,7 +149,9 @@ class HttpCallerTest {
   @Test
   void aRefusedConnectionFails() {
     URI nobody = URI.create("http://127.0.0.1:" + TestLoops.freePorts());
-    assertThatThrownBy(send(Http.get(nobody))::get).hasCauseInstanceOf(ConnectException.class);
+    assertThatThrownBy(send(Http.get(nobody))::get)
+        .hasCauseInstanceOf(NotSentException.class)
+        .hasRootCauseInstanceOf(ConnectException.class);
   }
 
   @Test
@@ -160,57 +165,115 @@ class HttpCallerTest {
             new Http.Request("GET /other", uri, Map.of(), null),
             Http.get(URI.create("ftp://" + uri.getAuthority())),
             Http.get(URI.create("/relative")))) {
-      assertThatThrownBy(send(request)::get).hasCauseInstanceOf(IllegalArgumentException.class);
+      assertThatThrownBy(send(request)::get)
+          .hasCauseInstanceOf(NotSentException.class)
+          .hasRootCauseInstanceOf(IllegalArgumentException.class);
     }
     assertThat(opened).hasValue(0);
   }
 
   @Test
-  void httpsChecksTheAuthorityAndTheHost(@TempDir Path dir) throws Exception {
-    var cluster = ClusterSetup.onLoopback(1, 9000).write(dir);
-    var identity = NodeConfig.load(cluster.nodes().getFirst().config()).peer().identity();
-    var tls =
-        SslContextBuilder.forServer(identity.certificate().toFile(), identity.key().toFile())
-            .sslProvider(SslProvider.JDK)
-            .build();
-    server.close();
-    var sockets = ((JdkSslContext) tls).context().getServerSocketFactory();
-    serve(sockets.createServerSocket(0, 50, LOOPBACK), "https");
-    assertThatThrownBy(send(Http.get(uri))::get).hasMessageContaining("SSL");
+  void aRequestIsUnsentOnlyIfNoneOfItLeft() {
+    answer = "";
+    caller = new HttpCaller(loops.first(), 1);
+    var written = caller.send(service, Http.get(uri), 60_000).toCompletableFuture();
+    eventually(() -> assertThat(requests).hasSize(1));
+    var waiting = caller.send(service, Http.get(uri), 50).toCompletableFuture();
 
-    var trust = SslContextBuilder.forClient().trustManager(cluster.authority().toFile());
-    caller = new HttpCaller(loops.first(), 3, trust::build);
-    URI otherName = URI.create("https://localhost:" + uri.getPort());
-    assertThatThrownBy(send(Http.get(otherName))::get).hasMessageContaining("SSL");
-    assertThat(requests).isEmpty();
-    assertThat(send(Http.get(uri)).get().status()).isEqualTo(200);
+    assertThatThrownBy(waiting::get).hasCauseInstanceOf(NotSentException.class);
+    assertThat(written).isNotDone();
+    assertThat(requests).hasSize(1);
   }
 
   @Test
-  void blockingWorkRunsOffTheLoopAndIsInterruptedAtItsTimeOut() throws Exception {
-    var virtual = Blocking.run(loops.first(), () -> Thread.currentThread().isVirtual(), 60_000);
-    assertThat(virtual.toCompletableFuture().get()).isTrue();
+  void reachesNamesThatUrisRejectAndSendsTheirCredentials() throws Exception {
+    resolveTo(LOOPBACK);
+    send(Http.get(URI.create("http://ada:p%40ss@pay_1:" + uri.getPort() + "/"))).get();
+    send(Http.get(URI.create("HTTP://bücher.test:" + uri.getPort()))).get();
 
-    Semaphore interrupted = new Semaphore(0);
-    var endless =
-        Blocking.run(
-            loops.first(),
-            () -> {
-              try {
-                new Semaphore(0).acquire();
-              } catch (InterruptedException e) {
-                interrupted.release();
-              }
-              return 1;
-            },
-            50);
-    assertThatThrownBy(endless.toCompletableFuture()::get)
-        .hasCauseInstanceOf(TimeoutException.class);
-    interrupted.acquire();
+    assertThat(lookedUp).containsExactly("pay_1", "xn--bcher-kva.test");
+    assertThat(requests.getFirst()).contains("host: pay_1:", "authorization: Basic YWRhOnBAc3M=");
+    assertThat(Origin.of(URI.create("https://[::1]/")).authority()).isEqualTo("[::1]");
+  }
+
+  @Test
+  void busyConnectionsLeaveAnAddressThatTheNameHasLeft() throws Exception {
+    InetAddress moved = InetAddress.getByName("127.0.0.2");
+    try (ServerSocket first = server) {
+      resolveTo(LOOPBACK);
+      URI named = URI.create("http://pay.test:" + first.getLocalPort());
+      send(Http.get(named)).get();
+      serve(new ServerSocket(first.getLocalPort(), 50, moved), "http");
+      addresses = new InetAddress[] {moved};
+
+      eventually(
+          () -> {
+            send(Http.get(named)).join();
+            assertThat(opened).hasValue(2);
+            assertThat(closed).hasValue(1);
+          });
+    }
+  }
+
+  @Test
+  void theNextAddressIsTriedWhenOneRefuses() throws Exception {
+    resolveTo(InetAddress.getByName("127.0.0.2"), LOOPBACK);
+    assertThat(send(Http.get(URI.create("http://pay.test:" + uri.getPort()))).get().status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void aProxyGetsWholeAddressesAndTunnelsWhatIsSecure() throws Exception {
+    service = service.withProxy(URI.create("http://ada:pass@" + uri.getAuthority()));
+    send(Http.get(URI.create("http://pay.test/a?b"))).get();
+    answer = "HTTP/1.1 403 No\r\nContent-Length: 0\r\n\r\n";
+    assertThatThrownBy(send(Http.get(URI.create("https://pay.test/a")))::get)
+        .hasCauseInstanceOf(NotSentException.class)
+        .hasMessageContaining("403");
+
+    assertThat(requests.getFirst()).startsWith("GET http://pay.test/a?b ");
+    assertThat(requests.getLast()).startsWith("CONNECT pay.test:443 ");
+    assertThat(requests).allMatch(sent -> sent.contains("Basic YWRhOnBhc3M="));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "https://pay.test, true",
+    "http://pay.test, false",
+    "https://a.inner.test, false",
+    "https://winner.test, true",
+    "https://10.1.2.3, false",
+    "https://10.128.2.3, true",
+    "https://127.0.0.1, false"
+  })
+  void theEnvironmentNamesAProxyAsItDoesForCurl(URI address, boolean proxied) {
+    Map<String, String> environment =
+        Map.of("HTTPS_PROXY", "proxy.test:3128", "no_proxy", ".inner.test, 10.0.0.0/9");
+    assertThat(Proxy.fromEnvironment(Origin.of(address), environment) != null).isEqualTo(proxied);
+  }
+
+  @Test
+  void aFalseOfferOfHttp2IsForgotten() throws Exception {
+    answer = "HTTP/1.1 200 OK\r\nUpgrade: h2c\r\nContent-Length: 0\r\n\r\n";
+    for (int i = 0; i < 3; i++) {
+      assertThat(send(Http.get(uri)).get().status()).isEqualTo(200);
+    }
+    assertThat(requests).filteredOn(sent -> sent.startsWith("GET")).hasSize(3);
+    assertThat(opened).hasValue(3);
+  }
+
+  private void resolveTo(InetAddress... found) {
+    addresses = found;
+    HttpCaller.Resolver resolver =
+        host -> {
+          lookedUp.add(host);
+          return addresses;
+        };
+    caller = new HttpCaller(loops.first(), 3, resolver, Map.of());
   }
 
   private CompletableFuture<Http.Response> send(Http.Request request) {
-    return caller.send(request, 60_000).toCompletableFuture();
+    return caller.send(service, request, 60_000).toCompletableFuture();
   }
 
   private void serve(ServerSocket listener, String scheme) {

@@ -1,7 +1,11 @@
 package dev.skald.testkit.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.skald.api.Http;
+import dev.skald.core.port.NotSentException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -41,8 +45,13 @@ public final class Outside {
     String host = String.valueOf(request.uri().getHost());
     Server server = servers.get(host.toLowerCase(Locale.ROOT));
     if (server == null || mishap()) {
-      String why = server == null ? "no fake service answers for " + host : "connection reset";
-      travel(0, () -> answer.completeExceptionally(new IOException(why)));
+      IOException failure =
+          server == null
+              ? new NotSentException("no fake service answers for " + host, null)
+              : random.nextBoolean()
+                  ? new NotSentException("connection refused", null)
+                  : new IOException("connection reset");
+      travel(0, () -> answer.completeExceptionally(failure));
       return answer;
     }
     boolean answerLost = mishap();
@@ -61,12 +70,16 @@ public final class Outside {
                                       .formatted(
                                           request.uri(),
                                           request.headers(),
-                                          request.body(),
+                                          request.body() instanceof byte[] bytes
+                                              ? new String(bytes, UTF_8)
+                                              : request.body(),
                                           failure == null ? response.status() : failure,
                                           answerLost ? ", lost" : ""));
                       if (failure != null || answerLost) {
                         Throwable cause =
-                            failure != null ? failure : new IOException("connection reset");
+                            failure instanceof ConnectException refused
+                                ? new NotSentException("connection refused", refused)
+                                : failure != null ? failure : new IOException("connection reset");
                         travel(0, () -> answer.completeExceptionally(cause));
                       } else {
                         travel(0, () -> answer.complete(response));

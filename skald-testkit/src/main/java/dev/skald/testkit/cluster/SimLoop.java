@@ -1,6 +1,7 @@
 package dev.skald.testkit.cluster;
 
 import dev.skald.api.Http;
+import dev.skald.api.Service;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.SideJob;
@@ -239,7 +240,8 @@ final class SimLoop implements Loop {
   }
 
   @Override
-  public CompletionStage<Http.Response> http(Http.Request request, long timeoutMillis) {
+  public CompletionStage<Http.Response> http(
+      Service<?> service, Http.Request request, long timeoutMillis) {
     CompletableFuture<Http.Response> answer = limited(timeoutMillis);
     spend(2 * node.costs().request());
     cluster
@@ -250,7 +252,7 @@ final class SimLoop implements Loop {
   }
 
   @Override
-  public <T> CompletionStage<T> blocking(Callable<T> work, long timeoutMillis) {
+  public <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis) {
     CompletableFuture<T> answer = limited(timeoutMillis);
     time.afterMicros(
         random.nextInt(100, 1000),

@@ -1,0 +1,538 @@
+package dev.skald.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.Action;
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.Callback;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.ExternalStep;
+import dev.skald.api.Http;
+import dev.skald.api.HttpAction;
+import dev.skald.api.Outcome;
+import dev.skald.api.Refusal;
+import dev.skald.api.Retry;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.api.Turn;
+import dev.skald.core.json.Json;
+import dev.skald.core.port.Settings;
+import dev.skald.core.routing.Address;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.simulation.load.Client;
+import dev.skald.simulation.load.Operator;
+import dev.skald.testkit.FakeRequest;
+import dev.skald.testkit.FakeResponse;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** What a service is sent when a call is repeated, and which of its answers settle the call. */
+class RepeatedCallsTest {
+  private static final URI CHARGES = URI.create("http://bank.test/charges");
+  private static final URI REFUNDS = URI.create("http://bank.test/refunds");
+  private static final String TRACE = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
+
+  /** Its fields are the application's code, so changing one is a deploy. */
+  static final class Bank {
+    Function<Attempt, Http.Request> request = attempt -> Http.post(CHARGES, Map.of("amount", 5));
+    BiFunction<Bank, Attempt, CompletionStage<String>> run =
+        (bank, attempt) -> attempt.http(bank.request.apply(attempt), Bank::read);
+
+    record Charge() implements ExternalStep<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        return bank.run.apply(bank, attempt);
+      }
+
+      @Override
+      public CompletionStage<?> undo(Bank bank, String id, Attempt attempt) {
+        return attempt.http(Http.post(REFUNDS, id), Bank::read);
+      }
+    }
+
+    record HttpCharge() implements HttpAction<Bank, String>, ExternalStep<Bank, String> {
+      @Override
+      public Http.Request request(Bank bank, Attempt attempt) {
+        return bank.request.apply(attempt);
+      }
+
+      @Override
+      public String read(Http.Response answer) throws Refusal {
+        return Bank.read(answer);
+      }
+
+      @Override
+      public CompletionStage<?> undo(Bank bank, String id, Attempt attempt) {
+        return attempt.http(Http.post(REFUNDS, id), Bank::read);
+      }
+    }
+
+    record Notify(int mostAttempts) implements Action<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        return bank.run.apply(bank, attempt);
+      }
+
+      @Override
+      public Retry retry(Retry usual) {
+        return usual.withMaxAttempts(mostAttempts);
+      }
+    }
+
+    static String read(Http.Response answer) throws Refusal {
+      return switch (answer.status()) {
+        case 200 -> "done";
+        case 400 -> throw new Refusal("bad request");
+        case 402 -> throw Refusal.keyChecked("declined");
+        default -> throw answer.retryLater();
+      };
+    }
+  }
+
+  record Clerk(List<String> heard) {
+    @Exposed
+    record Tell(int mostAttempts, boolean listens) implements Event<Clerk> {
+      @Override
+      public Clerk apply(Clerk clerk, Turn<Clerk> turn) {
+        if (listens) {
+          turn.call(new Bank.Notify(mostAttempts), new Told());
+        } else {
+          turn.call(new Bank.Notify(mostAttempts));
+        }
+        return clerk;
+      }
+    }
+
+    record Told() implements Callback<Clerk, String> {
+      @Override
+      public Clerk apply(Clerk clerk, Outcome<String> outcome, Turn<Clerk> turn) {
+        return clerk.hear(outcome.toString());
+      }
+
+      @Override
+      public Clerk unknown(Clerk clerk, String reason, Turn<Clerk> turn) {
+        return clerk.hear(reason);
+      }
+    }
+
+    private Clerk hear(String news) {
+      List<String> more = new ArrayList<>(heard);
+      more.add(news);
+      return new Clerk(more);
+    }
+  }
+
+  record Sale(boolean declarative) {}
+
+  /** It is undone unless it is confirmed within a minute. */
+  private static final Saga<Sale, String> SALE =
+      Saga.of(
+          "sale",
+          Sale.class,
+          plan -> {
+            var charge =
+                plan.step(
+                    "charge",
+                    (sale, done) -> sale.declarative ? new Bank.HttpCharge() : new Bank.Charge());
+            plan.awaitSignal("confirm", Boolean.class, Duration.ofMinutes(1));
+            return charge;
+          });
+
+  // Answers that are no status.
+  private static final int LOST = -1;
+  private static final int SILENT = -2;
+  private static final int UNREACHABLE = -3;
+
+  private final Bank bank = new Bank();
+  private final Cluster cluster =
+      new Cluster(
+          App.named("shop")
+              .object("clerk", new Clerk(List.of()))
+              .saga(SALE)
+              .service(Service.of("bank", Bank.class, bank)),
+          new Layout(3, 1, 1, Settings.DEFAULT),
+          1,
+          null);
+  private final Client client = new Client(cluster);
+  private final List<FakeRequest> seen = new ArrayList<>();
+
+  /** The bank's answers in turn. It keeps giving the last. */
+  private final List<Integer> script = new ArrayList<>();
+
+  @BeforeEach
+  void open() {
+    cluster.outside().serve("bank.test", this::answer);
+    cluster.time().runUntil(cluster::healthy, 10_000);
+  }
+
+  private CompletionStage<Http.Response> answer(Http.Request request) {
+    int answer = script.size() > 1 ? script.removeFirst() : script.getFirst();
+    if (answer == UNREACHABLE) {
+      return CompletableFuture.failedFuture(new ConnectException());
+    }
+    seen.add(new FakeRequest(request));
+    return switch (answer) {
+      case LOST -> CompletableFuture.failedFuture(new IOException("reset"));
+      case SILENT -> new CompletableFuture<>();
+      default -> CompletableFuture.completedFuture(FakeResponse.status(answer));
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRepeatAfterACrashAndADeploySendsTheFirstRequestWithFreshCredentials(boolean declarative) {
+    bank.request =
+        attempt -> Http.post(CHARGES, Map.of("amount", 5)).header("Authorization", "secret-1");
+    answers(SILENT, 200);
+    sell(declarative);
+    cluster.time().runUntil(() -> !seen.isEmpty(), 1000);
+    cluster.nodes().forEach(Node::losePower);
+    bank.request =
+        attempt ->
+            new Http.Request(
+                "PUT",
+                CHARGES.resolve("/v2?token=secret-2"),
+                Map.of("Authorization", "secret-2", "Attempt", "" + attempt.number()),
+                Map.of("amount", 5, "currency", "EUR"));
+    cluster.nodes().forEach(Node::start);
+    pass(5);
+
+    assertThat(seen).hasSize(2);
+    FakeRequest repeat = seen.getLast();
+    assertThat(repeat.method()).isEqualTo("POST");
+    assertThat(repeat.sent().uri()).hasToString(CHARGES + "?token=secret-2");
+    assertThat(repeat.body()).asString(UTF_8).isEqualTo("{\"amount\":5}");
+    assertThat(repeat.header("Authorization")).contains("secret-2");
+    assertThat(repeat.header("Attempt")).contains("2");
+    assertThat(keys()).containsOnly(keys().getFirst());
+  }
+
+  @Test
+  void credentialsAreNeverStored() {
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.post(CHARGES.resolve("/token"), "secret"))
+                .thenCompose(
+                    token ->
+                        attempt.http(
+                            Http.post(CHARGES.resolve("/pay?key=secret"), "visible")
+                                .header("Authorization", "secret"),
+                            Bank::read));
+    answers(500);
+    sell(false);
+    pass(120);
+
+    StringBuilder stored = new StringBuilder();
+    cluster.node(0).disk().rows(0).values().forEach(row -> stored.append(new String(row, UTF_8)));
+    assertThat(stored).contains("visible").doesNotContain("secret");
+    assertThat(seen.getFirst().header("Idempotency-Key")).isEmpty();
+  }
+
+  @Test
+  void aSignatureCanCoverTheBodyThatIsReallySent() {
+    bank.request =
+        attempt -> {
+          Http.Request sent = attempt.asSent(Http.post(CHARGES, attempt.number()));
+          return sent.header("Signed", new String((byte[]) sent.body(), UTF_8));
+        };
+    answers(LOST, 200);
+    sell(false);
+    pass(2);
+
+    assertThat(seen).hasSize(2).allMatch(request -> request.header("Signed").get().equals("1"));
+  }
+
+  @Test
+  void aBodyTooLargeToSaveIsRepeatedOnlyIfItIsTheSame() {
+    bank.request =
+        attempt -> Http.post(CHARGES, new byte[(2 << 20) + (attempt.number() < 3 ? 0 : 1)]);
+    answers(LOST);
+    sell(false);
+    pass(5);
+
+    assertThat(seen).hasSize(2);
+    assertThat(stalled().toString()).contains("too large to save");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anActionThatOnlyLooksAtItsKeyStillSendsIt(boolean declarative) {
+    bank.request = attempt -> Http.post(CHARGES, 5).header("Log", attempt.idempotencyKey());
+    answers(LOST, 200);
+    sell(declarative);
+    pass(2);
+
+    assertThat(keys()).hasSize(2).containsOnly(seen.getFirst().header("Log").orElseThrow());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aKeyThatIsMadeAfreshForEachAttemptIsNeverSentTwice(boolean declarative) {
+    bank.request =
+        attempt -> Http.post(CHARGES, 5).header("Idempotency-Key", "k" + attempt.number());
+    answers(LOST, 200);
+    sell(declarative);
+    pass(5);
+
+    assertThat(keys()).containsOnly("k1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPlainRefusalAfterAnAttemptInDoubtSettlesNothing(boolean declarative) {
+    answers(LOST, 400);
+    sell(declarative);
+    pass(120);
+    assertThat(status()).isEqualTo("compensating");
+    assertThat(stalled().toString()).contains("may have been applied", "bad request");
+
+    answers(200);
+    pass(60);
+    assertThat(status()).isEqualTo("compensated");
+    assertThat(seen.getLast().path()).isEqualTo("/refunds");
+  }
+
+  @Test
+  void aPlainRefusalOfTheFirstAttemptSettlesTheCall() {
+    assertRefused(400);
+  }
+
+  @Test
+  void aRefusalThatFollowsAKeyCheckSettlesACallInDoubt() {
+    assertRefused(LOST, 402);
+  }
+
+  @Test
+  void aRequestThatNeverLeftPutsNothingInDoubt() {
+    assertRefused(UNREACHABLE, UNREACHABLE, 400);
+  }
+
+  private void assertRefused(Integer... answers) {
+    answers(answers);
+    sell(false);
+    pass(2);
+    assertThat(status()).isEqualTo("compensated");
+    assertThat(stalled()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aChargeThatNeverLeftIsDroppedAndNotMadeToBeRefunded(boolean declarative) {
+    answers(UNREACHABLE);
+    sell(declarative);
+    pass(20);
+    assertThat(stalled().toString()).contains("connection refused");
+    client.askOk(Request.cancel("sale", "s"));
+    pass(0.1);
+    assertThat(status()).isEqualTo("compensated");
+
+    answers(200);
+    pass(30);
+    assertThat(seen).isEmpty();
+    assertThat(stalled()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {LOST, SILENT})
+  void anUnsentRepeatLeavesAnEarlierAttemptInDoubt(int first) {
+    answers(first, UNREACHABLE);
+    sell(true);
+    cluster.time().runUntil(() -> !seen.isEmpty(), 1000);
+    if (first == SILENT) {
+      cluster.node(cluster.leaders().get(0).leader()).losePower();
+    }
+    pass(5);
+    client.askOk(Request.cancel("sale", "s"));
+    pass(20);
+    assertThat(status()).isEqualTo("compensating");
+
+    answers(200);
+    pass(20);
+    assertThat(seen.getLast().path()).isEqualTo("/refunds");
+  }
+
+  @Test
+  void anActionThatMayHaveUsedAnotherClientStaysInDoubt() {
+    bank.run =
+        (unused, attempt) ->
+            CompletableFuture.completedFuture("charged by its own client")
+                .thenCompose(charged -> attempt.http(Http.post(CHARGES, 5), Bank::read));
+    answers(UNREACHABLE);
+    sell(false);
+    pass(5);
+    client.askOk(Request.cancel("sale", "s"));
+    pass(20);
+
+    assertThat(status()).isEqualTo("compensating");
+  }
+
+  @Test
+  void aRefusedUndoShowsItsReasonAndCanBeRepeatedUnderANewKey() {
+    failTheRefund(402);
+    assertThat(stalled().toString()).contains("undo of", "declined");
+    pass(600);
+    assertThat(seen).hasSizeLessThan(40);
+
+    String oldKey = keys().getLast();
+    answers(200);
+    assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(409);
+    assertThat(resolve("sale", "s", Map.of("applied", false, "repeat", true)).status())
+        .isEqualTo(200);
+    pass(1);
+    assertThat(status()).isEqualTo("compensated");
+    assertThat(keys().getLast()).isNotEqualTo(oldKey);
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void anUndoWhoseKeyIsTooOldKeepsItsReasonAndCanBeRecordedAsDoneByHand() {
+    failTheRefund(402);
+    cluster.time().skip(Duration.ofHours(23).toMillis());
+    pass(5);
+    int sent = seen.size();
+    JsonNode retry = client.askOk(Request.retry("sale", "s"));
+    pass(5);
+
+    assertThat(seen).hasSize(sent);
+    assertThat(retry.path("notSent").toString()).contains("forgotten its key");
+    assertThat(stalled().toString()).contains("forget its key", "declined");
+    assertThat(resolve("sale", "s", Map.of("applied", true)).status()).isEqualTo(200);
+    assertThat(status()).isEqualTo("compensated");
+  }
+
+  private void failTheRefund(int answer) {
+    answers(200, answer);
+    sell(true);
+    pass(1);
+    client.askOk(Request.cancel("sale", "s"));
+    pass(1);
+  }
+
+  @Test
+  void aRefusedActionWithNoCallbackIsListedUntilItIsDismissed() {
+    answers(400);
+    tell(0, false);
+    pass(60);
+    assertThat(seen).hasSize(1);
+    assertThat(stalled().toString()).contains("notify", "bad request");
+
+    assertThat(resolve("clerk", "c", Map.of("applied", false)).status()).isEqualTo(200);
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void aRefusedActionWithNoCallbackIsListedForTheRetentionAtMost() {
+    answers(400);
+    tell(0, false);
+    pass(1);
+    cluster.time().skip(Duration.ofHours(25).toMillis());
+    pass(5);
+
+    assertThat(seen).hasSize(1);
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void anActionGivesUpAsUnknownAndStaysListed() {
+    answers(500);
+    tell(2, true);
+    pass(60);
+    assertThat(seen).hasSize(2);
+    assertThat(stalled().toString()).contains("gave up after 2 attempts", "unknown", "500");
+    assertThat(heard()).singleElement().asString().contains("unknown");
+
+    answers(200);
+    client.askOk(Request.retry("clerk", "c"));
+    pass(1);
+    assertThat(keys()).hasSize(3).containsOnly(keys().getFirst());
+    assertThat(heard().getLast()).contains("Done");
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void anAttemptThatDiedWithItsNodeCountsTowardsTheLast() {
+    answers(SILENT, 200);
+    tell(1, false);
+    cluster.time().runUntil(() -> !seen.isEmpty(), 1000);
+    cluster.node(cluster.leaders().get(0).leader()).losePower();
+    pass(30);
+
+    assertThat(seen).hasSize(1);
+    assertThat(stalled().toString()).contains("gave up after 1 attempt");
+  }
+
+  @Test
+  void aTraceReachesTheServiceFromSagasTheirUndosAndObjects() {
+    answers(200);
+    byte[] sale = Json.write(new Sale(true));
+    client.askOk(new Request.Start(new Address("sale", "s"), sale, 0, TRACE, ""));
+    pass(70);
+    Request.Call tell = client.call("clerk", "c", new Clerk.Tell(0, false));
+    client.askOk(new Request.Call(tell.address(), tell.handler(), tell.body(), "k", "", TRACE, ""));
+    pass(1);
+
+    assertThat(seen).hasSize(3).allMatch(sent -> sent.header("traceparent").get().equals(TRACE));
+  }
+
+  private void answers(Integer... answers) {
+    script.clear();
+    script.addAll(List.of(answers));
+  }
+
+  private void sell(boolean declarative) {
+    client.askOk(Request.start("sale", "s", Json.write(new Sale(declarative)), 0));
+  }
+
+  private void tell(int mostAttempts, boolean listens) {
+    client.askOk(client.call("clerk", "c", new Clerk.Tell(mostAttempts, listens)));
+  }
+
+  private List<String> heard() {
+    return client.state("clerk", "c", Clerk.class).heard();
+  }
+
+  private void pass(double seconds) {
+    cluster.time().runFor((long) (seconds * 1000));
+  }
+
+  private List<String> keys() {
+    return seen.stream().map(request -> request.header("Idempotency-Key").orElseThrow()).toList();
+  }
+
+  private String status() {
+    return client.askOk(Request.inspect("sale", "s")).path("status").asString();
+  }
+
+  private JsonNode stalled() {
+    return client
+        .askOk(Operator.listStalled(cluster.topology().shards().getFirst()))
+        .path("stalled");
+  }
+
+  private Response resolve(String type, String key, Map<String, Boolean> finding) {
+    String call = stalled().findValue("call").asString();
+    return client.ask(Request.resolve(type, key, call, Json.write(finding)));
+  }
+}

@@ -1,0 +1,40 @@
+package dev.skald.core.call;
+
+/**
+ * The queues in which a service's unsettled calls wait, each in order of a due time. They are kept
+ * apart so that calls of one kind never hold up another. Stored by position: add only at the end.
+ */
+enum CallQueue {
+  /** Calls that have come on time and have not been tried. They are not paced. */
+  NEW,
+  /** Undos that were held back, are in flight, or have failed once or twice. */
+  UNDOS,
+  /** Other calls that are in flight, or have failed once or twice. */
+  RETRIES,
+  /** Untried steps that were held back. Their sagas have deadlines. */
+  HELD_STEPS,
+  /** Other untried calls that were held back. */
+  HELD_ACTIONS,
+  /** Calls that keep failing or must wait long. They are listed as stalled. */
+  FAILING,
+  /** Calls that are no longer tried. They are listed as stalled, and wait for an operator. */
+  PARKED;
+
+  /** Where a call that has not been tried waits once it is held back. */
+  static CallQueue heldBack(Call call) {
+    return switch (call.purpose()) {
+      case STEP -> HELD_STEPS;
+      case ACTION, FINAL_STEP -> HELD_ACTIONS;
+      case UNDO -> UNDOS;
+    };
+  }
+
+  /** Where a call is kept from its first attempt on. */
+  static CallQueue tried(Call call) {
+    return call.purpose() == Call.Purpose.UNDO ? UNDOS : RETRIES;
+  }
+
+  boolean holdsOnlyUntried() {
+    return this == NEW || this == HELD_STEPS || this == HELD_ACTIONS;
+  }
+}

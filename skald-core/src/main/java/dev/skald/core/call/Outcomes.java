@@ -1,0 +1,177 @@
+package dev.skald.core.call;
+
+import dev.skald.api.Retry;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Counters;
+import dev.skald.core.context.Troubles;
+import dev.skald.core.state.Key;
+
+/**
+ * Decides what follows an attempt: the call is settled, queued again, or parked for an operator. It
+ * keeps the list of stalled work in step. Each method takes a call whose row has been removed.
+ */
+final class Outcomes {
+  /** A call is listed as stalled from this many failures, or if it must wait this long. */
+  private static final int STALLED_FAILURES = 3;
+
+  private static final long STALLED_WAIT_MILLIS = Retry.DEFAULT.longestDelay().toMillis();
+
+  /** A refusal that can't be accepted will probably be repeated, so such a call slows to this. */
+  private static final long LONGEST_REFUSED_MILLIS = 3_600_000;
+
+  /** The due time of a parked call that stays until an operator resolves it. */
+  static final long FOR_GOOD = Long.MAX_VALUE;
+
+  private final Context context;
+  private final KeyAges ages;
+
+  Outcomes(Context context, KeyAges ages) {
+    this.context = context;
+    this.ages = ages;
+  }
+
+  void ended(Flight flight, Ending ending, Calls.Listener listener) {
+    ServiceQueue calls = flight.throttle.calls;
+    Call call = flight.call();
+    History history = call.history();
+    boolean listed = isListed(flight.queue, call);
+    switch (ending) {
+      case Ending.Applied applied -> applied(calls, call, listed, applied.result(), listener);
+      case Ending.Refused refused when refused.conclusive() && call.mayBeRefused() ->
+          refused(calls, call, listed, refused.reason(), listener);
+      case Ending.Refused refused -> {
+        String reason =
+            refused.conclusive()
+                ? "it was refused, but must be applied: " + refused.reason()
+                : "it was refused, but an earlier attempt may have been applied: "
+                    + refused.reason();
+        long wait = Math.min(ages.least(call) / 4, LONGEST_REFUSED_MILLIS);
+        failed(flight, call.with(history.failed(reason)), wait, true, listener);
+      }
+      case Ending.Failed failed -> {
+        history = history.failed(failed.reason());
+        if (failed.neverSent()) {
+          history = history.neverApplied();
+          ages.end(call);
+        }
+        boolean stalled =
+            listed
+                || history.failures() >= STALLED_FAILURES
+                || failed.waitMillis() > STALLED_WAIT_MILLIS
+                || failed.cause() == Ending.Cause.APPLICATION
+                || flight.window.closed();
+        failed(flight, call.with(history), failed.waitMillis(), stalled, listener);
+      }
+    }
+  }
+
+  /** Format 1 kept the calls that were listed among the other retries. */
+  static boolean isListed(CallQueue queue, Call call) {
+    return queue == CallQueue.FAILING
+        || queue == CallQueue.PARKED
+        || call.history().failures() >= STALLED_FAILURES;
+  }
+
+  private void failed(
+      Flight flight, Call failed, long leastWait, boolean stalled, Calls.Listener listener) {
+    context.counters.add(Counters.Count.FAILED_ATTEMPTS, 1);
+    ServiceQueue calls = flight.throttle.calls;
+    Call call = ages.correct(failed);
+    if (hasNoAttemptLeft(call, flight.policy())) {
+      giveUp(calls, call, listener);
+      return;
+    }
+    long wait = Math.max(leastWait, context.backOff(call.history().failures(), flight.policy()));
+    if (stalled) {
+      list(
+          calls,
+          CallQueue.FAILING,
+          context.after(wait),
+          call,
+          call.history().lastFailure(),
+          listener);
+    } else {
+      queue(calls, context.after(wait), call, listener);
+    }
+  }
+
+  static boolean hasNoAttemptLeft(Call call, Retry policy) {
+    History history = call.history();
+    return policy.maxAttempts() > 0
+        && (call.purpose() == Call.Purpose.ACTION || call.purpose() == Call.Purpose.FINAL_STEP)
+        && history.attempts() >= Math.max(policy.maxAttempts(), history.attemptsGranted());
+  }
+
+  void giveUp(ServiceQueue calls, Call call, Calls.Listener listener) {
+    History history = call.history();
+    String reason =
+        "it gave up after %d attempt%s, and %s%s"
+            .formatted(
+                history.attempts(),
+                history.attempts() == 1 ? "" : "s",
+                history.inDoubt() ? "its outcome is unknown" : "was never sent",
+                history.lastFailure().isEmpty() ? "" : ": " + history.lastFailure());
+    list(calls, CallQueue.PARKED, FOR_GOOD, call, reason, listener);
+    listener.gaveUp(calls.name, call, reason);
+  }
+
+  void applied(
+      ServiceQueue calls, Call call, boolean listed, byte[] result, Calls.Listener listener) {
+    forget(call, listed);
+    listener.applied(calls.name, call, result);
+  }
+
+  /** A refusal that no callback or saga would hear of is listed, for as long as journals last. */
+  private void refused(
+      ServiceQueue calls, Call call, boolean listed, String reason, Calls.Listener listener) {
+    if (call.purpose() == Call.Purpose.ACTION && call.replyTo() == null) {
+      ages.end(call);
+      Call refused = call.with(call.history().failed(reason).neverApplied());
+      String why = "it was refused, and has no callback to hear of it: " + reason;
+      list(calls, CallQueue.PARKED, context.expiry(), refused, why, listener);
+    } else {
+      forget(call, listed);
+      listener.refused(calls.name, call, reason);
+    }
+  }
+
+  void forget(Call call, boolean listed) {
+    ages.end(call);
+    if (listed) {
+      context.troubles.clear(call.owner(), Troubles.Kind.CALL, call.idempotencyKey());
+    }
+  }
+
+  /** Queues a call that has been tried, and is not stalled. */
+  void queue(ServiceQueue calls, long due, Call call, Calls.Listener listener) {
+    calls.add(CallQueue.tried(call), due, call);
+    offerDrop(call, due, listener);
+  }
+
+  /** Queues a call, and lists it as stalled for that reason. */
+  void list(
+      ServiceQueue calls,
+      CallQueue queue,
+      long due,
+      Call call,
+      String reason,
+      Calls.Listener listener) {
+    Key row = calls.add(queue, due, call);
+    String why = call.title() + ": " + reason;
+    context.troubles.report(
+        call.owner(),
+        Troubles.Kind.CALL,
+        call.idempotencyKey(),
+        why,
+        call.history().failures(),
+        row.bytes());
+    listener.stalled(call, why);
+    offerDrop(call, due, listener);
+  }
+
+  private static void offerDrop(Call call, long due, Calls.Listener listener) {
+    if (call.purpose() == Call.Purpose.STEP && !call.history().inDoubt()) {
+      listener.unsent(call, due);
+    }
+  }
+}

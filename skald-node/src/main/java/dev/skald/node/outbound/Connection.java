@@ -1,0 +1,54 @@
+package dev.skald.node.outbound;
+
+import io.netty.channel.Channel;
+import java.net.InetAddress;
+
+/** An open connection to a service, or to the proxy in front of it. */
+abstract sealed class Connection permits Http1Connection, Http2Connection {
+  final Channel channel;
+  final InetAddress address;
+  final Pool pool;
+
+  /** When it last had a request, on {@link HttpCaller#seconds}. */
+  long usedAt;
+
+  int requests;
+  private boolean retired;
+
+  Connection(Channel channel, InetAddress address, Pool pool) {
+    this.channel = channel;
+    this.address = address;
+    this.pool = pool;
+  }
+
+  abstract int mostRequests();
+
+  abstract void write(OutboundRequest request);
+
+  boolean hasRoom() {
+    return !retired && channel.isActive() && requests < mostRequests();
+  }
+
+  void send(OutboundRequest request) {
+    requests++;
+    write(request);
+  }
+
+  /** A request has ended, and another may take its place. */
+  void ended() {
+    requests--;
+    if (hasRoom()) {
+      pool.offer(this);
+    } else if (requests == 0) {
+      channel.close();
+    }
+  }
+
+  /** Takes no more requests, and closes once those under way have ended. */
+  void retire() {
+    retired = true;
+    if (requests == 0) {
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package dev.skald.node.outbound;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http2.Http2FrameCodec;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2GoAwayFrame;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2SettingsFrame;
+import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
+import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Future;
+import java.net.InetAddress;
+
+/** An HTTP/2 connection, which carries as many requests at once as the service allows. */
+final class Http2Connection extends Connection {
+  /** More requests than this use more connections, so that one lost connection costs less. */
+  private static final int MOST_STREAMS = 1000;
+
+  /** A connection has about a billion stream ids. */
+  private static final int MOST_IN_ITS_LIFE = 1 << 29;
+
+  private static final int WINDOW_BYTES = 1 << 20;
+  private static final ChannelHandler AS_HTTP_1 = new Http2StreamFrameToHttpObjectCodec(false);
+
+  private final Http2FrameCodec codec;
+  private int sent;
+  private long reads;
+
+  /**
+   * {@code onSettings} runs whenever the service sends its settings, which it does first of all.
+   */
+  Http2Connection(Channel channel, InetAddress address, Pool pool, Runnable onSettings) {
+    super(channel, address, pool);
+    codec =
+        Http2FrameCodecBuilder.forClient()
+            .initialSettings(
+                Http2Settings.defaultSettings().pushEnabled(false).initialWindowSize(WINDOW_BYTES))
+            .gracefulShutdownTimeoutMillis(0)
+            .build();
+    channel
+        .pipeline()
+        .addLast(
+            // All the requests of one round of the loop leave in one write.
+            new FlushConsolidationHandler(MOST_STREAMS, true),
+            new ReadCounter(),
+            codec,
+            new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()),
+            new Control(onSettings));
+    channel.flush();
+  }
+
+  @Override
+  int mostRequests() {
+    return Math.min(MOST_STREAMS, codec.connection().local().maxActiveStreams());
+  }
+
+  @Override
+  void write(OutboundRequest request) {
+    if (++sent == MOST_IN_ITS_LIFE) {
+      retire();
+    }
+    Future<? extends Channel> opening =
+        new Http2StreamChannelBootstrap(channel).handler(AS_HTTP_1).open();
+    opening.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            write(request, opening.getNow());
+          } else {
+            request.fail(done.cause());
+            ended();
+          }
+        });
+  }
+
+  private void write(OutboundRequest request, Channel stream) {
+    long readsBefore = reads;
+    stream
+        .closeFuture()
+        .addListener(
+            closed -> {
+              if (reads == readsBefore) {
+                retire(); // It has been silent for a whole time-out, so it is probably dead.
+              }
+              ended();
+            });
+    if (request.outcome.isDone()) {
+      stream.close();
+      return;
+    }
+    new ResponseReader(stream, pool.origin, response -> stream.close()).expect(request);
+    request
+        .writeTo(stream, null)
+        .addListener(
+            done -> {
+              if (!done.isSuccess()) {
+                request.fail(done.cause());
+              }
+            });
+  }
+
+  private final class ReadCounter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      reads++;
+      context.fireChannelRead(bytes);
+    }
+  }
+
+  /** Takes the frames that concern the whole connection. */
+  private final class Control extends ChannelInboundHandlerAdapter {
+    private final Runnable onSettings;
+
+    Control(Runnable onSettings) {
+      this.onSettings = onSettings;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object frame) {
+      if (frame instanceof Http2SettingsFrame) {
+        onSettings.run();
+      } else if (frame instanceof Http2GoAwayFrame) {
+        retire();
+      }
+      ReferenceCountUtil.release(frame);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package dev.skald.node.outbound;
+
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's connections to one origin, and the requests that wait for one. It uses the connection
+ * that was freed last, so that spare ones fall idle and close.
+ */
+final class Pool {
+  /** How often a name in use is resolved again. The JVM's own cache may add to this. */
+  private static final int LOOK_UP_SECONDS = 2;
+
+  private static final long LOOK_UP_TIMEOUT_MILLIS = 30_000;
+
+  /** Where an origin is, and how to speak to it. Finding out may block. */
+  record Route(List<InetAddress> addresses, @Nullable SslContext tls) {}
+
+  private enum Protocol {
+    UNKNOWN,
+    HTTP_1,
+    HTTP_2,
+    /** An offer of HTTP/2 without TLS was false, as when a proxy passes on its server's. */
+    ONLY_HTTP_1
+  }
+
+  final Origin origin;
+  final @Nullable Proxy proxy;
+
+  private final HttpCaller caller;
+  private final Callable<Route> finder;
+  private final SequencedSet<OutboundRequest> waiting = new LinkedHashSet<>();
+  private final Set<Connection> open = new HashSet<>();
+
+  /** Those of the open connections that may have room, the most recently freed last. */
+  private final SequencedSet<Connection> free = new LinkedHashSet<>();
+
+  private @Nullable Route route;
+  private Protocol protocol;
+  private int dialing;
+  private int preferredAddress;
+  private boolean lookingUp;
+  private long lookedUpAt;
+  private long usedAt;
+
+  Pool(HttpCaller caller, Origin origin, @Nullable Proxy proxy, Callable<Route> finder) {
+    this.caller = caller;
+    this.origin = origin;
+    this.proxy = proxy;
+    this.finder = finder;
+    protocol = origin.tls() ? Protocol.UNKNOWN : Protocol.HTTP_1;
+  }
+
+  /** What its sockets connect to. */
+  Origin peer() {
+    return proxy == null ? origin : proxy.address();
+  }
+
+  /** The proxy, if requests are addressed to it. */
+  @Nullable Proxy forwarder() {
+    return proxy != null && proxy.forwards(origin) ? proxy : null;
+  }
+
+  int connections() {
+    return open.size() + dialing;
+  }
+
+  void add(OutboundRequest request) {
+    usedAt = caller.seconds();
+    waiting.add(request);
+  }
+
+  void withdraw(OutboundRequest request) {
+    waiting.remove(request);
+  }
+
+  void serve() {
+    while (serveOne()) {}
+  }
+
+  /** Sends the first waiting request, or opens a connection, and says whether it could. */
+  boolean serveOne() {
+    if (waiting.isEmpty()) {
+      return false;
+    }
+    if (route == null || caller.seconds() - lookedUpAt > LOOK_UP_SECONDS) {
+      lookUp();
+    }
+    while (!free.isEmpty()) {
+      Connection connection = free.getLast();
+      if (connection.hasRoom()) {
+        connection.usedAt = caller.seconds();
+        connection.send(waiting.removeFirst());
+        return true;
+      }
+      free.removeLast();
+    }
+    // One connection may turn out to carry them all.
+    int useful = multiplexes() ? 1 : waiting.size();
+    if (route == null || dialing >= useful || !caller.mayConnect(this)) {
+      return false;
+    }
+    dialing++;
+    dial(route, preferredAddress, route.addresses.size());
+    return true;
+  }
+
+  private boolean multiplexes() {
+    return protocol == Protocol.UNKNOWN || protocol == Protocol.HTTP_2;
+  }
+
+  /** Tries each address in turn. That is no retry, since nothing has been sent. */
+  private void dial(Route to, int choice, int tries) {
+    InetAddress address = to.addresses.get(choice % to.addresses.size());
+    Dialer.dial(caller.loop, this, address, to.tls, tries == 1)
+        .whenComplete(
+            (connection, failure) -> {
+              if (failure instanceof Dialer.NoHttp2Exception && triesPlainHttp2()) {
+                protocol = Protocol.ONLY_HTTP_1;
+                dial(to, choice, tries);
+                return;
+              }
+              if (failure != null) {
+                preferredAddress = (choice + 1) % to.addresses.size();
+              }
+              if (failure != null && tries > 1) {
+                dial(to, choice + 1, tries - 1);
+                return;
+              }
+              dialing--;
+              if (failure == null) {
+                opened(connection);
+              } else {
+                failWaiting(multiplexes() && open.isEmpty() ? waiting.size() : 1, failure);
+              }
+              caller.serveSoon();
+            });
+  }
+
+  private void opened(Connection connection) {
+    if (origin.tls()) {
+      protocol = connection instanceof Http2Connection ? Protocol.HTTP_2 : Protocol.HTTP_1;
+    }
+    open.add(connection);
+    connection
+        .channel
+        .closeFuture()
+        .addListener(
+            closed -> {
+              open.remove(connection);
+              free.remove(connection);
+              caller.serveSoon();
+            });
+    connection.usedAt = caller.seconds();
+    if (connection.hasRoom()) {
+      free.addLast(connection);
+    } else {
+      connection.retire();
+      failWaiting(1, new IOException(origin + " takes no requests on a new connection"));
+    }
+  }
+
+  private void failWaiting(int count, Throwable cause) {
+    for (int i = 0; i < count && !waiting.isEmpty(); i++) {
+      waiting.removeFirst().fail(cause);
+    }
+  }
+
+  /** A connection has room again. */
+  void offer(Connection connection) {
+    connection.usedAt = caller.seconds();
+    if (connection instanceof Http1Connection && triesPlainHttp2()) {
+      connection.retire();
+      return;
+    }
+    free.addLast(connection);
+    if (!waiting.isEmpty()) {
+      caller.loop.atEndOfRound(this::serveOne);
+    }
+  }
+
+  /** An answer without TLS has said that the service speaks HTTP/2. */
+  void offeredHttp2() {
+    if (!origin.tls() && proxy == null && protocol == Protocol.HTTP_1) {
+      protocol = Protocol.HTTP_2;
+    }
+  }
+
+  boolean triesPlainHttp2() {
+    return !origin.tls() && protocol == Protocol.HTTP_2;
+  }
+
+  private void lookUp() {
+    if (lookingUp) {
+      return;
+    }
+    lookingUp = true;
+    caller
+        .lookUps
+        .run(caller.loop, finder, LOOK_UP_TIMEOUT_MILLIS)
+        .whenComplete(
+            (found, failure) -> {
+              lookingUp = false;
+              lookedUpAt = caller.seconds();
+              if (found != null) {
+                route = found;
+                List.copyOf(open).stream()
+                    .filter(connection -> !found.addresses.contains(connection.address))
+                    .forEach(Connection::retire);
+              } else if (route == null) {
+                failWaiting(waiting.size(), failure);
+              }
+              caller.serveSoon();
+            });
+  }
+
+  /** Closes what has been idle for over so many seconds, and says whether the pool is unused. */
+  boolean closeIdle(int seconds) {
+    long since = caller.seconds() - seconds;
+    List.copyOf(free).stream()
+        .filter(connection -> connection.requests == 0 && connection.usedAt < since)
+        .forEach(Connection::retire);
+    return connections() == 0 && waiting.isEmpty() && !lookingUp && usedAt < since;
+  }
+}

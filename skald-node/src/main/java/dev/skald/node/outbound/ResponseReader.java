@@ -1,0 +1,83 @@
+package dev.skald.node.outbound;
+
+import dev.skald.api.Http;
+import dev.skald.core.json.Json;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each request on an HTTP/1.1 connection, or the one on an HTTP/2 stream, its answer. */
+final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse> {
+  static final int MAX_RESPONSE = 4 << 20;
+
+  private final Origin origin;
+  private final Consumer<FullHttpResponse> onAnswer;
+  private @Nullable OutboundRequest asked;
+
+  /** Adds itself to the end of the channel's pipeline. */
+  ResponseReader(Channel channel, Origin origin, Consumer<FullHttpResponse> onAnswer) {
+    this.origin = origin;
+    this.onAnswer = onAnswer;
+    channel.pipeline().addLast(new HttpObjectAggregator(MAX_RESPONSE), this);
+  }
+
+  void expect(OutboundRequest request) {
+    asked = request;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+    OutboundRequest request = asked;
+    if (request == null) {
+      context.close(); // Nothing was asked.
+    } else if (response.decoderResult().isFailure()) {
+      exceptionCaught(context, response.decoderResult().cause());
+    } else if (response.status().code() >= 200) {
+      asked = null;
+      byte[] body = ByteBufUtil.getBytes(response.content());
+      request.succeed(new Answer(response.status().code(), response.headers(), body));
+      onAnswer.accept(response);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (asked != null) {
+      exceptionCaught(context, new IOException(origin + " closed the connection before answering"));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (asked != null) {
+      String what =
+          cause instanceof TooLongFrameException
+              ? " sent an answer of over " + MAX_RESPONSE + " bytes, or with too long a head"
+              : " sent a broken answer";
+      asked.fail(cause instanceof IOException ? cause : new IOException(origin + what, cause));
+      asked = null;
+    }
+    context.close();
+  }
+
+  private record Answer(int status, HttpHeaders headers, byte[] body) implements Http.Response {
+    @Override
+    public Optional<String> header(String name) {
+      return Optional.ofNullable(headers.get(name));
+    }
+
+    @Override
+    public <T> T json(Class<T> type) {
+      return Json.read(body, type);
+    }
+  }
+}

@@ -1,0 +1,314 @@
+package dev.skald.node.outbound;
+
+import static dev.skald.node.TestLoops.LOOPBACK;
+import static dev.skald.node.TestLoops.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.api.Http;
+import dev.skald.api.Service;
+import dev.skald.core.port.NotSentException;
+import dev.skald.node.TestLoops;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.setup.ClusterSetup;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http2.DefaultHttp2GoAwayFrame;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Calls over TLS and HTTP/2, to a server that echoes each request's body. */
+@Timeout(120)
+class SecureCallsTest {
+  private final TestLoops loops = new TestLoops(1).start();
+  private final HttpCaller caller = new HttpCaller(loops.first(), 100);
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final List<Channel> connections = new CopyOnWriteArrayList<>();
+  private final List<String> paths = new CopyOnWriteArrayList<>();
+  private Service<?> service = Service.of("pay", String.class, "");
+  private File authority;
+  private File certificate;
+  private File key;
+
+  @BeforeEach
+  void makeCertificates(@TempDir Path dir) throws Exception {
+    var cluster = ClusterSetup.onLoopback(1, 9000).write(dir);
+    var identity = NodeConfig.load(cluster.nodes().getFirst().config()).peer().identity();
+    authority = cluster.authority().toFile();
+    certificate = identity.certificate().toFile();
+    key = identity.key().toFile();
+  }
+
+  @AfterEach
+  void stop() {
+    group.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    loops.close();
+  }
+
+  @Test
+  void httpsChecksTheAuthorityAndTheHost() throws Exception {
+    SslContext tls = SslContextBuilder.forServer(certificate, key).build();
+    URI uri = serve("https", channel -> speakHttp1(secure(channel, tls)));
+    assertThatThrownBy(post(uri)::get)
+        .hasCauseInstanceOf(NotSentException.class)
+        .hasMessageContaining("SSL");
+
+    service = Service.of("trusting", String.class, "").withTls(clientTls(false));
+    assertThatThrownBy(post(URI.create("https://localhost:" + uri.getPort()))::get)
+        .hasMessageContaining("SSL");
+    assertThat(paths).isEmpty();
+    assertThat(post(uri).get().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aServiceMayAskForAClientCertificate() throws Exception {
+    SslContext tls =
+        SslContextBuilder.forServer(certificate, key)
+            .trustManager(authority)
+            .clientAuth(ClientAuth.REQUIRE)
+            .build();
+    URI uri = serve("https", channel -> speakHttp1(secure(channel, tls)));
+    service = service.withTls(clientTls(false));
+    assertThatThrownBy(post(uri)::get).hasCauseInstanceOf(IOException.class);
+
+    service = Service.of("known", String.class, "").withTls(clientTls(true));
+    assertThat(post(uri).get().status()).isEqualTo(200);
+    assertThat(paths).hasSize(1);
+  }
+
+  @Test
+  void http2CarriesManyRequestsOnOneConnectionAndMovesOnAtAGoAway() throws Exception {
+    URI uri = serveHttp2(1000);
+    assertEchoes(uri, 300);
+    assertThat(connections).hasSize(1);
+
+    connections.getFirst().writeAndFlush(new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR));
+    eventually(() -> assertThat(connections.getFirst().isOpen()).isFalse());
+    assertEchoes(uri, 10);
+    assertThat(connections).hasSize(2);
+  }
+
+  @Test
+  void http2KeepsToTheServicesLimitOnStreams() throws Exception {
+    assertEchoes(serveHttp2(2), 100);
+  }
+
+  @Test
+  void aTimeOutOnHttp2SparesTheOtherRequests() throws Exception {
+    URI uri = serveHttp2(1000);
+    assertEchoes(uri, 1);
+    var silent = caller.send(service, Http.get(uri.resolve("/silent")), 2000).toCompletableFuture();
+    while (!silent.isDone()) {
+      assertEchoes(uri, 1);
+    }
+
+    assertThatThrownBy(silent::get).hasCauseInstanceOf(TimeoutException.class);
+    assertEchoes(uri, 1);
+    assertThat(connections).hasSize(1);
+  }
+
+  @Test
+  void anOfferOfHttp2WithoutTlsIsTakenUp() throws Exception {
+    URI uri =
+        serve(
+            "http",
+            channel -> {
+              if (connections.size() == 1) {
+                speakHttp1(channel);
+              } else {
+                speakHttp2(channel, 1000);
+              }
+            });
+    assertEchoes(uri, 1);
+    assertEchoes(uri, 100);
+
+    assertThat(connections).hasSize(2);
+  }
+
+  @Test
+  void httpsGoesThroughAProxysTunnel() throws Exception {
+    URI uri = serveHttp2(1000);
+    try (ServerSocket proxy = new ServerSocket(0, 1, LOOPBACK)) {
+      service = service.withProxy(URI.create("http://127.0.0.1:" + proxy.getLocalPort()));
+      var answer = post(uri);
+      try (Socket client = proxy.accept();
+          Socket server = new Socket(LOOPBACK, uri.getPort())) {
+        byte[] head = new byte[4096];
+        assertThat(new String(head, 0, client.getInputStream().read(head), UTF_8))
+            .startsWith("CONNECT " + uri.getAuthority());
+        client.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(UTF_8));
+        copy(client, server);
+        copy(server, client);
+
+        assertThat(answer.get().status()).isEqualTo(200);
+      }
+    }
+  }
+
+  private static void copy(Socket from, Socket to) {
+    Thread.ofPlatform()
+        .start(
+            () -> {
+              try {
+                from.getInputStream().transferTo(to.getOutputStream());
+              } catch (IOException over) {
+                // The test has closed the sockets.
+              }
+            });
+  }
+
+  private void assertEchoes(URI uri, int requests) {
+    var answers =
+        IntStream.range(0, requests)
+            .mapToObj(i -> caller.send(service, Http.post(uri, i), 60_000).toCompletableFuture())
+            .toList();
+    for (int i = 0; i < requests; i++) {
+      assertThat(answers.get(i).join().json(Integer.class)).isEqualTo(i);
+    }
+  }
+
+  private CompletableFuture<Http.Response> post(URI uri) {
+    return caller.send(service, Http.post(uri, 1), 60_000).toCompletableFuture();
+  }
+
+  private SSLContext clientTls(boolean withCertificate) throws IOException {
+    var builder =
+        SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(authority);
+    if (withCertificate) {
+      builder.keyManager(certificate, key);
+    }
+    return ((JdkSslContext) builder.build()).context();
+  }
+
+  private URI serveHttp2(int streams) throws Exception {
+    service = service.withTls(clientTls(false));
+    SslContext tls =
+        SslContextBuilder.forServer(certificate, key)
+            .applicationProtocolConfig(
+                new ApplicationProtocolConfig(
+                    ApplicationProtocolConfig.Protocol.ALPN,
+                    ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                    ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                    "h2"))
+            .build();
+    return serve("https", channel -> speakHttp2(secure(channel, tls), streams));
+  }
+
+  private URI serve(String scheme, Consumer<Channel> setUp) throws InterruptedException {
+    Channel listener =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                onEach(
+                    channel -> {
+                      connections.add(channel);
+                      setUp.accept(channel);
+                    }))
+            .bind(LOOPBACK, 0)
+            .sync()
+            .channel();
+    return URI.create(
+        scheme + "://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
+  }
+
+  private static Channel secure(Channel channel, SslContext tls) {
+    return channel.pipeline().addLast(tls.newHandler(channel.alloc())).channel();
+  }
+
+  private void speakHttp1(Channel channel) {
+    channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(4096), new Echo());
+  }
+
+  private void speakHttp2(Channel channel, int streams) {
+    channel
+        .pipeline()
+        .addLast(
+            Http2FrameCodecBuilder.forServer()
+                .initialSettings(new Http2Settings().maxConcurrentStreams(streams))
+                .build(),
+            new Http2MultiplexHandler(
+                onEach(
+                    stream ->
+                        stream
+                            .pipeline()
+                            .addLast(
+                                new Http2StreamFrameToHttpObjectCodec(true),
+                                new HttpObjectAggregator(4096),
+                                new Echo()))));
+  }
+
+  private static ChannelHandler onEach(Consumer<Channel> setUp) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        setUp.accept(channel);
+      }
+    };
+  }
+
+  private final class Echo extends SimpleChannelInboundHandler<FullHttpRequest> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+      paths.add(request.uri());
+      if (!request.uri().equals("/silent")) {
+        var answer =
+            new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.OK, request.content().retain());
+        answer.headers().setInt("content-length", answer.content().readableBytes());
+        answer.headers().set("upgrade", "h2c");
+        context.writeAndFlush(answer);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}
