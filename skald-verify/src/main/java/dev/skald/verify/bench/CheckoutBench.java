@@ -57,7 +57,7 @@ public final class CheckoutBench extends Scenario {
 
   @Option(
       names = "--java-client",
-      description = "Starts checkouts through the Java client, in place of plain HTTP/1.1.")
+      description = "Starts checkouts through the Java client, and has the provider offer HTTP/2.")
   private boolean javaClient;
 
   private final List<Span> steps = new ArrayList<>();
@@ -76,7 +76,14 @@ public final class CheckoutBench extends Scenario {
     trial
         .cluster()
         .provider()
-        .set(Map.of("latencyMedianMs", providerMillis, "latencyP99Ms", 5 * providerMillis));
+        .set(
+            Map.of(
+                "latencyMedianMs",
+                providerMillis,
+                "latencyP99Ms",
+                5 * providerMillis,
+                "http2",
+                javaClient));
     say(trial, "storing %,d wallets and %,d items".formatted(scaled(customers), scaled(items)));
     Jobs.supply(trial.engine(), scaled(customers), scaled(items));
     if (javaClient) {

@@ -31,7 +31,7 @@ public record ProviderControl(URI address) {
       Map.of("latencyMedianMs", 50, "latencyP99Ms", 250);
 
   /** Replaces all its settings. */
-  public void set(Map<String, Number> settings) {
+  public void set(Map<String, ?> settings) {
     byte[] body = JsonMapper.shared().writeValueAsBytes(settings);
     ask("PUT", "/admin/settings", HttpRequest.BodyPublishers.ofByteArray(body), in -> true);
   }

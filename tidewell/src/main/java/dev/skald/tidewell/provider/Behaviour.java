@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  * @param failAfterShare calls that take effect and get 500
  * @param lostReplyShare calls that take effect, and whose connection is then dropped
  * @param lateShare calls whose connection is dropped, and that arrive {@code lateMs} later
+ * @param http2 whether answers offer HTTP/2, which the provider always accepts with prior knowledge
  */
 public record Behaviour(
     double latencyMedianMs,
@@ -24,9 +25,10 @@ public record Behaviour(
     double failAfterShare,
     double lostReplyShare,
     double lateShare,
-    double lateMs) {
+    double lateMs,
+    boolean http2) {
   /** Answers at once, and never fails. */
-  public static final Behaviour PERFECT = new Behaviour(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+  public static final Behaviour PERFECT = new Behaviour(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false);
 
   private static final long HOUR_MS = 3_600_000;
   private static final double NORMAL_P99 = 2.3263;

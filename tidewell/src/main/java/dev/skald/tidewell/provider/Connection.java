@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One client's connection: routes its requests, and answers them in the order that they came. */
+/**
+ * One client's connection, or one HTTP/2 stream: routes its requests, and answers them in the order
+ * that they came.
+ */
 final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final Codec<Payment.Charge> CHARGE = Codec.of(Payment.Charge.class);
@@ -45,10 +48,12 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private final Desk desk;
+  private final boolean isStream;
   private final ArrayDeque<Slot> slots = new ArrayDeque<>();
   private boolean streaming;
 
-  Connection(Desk desk) {
+  Connection(Desk desk, boolean isStream) {
+    this.isStream = isStream;
     this.desk = desk;
   }
 
@@ -127,7 +132,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
   }
 
-  private static HttpResponse response(Answer answer) {
+  private HttpResponse response(Answer answer) {
     HttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -139,6 +144,9 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
         .set(
             HttpHeaderNames.CONTENT_TYPE,
             answer.status() == 200 ? "application/json" : "application/problem+json");
+    if (!isStream && desk.behaviour().http2()) {
+      response.headers().set(HttpHeaderNames.UPGRADE, "h2c");
+    }
     if (answer.status() == 429) {
       response.headers().setInt(HttpHeaderNames.RETRY_AFTER, Desk.RETRY_AFTER_SECONDS);
     }

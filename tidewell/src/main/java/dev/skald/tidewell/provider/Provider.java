@@ -12,9 +12,6 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,8 +20,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The provider's HTTP server. It asks for no token, so it listens on loopback by default. */
 public final class Provider implements AutoCloseable {
-  private static final int MAX_BODY_BYTES = 16 << 10;
-  private static final int MAX_PIPELINED = 4096;
+
   private static final int MAX_LOOPS = 4;
   private static final int BACKLOG = 8192;
 
@@ -62,12 +58,7 @@ public final class Provider implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel
-                        .pipeline()
-                        .addLast(
-                            new HttpServerCodec(new HttpDecoderConfig(), MAX_PIPELINED),
-                            new HttpObjectAggregator(MAX_BODY_BYTES),
-                            new Connection(desk));
+                    channel.pipeline().addLast(new ProtocolDetector(desk));
                   }
                 })
             .bind(address)

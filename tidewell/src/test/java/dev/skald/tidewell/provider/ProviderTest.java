@@ -59,6 +59,13 @@ class ProviderTest {
   }
 
   @Test
+  void http2IsOfferedOnlyWhenAskedFor() throws Exception {
+    assertThat(charge("a").headers().firstValue("upgrade")).isEmpty();
+    set("{'http2':true}");
+    assertThat(charge("b").headers().firstValue("upgrade")).contains("h2c");
+  }
+
+  @Test
   void aDeclineIsFinal() throws Exception {
     assertThat(post("/v1/charges", "a", CHARGE.replace("ok", "declined")).statusCode())
         .isEqualTo(402);
@@ -142,7 +149,7 @@ class ProviderTest {
 
   @Test
   void latencyHasItsMedianAndP99() {
-    Behaviour behaviour = new Behaviour(20, 200, 0, 0, 0, 0, 0, 0, 0, 0);
+    Behaviour behaviour = new Behaviour(20, 200, 0, 0, 0, 0, 0, 0, 0, 0, false);
     RandomGenerator random = new SplittableRandom(1);
     long[] millis =
         IntStream.range(0, 100_000)
