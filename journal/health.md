@@ -40,3 +40,19 @@ A node that was cut off held each start for its whole wait, so checkouts' p99 wa
 | End a wait that has been silent for 1.2 s | It never fired in the test, probably because each new guess at the leader sends the request again. |
 | End it after 4 s, if none of the loop's replicas reaches a leader | Loops without replicas held 60 of 120 clients for 24 s. A loop with one leaderless replica turned away 27 of 55 clients of healthy shards. |
 | **The same, judged by all of the node's replicas** | Chosen. A cut of 3 s is too short for it, and gave a p99 of 21 s. |
+
+## Health is about the node
+
+With one host dead and one restarted among twelve, six of the eleven live nodes failed `/health`. Five held a shard without a leader. The sixth
+had merely restarted, and the directory confirms a map only when every shard has reported. A load balancer can do nothing useful with either.
+
+The first was easy: a node is in contact if it reaches any shard's leader. The second is a real conflict. A node can't tell an old map from a current
+one, so any silent shard might be its own, and "never early" and "never because of another's shard" can't both hold.
+
+| option | verdict |
+| --- | --- |
+| The directory records each move before it orders it, and vouches from that | Still fails every restarted node while the directory's own shard is down. |
+| Ask each shard's members instead of its leader | One survivor of three may not know of the move. |
+| Two answers | Chosen. `/health` goes by the saved map after 3 s, in which a forgotten shard's peers would have called. `/health/steady` still waits for proof, and is now the word on which the next disk may be lost. |
+
+An empty disk still waits for the directory before it passes `/health`. Operators replace disks in turn on that word, and it has no map to go by.

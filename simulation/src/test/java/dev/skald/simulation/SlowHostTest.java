@@ -98,9 +98,9 @@ class SlowHostTest {
         stage -> {
           writeToEveryShard(stage);
           Node slow = stage.cluster.node(1);
-          hold(stage, slow, () -> 80);
+          hold(stage, slow, () -> 110);
           stage.await(() -> slow.host().health().slow());
-          stage.others(slow).forEach(other -> hold(stage, other, () -> 20));
+          stage.others(slow).forEach(other -> hold(stage, other, () -> 45));
           assertThat(stage.time.runUntil(() -> !slow.host().health().slow(), 10_000)).isFalse();
         });
   }
@@ -202,8 +202,8 @@ class SlowHostTest {
   private static void stutter(Stage stage, Node node, AtomicBoolean cured) {
     if (!cured.get()) {
       node.pause();
-      stage.time.afterMillis(70, node::resume);
-      stage.time.afterMillis(100, () -> stutter(stage, node, cured));
+      stage.time.afterMillis(35, node::resume);
+      stage.time.afterMillis(50, () -> stutter(stage, node, cured));
     }
   }
 

@@ -5,6 +5,6 @@ public enum Lag {
   NONE,
   /** Clearly longer, as an ordinary difference between hosts or links may explain. */
   SOME,
-  /** Several times as long. */
+  /** Over twice as long. */
   MUCH
 }

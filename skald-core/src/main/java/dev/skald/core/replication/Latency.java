@@ -16,10 +16,11 @@ final class Latency {
   /** Smaller differences are not worth changing which follower is sent to first. */
   private static final long MARGIN_NANOS = 1_000_000;
 
-  /** A follower lags much if it takes this many times as long as the other, and this much more. */
-  private static final int LAG_FACTOR = 3;
+  /** Much lag is twice as long as the other follower takes, and this much more. */
+  private static final long MUCH_LAG_NANOS = 7_000_000;
 
-  private static final long LAG_NANOS = 10_000_000;
+  /** Some lag is half as long again, and this much more. */
+  private static final long SOME_LAG_NANOS = 3_000_000;
 
   private final Loop loop;
   private double average;
@@ -56,14 +57,13 @@ final class Latency {
     return other.waited(now) > 2 * own + MARGIN_NANOS || other.average > 1.25 * own + MARGIN_NANOS;
   }
 
-  /** How this follower has lately compared with {@code other}. Some lag is half of much. */
+  /** How this follower has lately compared with {@code other}. */
   Lag behind(Latency other) {
     double others = Math.max(other.average, (double) other.waited(loop.nanos()));
-    double much = LAG_FACTOR * others + LAG_NANOS;
-    if (average > much) {
+    if (average > 2 * others + MUCH_LAG_NANOS) {
       return Lag.MUCH;
     }
-    return average > much / 2 ? Lag.SOME : Lag.NONE;
+    return average > 1.5 * others + SOME_LAG_NANOS ? Lag.SOME : Lag.NONE;
   }
 
   private long waited(long now) {

@@ -1,0 +1,63 @@
+# One dead host and one restart
+
+## The problem
+
+The [restart guard](restart-guard.md) made a restarted replica hear from both peers. Among hundreds of hosts one is always dead and
+another is always restarting, so some shards always waited. On twelve machines that was a gap of 78 s, and `dead-then-restart.json` had one of 43 s.
+The restarted node's one live peer can't speak for the dead one, since the restarted node and the dead one may have committed without it.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Trust the disk after a time-out | Loses writes if the disk is old. A clock would decide safety. |
+| A clean stop leaves proof with the peers | Does nothing for a crash or a power cut, and the disk can still be swapped afterwards, so the proof would have to name the log's end. |
+| A witness outside the shard records each member's progress | Would remove the price below, but needs a fourth node, and puts another group in the way of every change. Clusters of three would still need a second rule. |
+| The two live members promise each other in memory | No change of format. But if both restart, the promise is gone, and they wait for the dead one. |
+| Encode who is out in the term's number | Snapshots would carry it for free. But each change would need an election, and 0.1.0's terms would be misread. |
+| Commit an entry that leaves the member out, as Kafka shrinks its in-sync set | Chosen. |
+
+[The manual](../docs/replication.md#leaving-a-member-out) has the rules and the argument.
+
+## What we got wrong on the way
+
+- **We first meant voters to refuse a member that is out.** A voter with an old disk has forgotten the entry. The rule belongs to the
+  candidate's own log, which must hold the entry if it is to reach the bar.
+- **That allowed a deadlock.** A member that is out could get entries which the leader then lost in a power cut. Its log would be the bar, and it would not campaign.
+- **Letting it lead with both votes instead loses data.** Its return could commit on a late acknowledgement from a node that has since lost its disk. That node
+  would then catch up only to the other's older report, and go on saying that the member is out. So a member that is out is sent only
+  committed entries. All three were found by argument, and the model finds the deadlock in 107,000 states.
+- **We meant to take a member back once it had caught up.** Nothing needs that: a lagging member is safe in plain Raft. Taking it back at its first answer
+  shrinks the price to one round trip.
+- **We meant to store the decision as a row.** Batches are numbered densely, and the leader has already numbered the next. It follows the checkpoint's header instead.
+- **A restart forgets that the last entry was committed,** since the commit index is written only with the next one. An idle leader therefore adds an empty entry.
+
+## The price
+
+A member that is out can't stand in for another until its return has committed. If it was only paused or cut off, and a second node fails before it is
+heard again, plain Raft would serve and we wait. That is why silence must last 1.5 s, unless the connection broke: a process that
+has died needs both peers when it restarts anyway. An operator's `assume-lost` lifts the rule.
+
+## Results
+
+`dead-then-restart.json` passes, with a gap of 5.1 s on a busy machine. The node was down for 1 s of that, and healthy 4.2 s after its process
+started. In `ExclusionTest` the group is level within a virtual second of the restart, from a sound, old or empty disk. 20,000 seeds of `StormTest` pass.
+
+The whole-cluster simulation is poor at finding faults here. With a member that is out still counted, 2,500 seeds passed, because a loss needs four
+faults in order. So `StormTest` checks the lemma itself: whoever says that a member is out has had a part in every commit and election.
+
+| Planted bug | Caught by |
+| --- | --- |
+| `excluded-member-counts` | `ExclusionTest.nothingCommitsOnAMemberThatIsOut`, one more, and `StormTest` |
+| `exclusion-proven-early` | `ExclusionTest.aRestartWaitsIfTheThirdIsNotYetOut`, one more, and `StormTest` |
+| `restart-trusts-one-peer` | Those two, five of `RestartTest`, and `StormTest` |
+| `read-by-earlier-answer` | `CommitTest.aDeposedLeaderConfirmsNoReadByAnEarlierAnswer`, and `StormTest` |
+
+## The model
+
+The first model of a move did not finish in a minute with one restart. What made it fit was starting just after the last batch is proposed, keeping a vote as one
+bit, and making an election one step. With only one election it finished, but missed three of its four flaws, so a flaw now counts only if it is found within the
+bounds that the correct model is checked at. The model found no fault in the rules. Its one counterexample was its own: a node that kept a leader's
+acknowledgements across a restart. It also showed that ignoring an excluded member's acknowledgements is redundant, within its bounds, as long as that member is sent only committed entries.
