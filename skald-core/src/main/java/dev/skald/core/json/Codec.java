@@ -35,7 +35,7 @@ public final class Codec<T> {
     isVoid = type.hasRawClass(Void.class);
     check = PlainTypes.checkFor(type);
     client = Mappers.CLIENT.readerFor(type);
-    ObjectReader stored = Mappers.STORE.readerFor(type);
+    ObjectReader stored = ReusedParser.readerFor(type);
     store = initial == null ? stored : stored.withAttribute(MissingFields.INITIAL, initial);
     writer = Mappers.STORE.writerFor(type);
   }
@@ -111,11 +111,11 @@ public final class Codec<T> {
   public T fromStore(byte[] stored, UnknownFields.Keeper keeper) {
     byte[] json = migrations.current(stored);
     try {
-      return Json.read(store, json);
+      return Json.readStored(store, json);
     } catch (BadJsonException perhapsUnknownFields) {
       UnknownFields unknown = new UnknownFields(json);
       try {
-        T value = Json.read(store.withAttribute(UnknownFields.ATTRIBUTE, unknown), json);
+        T value = Json.readStored(store.withAttribute(UnknownFields.ATTRIBUTE, unknown), json);
         keeper.keep(unknown);
         return value;
       } catch (BadJsonException bad) {
@@ -126,7 +126,7 @@ public final class Codec<T> {
 
   /** Reads JSON that has no version tag. An unknown field fails. */
   public T fromStoreExactly(byte[] json) {
-    return Json.read(store, json);
+    return Json.readStored(store, json);
   }
 
   /**
@@ -158,6 +158,11 @@ public final class Codec<T> {
   /** As {@link #write}, for a value that {@link #fromStore} may be asked for. */
   public byte[] writeVersioned(@Nullable T value) {
     return migrations.tagged(write(value));
+  }
+
+  /** Whether no part of a value can be changed, so that turns may share it. */
+  public static boolean isImmutable(Object value) {
+    return Immutability.holds(value);
   }
 
   /** A value that the application may change without changing {@code value}. */

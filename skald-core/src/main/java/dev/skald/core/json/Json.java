@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JavaType;
@@ -122,8 +123,18 @@ public final class Json {
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // The reader was made for T.
   static <T> T read(ObjectReader reader, byte[] json) {
+    return reading(() -> reader.readValue(orEmptyObject(json)));
+  }
+
+  /** Reads what Skald wrote, with a reader from {@link ReusedParser#readerFor}. */
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  static <T> T readStored(ObjectReader reader, byte[] json) {
+    return reading(() -> ReusedParser.read(reader, orEmptyObject(json)));
+  }
+
+  private static <T> T reading(Supplier<T> read) {
     try {
-      return reader.readValue(orEmptyObject(json));
+      return read.get();
     } catch (JacksonException e) {
       throw Problems.reading(e);
     } catch (NumberFormatException hugeExponent) {

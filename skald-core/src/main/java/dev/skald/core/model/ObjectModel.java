@@ -25,6 +25,10 @@ public final class ObjectModel {
   private final ObjectType<?> type;
   private final Codec<Object> codec;
   private final byte[] initial;
+
+  /** The initial state as it reads back, if turns can share that. */
+  private final @Nullable Object sharedInitial;
+
   private final Map<String, Handler> handlers = new LinkedHashMap<>();
   private final Migrations migrations;
 
@@ -36,6 +40,8 @@ public final class ObjectModel {
     try {
       codec = Codec.<Object>withDefaults(type.initial());
       initial = codec.toStore(type.initial());
+      Object copy = codec.fromStore(initial);
+      sharedInitial = Codec.isImmutable(copy) ? copy : null;
     } catch (BadJsonException bad) {
       throw new IllegalArgumentException(
           "The initial state of " + type.name() + ": " + bad.getMessage(), bad);
@@ -92,6 +98,9 @@ public final class ObjectModel {
    * As {@link #read(int, byte[])}, and gives {@code keeper} the fields that a newer build added.
    */
   public Object read(int version, byte[] stored, UnknownFields.Keeper keeper) {
+    if (stored.length == 0 && sharedInitial != null) {
+      return sharedInitial;
+    }
     return codec.fromStore(
         stored.length == 0 ? initial : migrations.apply(version, stored), keeper);
   }
