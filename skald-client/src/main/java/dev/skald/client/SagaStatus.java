@@ -14,6 +14,7 @@ import tools.jackson.databind.JsonNode;
  * @param resultJson what a completed saga returned; {@link #result} reads it
  * @param awaiting the signal that it waits for, if its plan publishes results
  * @param publishedJson those results; {@link #published} reads one
+ * @param purged whether an operator has removed its result and its reason
  */
 public record SagaStatus(
     Phase phase,
@@ -22,7 +23,8 @@ public record SagaStatus(
     Optional<String> stalled,
     JsonNode resultJson,
     Optional<String> awaiting,
-    JsonNode publishedJson) {
+    JsonNode publishedJson,
+    boolean purged) {
 
   /** The last two are final, and mean that every effect or undo is visible. */
   public enum Phase {
@@ -40,18 +42,22 @@ public record SagaStatus(
         text(json.path("stalled")),
         json.path("result"),
         text(json.path("awaiting")),
-        json.path("results"));
+        json.path("results"),
+        json.path("purged").asBoolean(false));
   }
 
   public boolean ended() {
     return phase == Phase.COMPLETED || phase == Phase.COMPENSATED;
   }
 
-  /** The result of a completed saga. Throws IllegalStateException for any other. */
+  /** The result of a completed saga. Throws IllegalStateException for any other, or if purged. */
   public <R> R result(Class<R> type) {
     if (phase != Phase.COMPLETED) {
       throw new IllegalStateException(
           "The saga has no result: it is " + phase + reason.map(why -> ": " + why).orElse(""));
+    }
+    if (purged) {
+      throw new IllegalStateException("The saga completed, but its result has been purged");
     }
     return Json.mapper().treeToValue(resultJson, type);
   }

@@ -27,6 +27,7 @@ public final class Ops {
           PauseCommand.class,
           ResumeCommand.class,
           CancelCommand.class,
+          PurgeCommand.class,
           ResolveCommand.class,
           DismissCommand.class,
           BulkCommand.class,

@@ -117,6 +117,17 @@ public final class Journal {
             "entries", entries, at.number() == 0 ? null : at.writeTo(new Output(32)).toBytes()));
   }
 
+  /** Overwrites an entry's body and detail, and gives the entry before it, if any is left. */
+  Head blank(Head at) {
+    Block block = load(at.retentionSeconds(), at.batch());
+    if (block == null) {
+      return Head.NONE;
+    }
+    Head previous = StoredEntry.blank(block.bytes().array(), at.offset(), block.bytes().size());
+    context.rows.put(block.key(), block);
+    return previous;
+  }
+
   /** All of one block's entries, or nothing if there is no such block. */
   Input entriesOf(int retentionSeconds, long batch) {
     Block block = load(retentionSeconds, batch);

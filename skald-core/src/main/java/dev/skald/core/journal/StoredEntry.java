@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.JsonObject;
+import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,15 +41,42 @@ record StoredEntry(int checksum, Head previous, long time, Entry entry, @Nullabl
     String sender = in.string();
     String message = in.string();
     String key = in.string();
-    byte[] body = in.bytes();
+    byte[] body = unlessBlank(in.bytes());
     int marked = in.u8();
     int verdict = marked & ~NAMES_OBJECT;
     if (verdict >= VERDICTS.length) {
       throw new MalformedException("unknown verdict " + verdict);
     }
-    Entry entry = new Entry(sender, message, key, body, VERDICTS[verdict], in.bytes());
+    Entry entry = new Entry(sender, message, key, body, VERDICTS[verdict], unlessBlank(in.bytes()));
     Address object = (marked & NAMES_OBJECT) == 0 ? null : Address.read(in);
     return new StoredEntry(checksum, previous, time, entry, object);
+  }
+
+  /**
+   * Fills the body and the detail of the entry at {@code offset} with zeros, which leaves every
+   * entry where it is. Gives the owner's entry before it.
+   */
+  static Head blank(byte[] block, int offset, int end) {
+    Input in = new Input(block, offset, end);
+    in.i32();
+    Head previous = Head.read(in);
+    in.varlong();
+    for (int names = 0; names < 3; names++) {
+      in.skip(in.varint());
+    }
+    Arrays.fill(block, in.skip(in.varint()), in.position(), (byte) 0);
+    in.u8();
+    Arrays.fill(block, in.skip(in.varint()), in.position(), (byte) 0);
+    return previous;
+  }
+
+  private static byte[] unlessBlank(byte[] bytes) {
+    for (byte each : bytes) {
+      if (each != 0) {
+        return bytes;
+      }
+    }
+    return Bytes.EMPTY;
   }
 
   /** Adds the fields that clients see. */

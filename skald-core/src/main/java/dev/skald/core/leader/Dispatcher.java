@@ -100,6 +100,7 @@ final class Dispatcher implements Calls.Listener {
       case Request.Inspect inspect -> sagas.status(inspect.address(), inspect.waitMillis(), answer);
       case Request.Signal signal -> answer.accept(sagas.signal(signal));
       case Request.Cancel cancel -> answer.accept(sagas.cancel(cancel));
+      case Request.Purge purge -> answer.accept(sagas.purge(purge));
       case Request.Cluster command -> {
         if (directory == null) {
           throw new Failure(ResultCode.INVALID, "the directory is not in this shard");

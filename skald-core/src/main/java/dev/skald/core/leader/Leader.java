@@ -84,6 +84,7 @@ public final class Leader {
             task(WorkClass.SCHEDULED, objects::anyScheduleDue, objects::fireSchedules),
             task(WorkClass.BACKGROUND, objects::anyEventDue, objects::runParkedEvents),
             task(WorkClass.BACKGROUND, census::isDue, census::advance),
+            task(WorkClass.BACKGROUND, sagas.redactor()::hasWork, sagas.redactor()::run),
             task(WorkClass.BACKGROUND, objects::anyToPurge, objects::purge),
             task(WorkClass.BACKGROUND, () -> maySweep && context.sweep.underWay(), this::sweep));
 

@@ -241,6 +241,9 @@ public sealed interface Request {
     }
   }
 
+  /** Removes an ended saga's input and results, and answers as {@link Inspect} does. */
+  record Purge(Address address, String caller) implements Addressed {}
+
   /** Tries an object's or a saga's stalled work again now, even a handler that never returned. */
   record Retry(Address address) implements Addressed {}
 

@@ -14,6 +14,7 @@ public final class RequestCodec {
     INSPECT,
     SIGNAL,
     CANCEL,
+    PURGE,
     RETRY,
     PAUSE,
     RESOLVE,
@@ -52,6 +53,7 @@ public final class RequestCodec {
           begin(Tag.SIGNAL, r, out).string(r.name()).bytes(r.body()).string(r.caller());
       case Request.Cancel r -> begin(Tag.CANCEL, r, out).string(r.caller()).bool(r.operator());
       case Request.Dismiss r -> begin(Tag.DISMISS, r, out).string(r.id());
+      case Request.Purge r -> begin(Tag.PURGE, r, out).string(r.caller());
       case Request.Retry r -> begin(Tag.RETRY, r, out);
       case Request.Pause r ->
           out.u8(Tag.PAUSE.ordinal())
@@ -88,6 +90,7 @@ public final class RequestCodec {
       case SIGNAL -> new Request.Signal(Address.read(in), in.string(), in.bytes(), in.string());
       case CANCEL -> new Request.Cancel(Address.read(in), in.string(), in.bool());
       case DISMISS -> new Request.Dismiss(Address.read(in), in.string());
+      case PURGE -> new Request.Purge(Address.read(in), in.string());
       case RETRY -> new Request.Retry(Address.read(in));
       case PAUSE ->
           new Request.Pause(

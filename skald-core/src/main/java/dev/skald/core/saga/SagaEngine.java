@@ -16,7 +16,9 @@ import dev.skald.core.context.Scan;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.journal.Entry;
+import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
+import dev.skald.core.journal.Redactor;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
 import dev.skald.core.model.SagaModel;
@@ -41,6 +43,7 @@ public final class SagaEngine {
 
   private final Context context;
   private final Journal journal;
+  private final Redactor redactor;
   private final SagaStore store;
   private final Planner planner;
   private final Waiters waiters;
@@ -53,6 +56,7 @@ public final class SagaEngine {
       Context context, Journal journal, Outbox outbox, Calls calls, RefusedMessages refused) {
     this.context = context;
     this.journal = journal;
+    redactor = new Redactor(context, journal);
     store = new SagaStore(context, journal);
     planner = new Planner(context, store);
     waiters = new Waiters(context, this::describe);
@@ -136,7 +140,7 @@ public final class SagaEngine {
   }
 
   private Response describe(SagaRow saga, ResultCode ifRunning) {
-    if (saga.status == SagaRow.Status.COMPLETED && saga.result.length == 0) {
+    if (saga.status == SagaRow.Status.COMPLETED && saga.result.length == 0 && !saga.purged) {
       return COMPLETED;
     }
     return new Response(
@@ -146,6 +150,9 @@ public final class SagaEngine {
 
   private JsonObject describe(SagaRow saga, JsonObject json) {
     json.text("status", saga.status.label).json("result", Migrations.untagged(saga.result));
+    if (saga.purged) {
+      json.json("purged", Json.write(true));
+    }
     json.text(
         "step",
         saga.ended() || !saga.reason.isEmpty() ? saga.failedStep : machine.currentStep(saga));
@@ -234,6 +241,30 @@ public final class SagaEngine {
 
   public void cancel(Envelope.Cancel message) {
     interventions.cancel(message);
+  }
+
+  /** Removes an ended saga's input and results. What tells a repeat from a new start stays. */
+  public Response purge(Request.Purge request) throws Failure {
+    SagaRow saga = interventions.existing(request.address());
+    if (!saga.ended()) {
+      throw new Failure(ResultCode.CONFLICT, "only a saga that has ended can be purged");
+    }
+    if (!saga.purged) {
+      redactor.add(saga.address, saga.journal);
+      saga.purged = true;
+      saga.reason = "";
+      saga.result = Bytes.EMPTY;
+      saga.journal = Head.NONE;
+      String sender = Entry.client(request.caller());
+      store.record(
+          saga, new Entry(sender, "purge", "", Bytes.EMPTY, Entry.Verdict.APPLIED, Bytes.EMPTY));
+      store.saveRow(saga);
+    }
+    return describe(saga, ResultCode.OK);
+  }
+
+  public Redactor redactor() {
+    return redactor;
   }
 
   public void receive(Envelope.StepReply reply) {

@@ -48,6 +48,9 @@ final class SagaRow implements Row {
   String reason = "";
   byte[] result = Bytes.EMPTY;
 
+  /** Whether it has ended, and its reason, result and journal have since been removed. */
+  boolean purged;
+
   /** Random, so that its steps' keys differ from those of any other saga, even one with this id. */
   long nonce;
 
@@ -158,6 +161,7 @@ final class SagaRow implements Row {
       if (in.remaining() > 0) { // Format 1 kept no times.
         startedAt = in.varlong();
         phaseAt = startedAt + in.varlong();
+        purged = in.remaining() > 0 && in.bool();
       }
       return this;
     }
@@ -190,6 +194,9 @@ final class SagaRow implements Row {
     }
     if (ended()) {
       out.varint(startedAt).varint(phaseAt - startedAt);
+      if (purged) {
+        out.bool(true);
+      }
       return;
     }
     terms.writeTo(out.i64(nonce));

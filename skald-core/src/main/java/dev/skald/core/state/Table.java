@@ -65,7 +65,9 @@ public enum Table {
   /** The build that last went through the shard's stalled work and running sagas. */
   LAST_BUILD(31),
   /** A handler that the shard does not run for any key. */
-  PAUSE(35);
+  PAUSE(35),
+  /** A journal whose entries are still to be blanked. */
+  REDACTION(37);
 
   /** Where the address starts in a key made by {@link #key(Address)}. */
   public static final int OWNER_AT = 5;

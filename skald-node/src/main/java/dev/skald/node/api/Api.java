@@ -164,6 +164,11 @@ public final class Api implements Router {
         "v1/admin/dismiss/*/*/*",
         ADMIN,
         in -> ask(new Request.Dismiss(in.address(3), in.segment(5))));
+    add(
+        POST,
+        "v1/admin/purge/*/*",
+        ADMIN,
+        in -> ask(new Request.Purge(in.address(3), in.caller.name())));
     add(POST, "v1/admin/resolve/*/*/*", ADMIN, this::resolve);
     add(POST, "v1/admin/assume-lost/*", ADMIN, in -> later(() -> views.assumeLost(in.segment(3))));
   }
