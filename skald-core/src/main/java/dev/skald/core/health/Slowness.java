@@ -7,7 +7,7 @@ package dev.skald.core.health;
  */
 final class Slowness {
   /** Lagging must outweigh keeping up by this much, so that a single pause does not count. */
-  private static final long EVIDENCE_MILLIS = 2000;
+  private static final long EVIDENCE_MILLIS = 1200;
 
   /**
    * How long it must keep up before it works again. A host may be quick only while it is idle, so

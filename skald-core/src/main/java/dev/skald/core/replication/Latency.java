@@ -10,8 +10,10 @@ final class Latency {
   /** The average is over about this much time, however many answers come in it. */
   private static final double AVERAGE_NANOS = 500e6;
 
-  /** No answer counts as slower than this, so that one pause is soon forgotten. */
-  private static final long LONGEST_NANOS = 250_000_000;
+  /** No answer counts as slower or weightier than this, so that one pause is soon forgotten. */
+  private static final long LONGEST_NANOS = 150_000_000;
+
+  private static final double MOST_WEIGHT = 0.2;
 
   /** Smaller differences are not worth changing which follower is sent to first. */
   private static final long MARGIN_NANOS = 1_000_000;
@@ -44,7 +46,7 @@ final class Latency {
     if (waiting) {
       waiting = false;
       long now = loop.nanos();
-      double weight = Math.min(1, (now - sampledAt) / AVERAGE_NANOS);
+      double weight = Math.min(MOST_WEIGHT, (now - sampledAt) / AVERAGE_NANOS);
       average += weight * (Math.min(now - waitingSince, LONGEST_NANOS) - average);
       sampledAt = now;
     }

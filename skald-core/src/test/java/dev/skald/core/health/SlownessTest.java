@@ -11,7 +11,7 @@ class SlownessTest {
   @Test
   void aHostThatIsQuickOnlyWhileIdleIsTriedEverLessOften() {
     for (long probation = 3000; probation < 200_000; probation *= 2) {
-      assertThat(timeUntil(true)).isEqualTo(2000);
+      assertThat(timeUntil(true)).isEqualTo(1200);
       assertThat(timeUntil(false)).isEqualTo(probation);
     }
     pass(false, 120_000);
@@ -22,8 +22,8 @@ class SlownessTest {
   @Test
   void shortSpellsDoNotAddUp() {
     for (int spell = 0; spell < 100; spell++) {
-      assertThat(pass(true, 1500)).isFalse();
-      pass(false, 1500);
+      assertThat(pass(true, 1000)).isFalse();
+      pass(false, 1000);
     }
   }
 
