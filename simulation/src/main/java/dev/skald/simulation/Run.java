@@ -30,6 +30,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ final class Run {
 
   /** Less than any recipe's retention, so that no saga is forgotten before it is seen to end. */
   private static final Duration SLICE = Duration.ofMinutes(30);
+
+  /** One seed in this many is also backed up and restored. */
+  private static final int RESTORE_EVERY = 7;
 
   /** What a seed came to. The hash is of its whole trace. */
   record Verdict(long seed, @Nullable Violation violation, long hash, Map<Fault, Integer> faults) {}
@@ -69,7 +73,7 @@ final class Run {
     }
     try {
       Run run = new Run(recipe, World.start(recipe.layout(), seed, recipe.callLimit(), reader));
-      run.play();
+      run.play(seed % RESTORE_EVERY == 0, reader);
       return new Verdict(seed, null, run.world.cluster().trace().hash(), run.nemesis.injected());
     } catch (Violation e) {
       return new Verdict(seed, e, 0, Map.of());
@@ -79,18 +83,24 @@ final class Run {
     }
   }
 
-  private void play() {
+  private void play(boolean restores, @Nullable Consumer<String> reader) {
     watchForRunaway();
-    List<Load> loads = chooseLoads();
+    // A clock that is a day fast ends the secret behind idempotency keys early, as it may.
+    boolean drills = restores && !recipe.faults().contains(Fault.CLOCK_STEP);
+    List<Load> loads = chooseLoads(drills);
+    RestoreDrill drill = drills ? new RestoreDrill(world, (CheckoutLoad) loads.getFirst()) : null;
     if (recipe.hangChance() > 0) {
       operator.arrive();
     }
     upsetProvider();
     nemesis.setOmen(() -> burst(loads, 0, random.nextInt(6)));
     nemesis.start();
-    drive(loads);
+    drive(loads, drill == null ? time::runFor : drill::backUpFor);
     nemesis.heal();
     world.provider().setMoods(() -> Provider.Mood.NORMAL);
+    if (drill != null) {
+      drill.ensureBackup();
+    }
     settle();
     finishWork(loads);
     awaitSlowedDisks();
@@ -99,6 +109,9 @@ final class Run {
     }
     FinalState.check(world.cluster());
     loads.forEach(Load::audit);
+    if (drill != null) {
+      drill.restoreAndAudit(reader);
+    }
   }
 
   /**
@@ -118,7 +131,7 @@ final class Run {
     time.afterMillis(100, this::watchForRunaway);
   }
 
-  private List<Load> chooseLoads() {
+  private List<Load> chooseLoads(boolean onlyCheckouts) {
     Client client = world.client();
     Dice dice =
         new Dice(world.cluster().newRandom(), client, recipe.throwChance(), recipe.hangChance());
@@ -132,6 +145,9 @@ final class Run {
             () -> new AlarmLoad(client, dice, time),
             () -> new ShelfLoad(client, dice),
             () -> new ChallengeLoad(client, dice, world.cluster()));
+    if (onlyCheckouts) {
+      return List.of(kinds.getFirst().get());
+    }
     int certain = random.nextInt(3);
     List<Load> loads = new ArrayList<>();
     for (int i = 0; i < kinds.size(); i++) {
@@ -155,14 +171,14 @@ final class Run {
   }
 
   /** Spreads the operations over the recipe's time, some alone and some in bursts. */
-  private void drive(List<Load> loads) {
+  private void drive(List<Load> loads, LongConsumer passTime) {
     int left = recipe.operations();
     while (left > 0) {
       int size = random.nextInt(8) == 0 ? random.nextInt(2, 16) : 1;
       burst(loads, random.nextLong(recipe.millis()), size);
       left -= size;
     }
-    time.runFor(recipe.millis());
+    passTime.accept(recipe.millis());
   }
 
   private void burst(List<Load> loads, long afterMillis, int size) {

@@ -1,6 +1,7 @@
 package dev.skald.cli;
 
 import dev.skald.cli.local.AddNodeCommand;
+import dev.skald.cli.local.BackupCommand;
 import dev.skald.cli.local.DownCommand;
 import dev.skald.cli.local.Example;
 import dev.skald.cli.local.InitCommand;
@@ -9,6 +10,7 @@ import dev.skald.cli.local.Release;
 import dev.skald.cli.local.RemoveNodeCommand;
 import dev.skald.cli.local.RenewCommand;
 import dev.skald.cli.local.RestartCommand;
+import dev.skald.cli.local.RestoreCommand;
 import dev.skald.cli.local.TokenCommand;
 import dev.skald.cli.local.UpCommand;
 import dev.skald.cli.local.UpgradeCommand;
@@ -47,6 +49,8 @@ public final class Main {
             .addSubcommand(new RemoveNodeCommand())
             .addSubcommand(new RestartCommand())
             .addSubcommand(new UpgradeCommand())
+            .addSubcommand(new BackupCommand())
+            .addSubcommand(new RestoreCommand(example))
             .addSubcommand(new RenewCommand())
             .addSubcommand(new TokenCommand());
     Ops.COMMANDS.forEach(root::addSubcommand);

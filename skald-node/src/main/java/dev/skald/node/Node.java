@@ -23,7 +23,6 @@ import dev.skald.node.peer.Transport;
 import dev.skald.node.security.Tls;
 import dev.skald.node.security.TokenFile;
 import dev.skald.node.storage.NodeStorage;
-import dev.skald.node.storage.StorageLimits;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -197,13 +196,7 @@ final class Node {
         config.clusterIdentity(),
         config.node(),
         alone(config),
-        new StorageLimits(
-            config.memory().stores(),
-            config.filesPerStore(),
-            config.retainedLog(),
-            config.retention(),
-            config.eraseWithin(),
-            config.directReads()),
+        config.storageLimits(),
         Node::halt);
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.skald.api.ObjectType;
 import dev.skald.api.Saga;
+import dev.skald.core.host.CutReader;
 import dev.skald.core.host.ShardStatus;
 import dev.skald.core.json.Json;
 import dev.skald.core.openapi.OpenApi;
@@ -160,6 +161,11 @@ final class NodeViews implements Views {
           }
           return Answer.json(view);
         });
+  }
+
+  @Override
+  public CutReader cuts() {
+    return node.host.cuts();
   }
 
   @Override

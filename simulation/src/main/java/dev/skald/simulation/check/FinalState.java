@@ -36,6 +36,7 @@ public final class FinalState {
           Table.DIRECTORY,
           Table.BUILDS,
           Table.LAST_BUILD,
+          Table.BACKUP,
           Table.SERVICE);
 
   private FinalState() {}

@@ -1,5 +1,6 @@
 package dev.skald.simulation.load;
 
+import dev.skald.core.json.Json;
 import dev.skald.core.routing.Request;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.testkit.cluster.Timeline;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Tidewell's checkouts, with scarce stock, poor customers, declined cards and nowhere to ship to.
@@ -151,6 +153,70 @@ public final class CheckoutLoad implements Load {
               total,
               spent.getOrDefault(customer, 0L));
         });
+  }
+
+  /** The purchases that clients know to have started. */
+  public List<String> known() {
+    return carts.keySet().stream().filter(SagaWatch::exists).map(SagaWatch::id).toList();
+  }
+
+  public void requireStarted(Client restored, List<String> ids) {
+    for (String id : ids) {
+      Invariant.ACKNOWLEDGED_IS_DURABLE.require(
+          restored.ask(Request.inspect("checkout", id)).status() == 200,
+          () -> id + " was answered before the backup began, but is not in it");
+    }
+  }
+
+  /** Sends every purchase to a restored cluster again, as clients that got no answer would. */
+  public void repeatAll(Client restored) {
+    carts.forEach(
+        (saga, cart) ->
+            restored.persist(Request.start("checkout", saga.id(), Json.write(cart), 0)));
+  }
+
+  /** Supplies that came after the backup are lost, so a purchase may end otherwise than it did. */
+  public void auditRestored(Client restored, Provider provider) {
+    Map<String, Long> bought = new HashMap<>();
+    carts.forEach(
+        (saga, cart) -> {
+          JsonNode end = restored.askOk(Request.inspect("checkout", saga.id()));
+          boolean completed = end.path("status").asString().equals("completed");
+          Invariant.EVERYTHING_ENDS.require(
+              completed || end.path("status").asString().equals("compensated"),
+              () -> saga + " is " + end);
+          Invariant.SCHEDULES_ONCE_NEVER_EARLY.require(
+              !saga.completed() || !end.path("reason").asString("").contains("not decided"),
+              () -> saga + " had completed, but timed out after the restore");
+          int charges = provider.charges(saga.id()).size();
+          Invariant.STEPS_APPLY_ONCE.require(
+              charges == 1 || (charges == 0 && !(completed && cart.cardAmount() > 0)),
+              () -> saga + " is " + end + " with the charges " + provider.charges(saga.id()));
+          Invariant.SAGAS_ARE_ATOMIC.requireEqual(
+              "Whether " + saga + " was shipped",
+              restored.state("order", saga.id(), Order.class).shipment() != null,
+              completed);
+          if (completed) {
+            cart.lines().forEach(line -> bought.merge(line.sku(), line.quantity(), Long::sum));
+            bought.merge(cart.customer(), cart.walletAmount(), Long::sum);
+          }
+        });
+    for (String sku : stocked.keySet()) {
+      Stock stock = restored.state("stock", sku, Stock.class);
+      long total = sku.equals(SCARCE) ? stock.available() + stock.reserved() : PLENTY;
+      balance(
+          "stock/" + sku, stock.available(), stock.reserved(), total, bought.getOrDefault(sku, 0L));
+    }
+    for (String customer : deposited.keySet()) {
+      Wallet wallet = restored.state("wallet", customer, Wallet.class);
+      long total = customer.equals(POOR) ? wallet.balance() + wallet.spent() : PLENTY;
+      balance(
+          "wallet/" + customer,
+          wallet.balance(),
+          wallet.spent(),
+          total,
+          bought.getOrDefault(customer, 0L));
+    }
   }
 
   private static void balance(String object, long free, long taken, long putIn, long bought) {

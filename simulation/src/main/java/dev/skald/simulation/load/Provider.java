@@ -83,6 +83,16 @@ public final class Provider implements Outside.Server {
     cluster.outside().serve(ADDRESS.getHost(), this);
   }
 
+  /** A provider for a restored cluster, which remembers all that this one has seen. */
+  public Provider continuedIn(Cluster restored) {
+    Provider same = new Provider(restored);
+    same.keys.putAll(keys);
+    same.charges.putAll(charges);
+    same.chargeIds.putAll(chargeIds);
+    same.chargeKeys.putAll(chargeKeys);
+    return same;
+  }
+
   /** Asks {@code moods} how to treat each request from now on. */
   public void setMoods(Supplier<Mood> moods) {
     this.moods = moods;

@@ -93,6 +93,39 @@ final class ClusterOptions {
 
   /** Writes the cluster's folder. {@code cluster.json} comes last, and marks it as complete. */
   ClusterFile create(Path folder, Example example) throws IOException {
+    ClusterFile file = prepare(folder, example);
+    file.write();
+    return file;
+  }
+
+  boolean namesCode() {
+    return application.classpath != null;
+  }
+
+  /** Takes what no option has given from a backup. {@code classpath} is its code, or empty. */
+  void inherit(BackupFolder.Origin origin, String classpath) throws IOException {
+    require(
+        shards == null || shards == origin.shards(),
+        "A restored cluster keeps the backup's shards; leave out --shards");
+    shards = origin.shards();
+    nodes = nodes != null || separateHosts() ? nodes : Integer.valueOf(origin.nodes());
+    origin.settings().forEach(settings::putIfAbsent);
+    origin.app().forEach(app::putIfAbsent);
+    if (provider == null && origin.mainClass() == null && app.containsKey("provider")) {
+      provider = URI.create(app.get("provider"));
+    }
+    if (!classpath.isEmpty()) {
+      application.classpath = classpath;
+    }
+    if (application.mainClass == null
+        && namesCode()
+        && new Libraries(application.classpath).springBoot() == null) {
+      application.mainClass = origin.mainClass();
+    }
+  }
+
+  /** As {@link #create}, but leaves it to the caller to write {@code cluster.json}. */
+  ClusterFile prepare(Path folder, Example example) throws IOException {
     check(folder);
     Libraries libraries = new Libraries(application.classpath);
     List<String> jvm = libraries.jvmFlags();
@@ -114,22 +147,19 @@ final class ClusterOptions {
               JavaCommand.node(
                   NodeConfig.load(node.config()).memory(), jvm, installed, main, node.config())));
     }
-    ClusterFile file =
-        new ClusterFile(
-            ClusterFile.VERSION,
-            dir.toString(),
-            cluster.token(),
-            cluster.adminToken(),
-            cluster.authority().toString(),
-            !hosts.isEmpty(),
-            members,
-            ownProvider
-                ? new ClusterFile.Provider(
-                    requireNonNull(providerUri),
-                    JavaCommand.provider(installed, example.providerClass(), basePort()))
-                : null);
-    file.write();
-    return file;
+    return new ClusterFile(
+        ClusterFile.VERSION,
+        dir.toString(),
+        cluster.token(),
+        cluster.adminToken(),
+        cluster.authority().toString(),
+        !hosts.isEmpty(),
+        members,
+        ownProvider
+            ? new ClusterFile.Provider(
+                requireNonNull(providerUri),
+                JavaCommand.provider(installed, example.providerClass(), basePort()))
+            : null);
   }
 
   /** An option can't change a cluster that exists, so one that disagrees with it is a mistake. */

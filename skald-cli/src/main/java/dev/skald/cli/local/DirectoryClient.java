@@ -5,6 +5,7 @@ import dev.skald.client.ClientOptions;
 import dev.skald.client.HttpCall;
 import dev.skald.client.SkaldException;
 import dev.skald.client.Transport;
+import dev.skald.core.backup.Backup;
 import dev.skald.core.deploy.Announcement;
 import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.directory.Overview;
@@ -26,14 +27,18 @@ final class DirectoryClient implements AutoCloseable {
 
   DirectoryClient(ClusterFile cluster, PlainHttp plainHttp) {
     List<URI> nodes = cluster.nodes().stream().map(ClusterFile.Node::http).toList();
+    transport = new Transport(options(cluster, nodes, plainHttp));
+  }
+
+  /** For reaching these nodes of the cluster as its administrator. */
+  static ClientOptions options(ClusterFile cluster, List<URI> nodes, PlainHttp plainHttp) {
     ClientOptions options =
         plainHttp
             .optionsFor(nodes, cluster.adminToken())
             .withRouteToLeaders(false)
             .withTimeout(PATIENCE);
     boolean https = nodes.stream().anyMatch(node -> node.getScheme().equals("https"));
-    transport =
-        new Transport(https ? options.withExtraAuthority(Path.of(cluster.authority())) : options);
+    return https ? options.withExtraAuthority(Path.of(cluster.authority())) : options;
   }
 
   Overview list() throws IOException {
@@ -63,6 +68,12 @@ final class DirectoryClient implements AutoCloseable {
   /** One page of the code that stored work needs. */
   JsonNode needs(String cursor) throws IOException {
     return send(HttpCall.of("GET", "v1", "admin", "needs").query("cursor", cursor));
+  }
+
+  Backup.Reached reach(int hash, long number) throws IOException {
+    HttpCall call =
+        HttpCall.of("POST", "v1", "admin", "cuts", Long.toString(number), Integer.toString(hash));
+    return Json.mapper().treeToValue(send(call), Backup.Reached.class);
   }
 
   private BuildsView view(HttpCall call) throws IOException {

@@ -65,6 +65,10 @@ final class JavaCommand {
     return changed;
   }
 
+  static String classpathOf(List<String> command) {
+    return command.get(classpathIndex(command));
+  }
+
   static String mainClassOf(List<String> command) {
     return command.get(classpathIndex(command) + 1);
   }

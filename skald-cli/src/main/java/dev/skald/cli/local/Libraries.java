@@ -81,7 +81,7 @@ final class Libraries {
     }
     for (Path entry : skald) {
       if (Files.isDirectory(entry)) {
-        classpath.add(copyNumbered(entry, home, classpath.size()));
+        classpath.add(copy(entry, home, "skald-" + classpath.size()));
       } else {
         linkOrCopy(entry, shared.resolve(entry.getFileName()));
       }
@@ -90,8 +90,21 @@ final class Libraries {
     return String.join(File.pathSeparator, classpath);
   }
 
+  /** The application's entries in a class path that {@link #installIn} gave. */
+  static List<Path> applicationIn(String installed) {
+    return Stream.of(installed.split(File.pathSeparator, -1))
+        .map(Path::of)
+        .filter(entry -> entry.getFileName().toString().matches("[0-9]{3,}-.*"))
+        .toList();
+  }
+
   private static String copyNumbered(Path entry, Path home, int position) throws IOException {
-    Path target = home.resolve("%03d-%s".formatted(position, entry.getFileName()));
+    String name = entry.getFileName().toString().replaceFirst("^[0-9]{3,}-", ""); // From a backup.
+    return copy(entry, home, "%03d-%s".formatted(position, name));
+  }
+
+  private static String copy(Path entry, Path home, String name) throws IOException {
+    Path target = home.resolve(name);
     Path source = entry.toRealPath();
     if (home.startsWith(source)) {
       throw new ConfigException("The cluster's folder can't be inside " + entry + " (--classpath)");

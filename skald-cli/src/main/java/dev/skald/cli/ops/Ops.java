@@ -24,6 +24,7 @@ public final class Ops {
           RunningCommand.class,
           StalledCommand.class,
           RetryCommand.class,
+          ReleaseCallsCommand.class,
           PauseCommand.class,
           ResumeCommand.class,
           CancelCommand.class,

@@ -1,5 +1,6 @@
 package dev.skald.core.call;
 
+import dev.skald.core.backup.Restoration;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class Calls {
   private static final long DEADLINE_CHECK_MILLIS = 200;
 
+  /** A release makes held calls due at once. This is for those that it misses. */
+  private static final long HELD_RECHECK_MILLIS = 120_000;
+
   /** The queues in which a step that was never sent can be. */
   private static final List<CallQueue> DROPPABLE =
       List.of(CallQueue.NEW, CallQueue.HELD_STEPS, CallQueue.RETRIES, CallQueue.FAILING);
@@ -52,6 +56,9 @@ public final class Calls {
 
     /** When the saga whose step this is will drop it. */
     long deadline(Call step);
+
+    /** When the saga whose step or undo this is started. */
+    long startOfSaga(Call call);
   }
 
   /**
@@ -168,7 +175,7 @@ public final class Calls {
       for (Throttle throttle : throttles) {
         Throttle.Choice choice = context.hasRoom() ? throttle.next() : null;
         if (choice != null) {
-          mark(choice, listener);
+          mark(doubtedIfRestored(choice, listener), listener);
           any = true;
         }
       }
@@ -185,7 +192,20 @@ public final class Calls {
     ServiceQueue calls = throttle.calls;
     CallQueue from = choice.queue();
     Call call = choice.call();
-    if (from.holdsOnlyUntried() && call.purpose() == Call.Purpose.STEP) {
+    if (context.restoration().holdsCalls()) {
+      calls.remove(from, choice.row());
+      outcomes.list(
+          calls,
+          CallQueue.FAILING,
+          context.after(HELD_RECHECK_MILLIS),
+          call,
+          Restoration.HELD,
+          listener);
+      return;
+    }
+    if (from.holdsOnlyUntried()
+        && call.purpose() == Call.Purpose.STEP
+        && !call.history().inDoubt()) {
       long margin = throttle.marginMillis(choice);
       if (margin > 0 && listener.deadline(call) - context.passed() < margin) {
         calls.take(from, choice.row()); // Its saga will drop it.
@@ -213,6 +233,24 @@ public final class Calls {
     flights.add(flight);
     context.counters.add(Counters.Count.ATTEMPTS, 1);
     context.afterCommit(flight::launch);
+  }
+
+  /** The cluster that was backed up may have made the call, at any time after the backup. */
+  private Throttle.Choice doubtedIfRestored(Throttle.Choice choice, Listener listener) {
+    Restoration restoration = context.restoration();
+    Call call = choice.call();
+    if (restoration.backupAt() == 0 || call.history().inDoubt() || call.history().newKeys() > 0) {
+      return choice;
+    }
+    long began =
+        call.purpose() == Call.Purpose.ACTION
+            ? choice.throttle().calls.due(choice.queue(), choice.row())
+            : listener.startOfSaga(call);
+    Call doubted = call.with(call.history().dated(restoration.backupAt()));
+    return restoration.covers(began)
+        ? new Throttle.Choice(
+            choice.throttle(), choice.queue(), choice.row(), doubted, choice.window())
+        : choice;
   }
 
   private void holdForItsKey(ServiceQueue calls, Call call, Listener listener) {

@@ -150,7 +150,11 @@ final class Channel {
   private void transmit(Parcel parcel) {
     Output frame = Frames.start(Frames.Kind.PARCEL, destination(), parcel.weight() + 16);
     long number = firstUnsent();
-    frame.i32(context.shard.id()).u8(backlog.lane.ordinal()).varint(number);
+    frame
+        .i32(context.shard.id())
+        .u8(backlog.lane.ordinal())
+        .varint(context.cuts.stamp())
+        .varint(number);
     parcel.writeTo(number == 0 ? backlog.predecessor().writeTo(frame) : frame);
     noteSent(parcel.weight());
     context.loop.send(leader.node(), frame.toBytes());

@@ -124,11 +124,16 @@ public final class Inbox {
   public void receive(int node, Input frame) {
     int shard = frame.i32();
     Lane lane = Lane.read(frame);
+    long stamp = frame.varlong();
     long number = frame.varlong();
     Predecessor first = number == 0 ? Predecessor.read(frame) : Predecessor.NONE;
     Source source = source(shard, lane);
     source.node = node;
-    queue(source, number, first, frame);
+    if (context.cuts.admits(stamp)) {
+      queue(source, number, first, frame);
+    } else {
+      context.cuts.hold(stamp, () -> queue(source, number, first, frame));
+    }
   }
 
   void receiveOwn(Lane lane, long number, Predecessor first, Input messages) {
@@ -281,7 +286,7 @@ public final class Inbox {
     if (source.isOwn()) {
       ownReceipts.accept(receipt);
     } else {
-      context.loop.send(source.node, receipt.toFrame(source.shard));
+      context.loop.send(source.node, receipt.toFrame(source.shard, context.cuts.stamp()));
     }
     source.tooEarly = -1;
     source.unconfirmedBytes = 0;

@@ -38,8 +38,10 @@ public record Receipt(
         in.varint());
   }
 
-  byte[] toFrame(int source) {
+  /** The number of the sender's last cut comes first. */
+  byte[] toFrame(int source, long stamp) {
     return Frames.start(Frames.Kind.RECEIPT, source, 32)
+        .varint(stamp)
         .i32(destination)
         .i32(end)
         .u8(lane.ordinal())

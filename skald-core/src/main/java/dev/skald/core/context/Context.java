@@ -1,11 +1,15 @@
 package dev.skald.core.context;
 
 import dev.skald.api.Retry;
+import dev.skald.core.backup.Cuts;
+import dev.skald.core.backup.Nonces;
+import dev.skald.core.backup.Restoration;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Address;
 import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.DueQueue;
+import dev.skald.core.state.Key;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Prefetch;
 import dev.skald.core.state.Rows;
@@ -30,6 +34,9 @@ public final class Context {
   public final UserCode user;
   public final TimeSlice slice;
   public final OpenBatch batch;
+  public final Cuts cuts;
+  private final Nonces nonces;
+  private Restoration restoration;
 
   private final ShardClock clock;
   private final CommittedState state;
@@ -59,10 +66,33 @@ public final class Context {
     readClocks();
     idleMillis = now - state.time();
     batch = new OpenBatch(loop, rows);
+    nonces =
+        new Nonces(rows, env.settings().retention().toMillis(), () -> loop.random().nextLong());
+    cuts = new Cuts(rows, this::beginCut);
+    restoration = Restoration.load(rows);
     slice = new TimeSlice(loop);
     troubles = new Troubles(rows, () -> now);
     pauses = new Pauses(rows, env.slowCode(), () -> now);
     user = new UserCode(loop, slice, rows, troubles, counters, env.slowCode(), pauses);
+  }
+
+  private void beginCut() {
+    nonces.beforeCut(passed);
+    batch.await();
+  }
+
+  /** The number behind the idempotency keys of the request that is remembered under {@code row}. */
+  public long nonce(Key row, long contents) {
+    return nonces.of(row, contents, passed, now);
+  }
+
+  public Restoration restoration() {
+    return restoration;
+  }
+
+  /** Lets outside calls go on, if they have been held since a restore. */
+  public void releaseCalls() {
+    restoration = restoration.release(rows, now);
   }
 
   /** Called at the start of each round of work. */

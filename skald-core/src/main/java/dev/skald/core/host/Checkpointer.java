@@ -84,6 +84,14 @@ final class Checkpointer {
     held = true;
   }
 
+  /** Starts saving all that is applied, unless the store must stay as it is. Says which. */
+  boolean saveNow() {
+    if (!held) {
+      state.checkpointNow(done);
+    }
+    return !held;
+  }
+
   void release() {
     held = false;
   }

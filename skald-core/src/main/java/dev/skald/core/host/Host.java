@@ -91,6 +91,10 @@ public final class Host {
     return env.atlas();
   }
 
+  public CutReader cuts() {
+    return new CutReader(this, workers);
+  }
+
   public Worker worker(int loop) {
     return workers.get(loop);
   }

@@ -81,6 +81,11 @@ final class MapKeeper {
     }
   }
 
+  static byte[] encode(News map, Agreement agreement) {
+    Output out = agreement.writeTo(map.writeTo(new Output(1024).u8(FORMAT)));
+    return out.i64(Bytes.hash(out.array(), 0, out.size())).toBytes();
+  }
+
   private void save() {
     if (saving || !changed.getAndSet(false)) {
       return;
@@ -88,10 +93,8 @@ final class MapKeeper {
     saving = true;
     List<ShardSpec> pledged = atlas.takePledged();
     Topology topology = atlas.topology().with(pledged);
-    Output out = new News(atlas.nodes(), topology.shards()).writeTo(new Output(1024).u8(FORMAT));
-    atlas.agreement().writeTo(out);
     storage.saveMap(
-        out.i64(Bytes.hash(out.array(), 0, out.size())).toBytes(),
+        encode(new News(atlas.nodes(), topology.shards()), atlas.agreement()),
         loop,
         () -> {
           saving = false;

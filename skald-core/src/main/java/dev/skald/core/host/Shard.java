@@ -50,6 +50,7 @@ final class Shard implements Replica.Owner {
   private final Consumer<DamagedException> onDamage;
   private final LeaderPlacement placement;
   private final ExpiryClock expiry;
+  private final CutKeeper cutKeeper;
   private final Hangs hangs = new Hangs();
   private ShardSpec spec;
   private ShardClock clock;
@@ -81,6 +82,7 @@ final class Shard implements Replica.Owner {
     this.counters = counters;
     this.nursery = nursery;
     placement = new LeaderPlacement(env, loop);
+    cutKeeper = new CutKeeper(env.node(), loop, store);
     clock = new ShardClock(loop, spec, env.node());
     expiry = new ExpiryClock(env.node(), loop, log, store);
     state = new CommittedState(store);
@@ -103,6 +105,10 @@ final class Shard implements Replica.Owner {
 
   Replica replica() {
     return replica;
+  }
+
+  CutKeeper cutKeeper() {
+    return cutKeeper;
   }
 
   Succession succession() {
@@ -328,6 +334,7 @@ final class Shard implements Replica.Owner {
 
   private Office newOffice(int leadingTerm) {
     Context context = new Context(env, spec, loop, state, clock, counters);
+    context.cuts.onCommit(cut -> cutKeeper.take(cut, context.shard, state, checkpointer));
     Leader leader = new Leader(context);
     hangs.forEach(leader::quarantine);
     return new Office(
@@ -416,6 +423,7 @@ final class Shard implements Replica.Owner {
     }
     checkpointer.tick();
     expiry.tick(spec, clock, this);
+    cutKeeper.tick();
     succession.tick();
     if (replica.fetching()) {
       env.readiness().mayFetch(spec.id(), loop.millis());
@@ -482,6 +490,7 @@ final class Shard implements Replica.Owner {
 
   void close() {
     closed = true;
+    cutKeeper.release();
     stopLeading(Replica.NOBODY);
     replica.close();
     env.leaders().observe(spec.id(), Leaders.NOBODY);

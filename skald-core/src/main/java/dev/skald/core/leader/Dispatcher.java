@@ -1,5 +1,6 @@
 package dev.skald.core.leader;
 
+import dev.skald.core.backup.Backup;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Envelope;
@@ -10,6 +11,7 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.directory.Directory;
+import dev.skald.core.json.Json;
 import dev.skald.core.model.ObjectModel;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.routing.Address;
@@ -44,6 +46,7 @@ final class Dispatcher implements Calls.Listener {
   private final SagaEngine sagas;
   private final RefusedMessages refused;
   private final @Nullable Directory directory;
+  final CallRelease callRelease;
 
   Dispatcher(
       Context context,
@@ -60,6 +63,7 @@ final class Dispatcher implements Calls.Listener {
     this.objects = objects;
     this.sagas = sagas;
     this.refused = refused;
+    callRelease = new CallRelease(context, this::retry);
   }
 
   void handle(Envelope envelope) {
@@ -117,6 +121,15 @@ final class Dispatcher implements Calls.Listener {
         calls.resolve(resolve.address(), resolve.callKey(), resolve.body(), this);
         answer.accept(DONE);
       }
+      case Request.Cut cut -> {
+        long number = context.cuts.reach(cut.number());
+        answer.accept(
+            Response.ok(
+                Json.write(
+                    new Backup.Reached(
+                        number, context.shard.id(), context.shard.end(), context.env.node()))));
+      }
+      case Request.ReleaseCalls unused -> answer.accept(callRelease.begin());
       case Request.ListNeeds page ->
           answer.accept(new Needs(context, sagas, calls).page(page.cursor()));
       case Request.Find find -> answer.accept(find(find.search(), find.cursor(), pageSize(find)));
@@ -266,6 +279,11 @@ final class Dispatcher implements Calls.Listener {
   @Override
   public void unsent(Call step, long ticket) {
     sagas.callUnsent(step, ticket);
+  }
+
+  @Override
+  public long startOfSaga(Call call) {
+    return sagas.startedAt(call.owner());
   }
 
   @Override

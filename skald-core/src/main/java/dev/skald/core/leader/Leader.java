@@ -137,9 +137,14 @@ public final class Leader {
   }
 
   public void receiveReceipt(int node, Input frame) {
+    long stamp = frame.varlong();
     Receipt receipt = Receipt.read(frame);
     context.env.leaders().answered(receipt.destination(), node);
-    outbox.receive(receipt);
+    if (context.cuts.admits(stamp)) {
+      outbox.receive(receipt);
+    } else {
+      context.cuts.hold(stamp, () -> outbox.receive(receipt));
+    }
   }
 
   /** {@code node} does not lead {@code shard}, to which this one has sent parcels. */
@@ -193,7 +198,9 @@ public final class Leader {
   /** Closes the open batch. The one before it must have committed and been released. */
   public byte[] seal() {
     holdOutputs();
-    return context.rows.seal(context.passed());
+    byte[] batch = context.rows.seal(context.passed());
+    context.cuts.sealed();
+    return batch;
   }
 
   /** Whether the open batch changes any row. */
@@ -215,6 +222,7 @@ public final class Leader {
   public void committed() {
 
     context.rows.committed();
+    context.cuts.committed();
     released = awaitingCommit;
   }
 
@@ -228,6 +236,7 @@ public final class Leader {
     calls.tick();
     sagas.tick();
     buildChange.tick();
+    dispatcher.callRelease.tick();
     if (directory != null) {
       directory.tick();
     }

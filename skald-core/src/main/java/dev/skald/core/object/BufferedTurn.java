@@ -64,6 +64,8 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
   private boolean deletes;
   private boolean storesResult;
   private boolean over;
+  private @Nullable Key request;
+  private long requestFingerprint;
 
   // What a newer build had added to the state, and to the entries that this turn has read.
   private @Nullable UnknownFields unknownInState;
@@ -193,10 +195,25 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
     invoke(action, replyTo(callback));
   }
 
+  /**
+   * Says which client's request it handles, so that a repeat after a restore gets the same keys.
+   */
+  BufferedTurn answering(@Nullable Key row, long fingerprint) {
+    request = row;
+    requestFingerprint = fingerprint;
+    return this;
+  }
+
+  private long nextNonce() {
+    return request == null
+        ? context.loop.random().nextLong()
+        : context.nonce(request, requestFingerprint + effects.size());
+  }
+
   private void invoke(Action<?, ?> action, @Nullable ReplyTo replyTo) {
     ActionModel model = catalog.actionOf(action);
     requireStaying(Parts.action(model.service(), model.name()));
-    StepKey key = new StepKey(useShard(() -> context.loop.random().nextLong()), 0);
+    StepKey key = new StepKey(useShard(this::nextNonce), 0);
     add(
         new Effect.Invoke(
             model.service(),

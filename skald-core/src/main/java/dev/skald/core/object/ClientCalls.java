@@ -60,7 +60,7 @@ final class ClientCalls {
   /** The key is checked first, since a build that lacks the handler must still answer a repeat. */
   Response call(Address address, Request.Call request) throws Failure {
     if (request.idempotencyKey().isEmpty()) {
-      return run(address, request);
+      return run(address, request, null, 0);
     }
     Key key = keyOf(address, request.idempotencyKey());
     long fingerprint = Failure.fingerprint(request.body()) + request.handler().hashCode();
@@ -72,7 +72,7 @@ final class ClientCalls {
       }
       return earlier.response();
     }
-    Response response = run(address, request);
+    Response response = run(address, request, key, fingerprint);
     context.rows.put(key, new Remembered(context.expiry(), fingerprint, response));
     return response;
   }
@@ -82,7 +82,9 @@ final class ClientCalls {
     return remembered == null || remembered.expiresAt() <= context.passed() ? null : remembered;
   }
 
-  private Response run(Address address, Request.Call request) throws Failure {
+  /** {@code key} is the row that will remember the answer, if the call has an idempotency key. */
+  private Response run(Address address, Request.Call request, @Nullable Key key, long fingerprint)
+      throws Failure {
     ObjectModel model = ObjectEngine.model(context, address);
     Handler handler = model.handler(request.handler());
     if (handler == null || !handler.exposed()) {
@@ -111,7 +113,10 @@ final class ClientCalls {
     try {
       Turns.Done done =
           turns.run(
-              object, handler, (state, turn) -> invoke(handler, message.value(), state, turn));
+              object,
+              handler,
+              (state, turn) ->
+                  invoke(handler, message.value(), state, turn.answering(key, fingerprint)));
       if (turns.sendsToCongested(done)) {
         throw new Failure(ResultCode.BUSY, "it sends to an object that is too far behind");
       }

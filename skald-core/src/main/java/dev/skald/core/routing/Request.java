@@ -314,6 +314,21 @@ public sealed interface Request {
    */
   record ListStalled(int hash, String cursor, int limit) implements ShardListing {}
 
+  /**
+   * Has the shard that holds {@code hash} reach that cut, and gives {@code {"number", "shard",
+   * "end", "node"}}. With 0, it only asks.
+   */
+  record Cut(int hash, long number) implements Request {
+    @Override
+    public void check() {}
+  }
+
+  /** Lets a restored shard make outside calls, and gives {@code {"released": 0 or 1, "end"}}. */
+  record ReleaseCalls(int hash) implements Request {
+    @Override
+    public void check() {}
+  }
+
   /** Gives {@code {"needs": [{"part", "count"}], "next"}}: the code that stored work refers to. */
   record ListNeeds(int hash, String cursor, int limit) implements ShardListing {
     /** Throws MalformedException unless the cursor is empty or an earlier page's. */

@@ -24,6 +24,8 @@ public final class RequestCodec {
     LIST_NEEDS,
     DISMISS,
     FIND,
+    CUT,
+    RELEASE_CALLS,
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -64,6 +66,8 @@ public final class RequestCodec {
       case Request.Resolve r -> begin(Tag.RESOLVE, r, out).string(r.callKey()).bytes(r.body());
       case Request.ListRunning r -> listing(Tag.LIST_RUNNING, r, out);
       case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);
+      case Request.Cut r -> out.u8(Tag.CUT.ordinal()).i32(r.hash()).varint(r.number());
+      case Request.ReleaseCalls r -> out.u8(Tag.RELEASE_CALLS.ordinal()).i32(r.hash());
       case Request.ListStalled r -> listing(Tag.LIST_STALLED, r, out);
       case Request.Find r -> r.search().writeTo(listing(Tag.FIND, r, out));
       case Request.Cluster r ->
@@ -98,6 +102,8 @@ public final class RequestCodec {
       case RESOLVE -> new Request.Resolve(Address.read(in), in.string(), in.bytes());
       case LIST_RUNNING -> new Request.ListRunning(in.i32(), in.string(), in.varint());
       case LIST_NEEDS -> new Request.ListNeeds(in.i32(), in.string(), in.varint());
+      case CUT -> new Request.Cut(in.i32(), in.varlong());
+      case RELEASE_CALLS -> new Request.ReleaseCalls(in.i32());
       case LIST_STALLED -> new Request.ListStalled(in.i32(), in.string(), in.varint());
       case FIND -> {
         int hash = in.i32();

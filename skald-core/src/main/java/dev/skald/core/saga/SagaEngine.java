@@ -326,6 +326,10 @@ public final class SagaEngine {
     store.save(saga);
   }
 
+  public long startedAt(Address address) {
+    return running(address).startedAt;
+  }
+
   public long deadline(Address address) {
     return running(address).deadline();
   }

@@ -184,6 +184,10 @@ final class SagaMachine {
 
   /** Acts on whatever is due, or on every retry if an operator {@code insists}. */
   void wake(SagaRow saga, boolean insists) {
+    if (context.restoration().covers(saga.startedAt)) {
+      // Its calls were held, and the cluster that was backed up may well have completed it.
+      saga.postponeTo(context.restoration().earliestDeadline(context.now()));
+    }
     if (saga.deadline() <= context.passed()) {
       decideToUndo(
           saga,
@@ -442,7 +446,8 @@ final class SagaMachine {
               .traced(saga.trace),
           saga.phaseAt);
       branch.state = Branch.State.UNDOING;
-    } else if (calls.drop(service, branch.time, saga.keyOf(index))) {
+    } else if (!context.restoration().covers(saga.startedAt)
+        && calls.drop(service, branch.time, saga.keyOf(index))) {
       branch.settle(Branch.State.CLOSED);
       recordBranch(saga, index, Entry.Verdict.DROPPED, Bytes.EMPTY);
     } else {

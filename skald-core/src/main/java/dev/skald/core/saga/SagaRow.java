@@ -51,7 +51,7 @@ final class SagaRow implements Row {
   /** Whether it has ended, and its reason, result and journal have since been removed. */
   boolean purged;
 
-  /** Random, so that its steps' keys differ from those of any other saga, even one with this id. */
+  /** Makes its steps' keys differ from those of any other saga, even a later one with this id. */
   long nonce;
 
   SagaModel.Terms terms = new SagaModel.Terms(0, 0, 0, false);
@@ -99,6 +99,20 @@ final class SagaRow implements Row {
 
   long deadline() {
     return startedAt + terms.deadlineMillis();
+  }
+
+  /** Moves its deadline, and the time-outs of the signals that it waits for, to no sooner. */
+  void postponeTo(long time) {
+    if (deadline() < time) {
+      terms =
+          new SagaModel.Terms(
+              terms.version(), terms.shape(), time - startedAt, terms.independentUndos());
+    }
+    for (Branch branch : branches) {
+      if (branch.isWait() && branch.timed()) {
+        branch.time = Math.max(branch.time, time);
+      }
+    }
   }
 
   @Nullable Signal signal(String name) {

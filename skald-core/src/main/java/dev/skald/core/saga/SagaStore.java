@@ -76,7 +76,7 @@ final class SagaStore {
   /** A new saga, which is not stored until {@link #begin}. */
   SagaRow draft(Address address, SagaModel.Terms terms, long fingerprint) {
     SagaRow saga = new SagaRow(address, Key.of(Table.SAGA.key(address)));
-    saga.nonce = context.loop.random().nextLong();
+    saga.nonce = context.nonce(saga.key, fingerprint);
     saga.terms = terms;
     saga.fingerprint = fingerprint;
     saga.startedAt = saga.phaseAt = context.now();

@@ -49,7 +49,16 @@ final class Ownership {
   /** It has no default, so that a new table can't be added without an answer. */
   private static Clue clueOf(Table table) {
     return switch (table) {
-      case META, JOURNAL, CHANNEL, INBOX_MARK, SERVICE, PLACEMENT, SWEEP, PAUSE, LAST_BUILD ->
+      case META,
+          JOURNAL,
+          CHANNEL,
+          INBOX_MARK,
+          SERVICE,
+          PLACEMENT,
+          SWEEP,
+          PAUSE,
+          LAST_BUILD,
+          BACKUP ->
           Clue.NONE;
       case CLIENT_KEY, SAGA -> Clue.EXPIRING_PREFIX;
       case OBJECT,

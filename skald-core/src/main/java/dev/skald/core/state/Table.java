@@ -64,6 +64,8 @@ public enum Table {
   BUILDS(30),
   /** The build that last went through the shard's stalled work and running sagas. */
   LAST_BUILD(31),
+  /** The latest cut, the secret behind idempotency keys, and whether the shard was restored. */
+  BACKUP(32),
   /** A handler that the shard does not run for any key. */
   PAUSE(35),
   /** A journal whose entries are still to be blanked. */

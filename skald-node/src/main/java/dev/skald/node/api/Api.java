@@ -135,6 +135,12 @@ public final class Api implements Router {
       add(POST, "v1/admin/nodes/*/" + verb, ADMIN, in -> directory(verb, in.segment(3)));
     }
     add(POST, "v1/admin/shards/*/split", ADMIN, in -> directory("split", in.segment(3)));
+    BackupRoutes backups = new BackupRoutes(views::cuts);
+    add(POST, "v1/admin/cuts/*/*", ADMIN, in -> submit(BackupRoutes.reach(in)));
+    add(GET, "v1/admin/cuts/*/*", ADMIN, in -> later(backups.describe(in)));
+    add(GET, "v1/admin/cuts/*/*/*", ADMIN, in -> later(backups.read(in)));
+    add(POST, "v1/admin/cuts/*/*/release", ADMIN, in -> later(backups.release(in)));
+    add(POST, "v1/admin/release-calls/*", ADMIN, in -> submit(BackupRoutes.releaseCalls(in)));
     add(GET, "v1/admin/builds", INSPECT, in -> directory("builds", ""));
     add(PUT, "v1/admin/builds/next", ADMIN, in -> directory("announce", ""));
     add(POST, "v1/admin/builds/withdraw", ADMIN, in -> directory("withdraw", ""));
@@ -309,10 +315,14 @@ public final class Api implements Router {
     return Answer.json(Map.of("name", caller.name(), "scopes", scopes));
   }
 
+  private Action submit(Request request) {
+    return (body, done) ->
+        core.submit(List.of(request), parts -> done.accept(Answer.of(parts.getFirst())));
+  }
+
   private Action needs(Incoming in) throws Rejection {
     try {
-      List<Request> page = List.of(Request.ListNeeds.from(in.parameter("cursor")));
-      return (body, done) -> core.submit(page, parts -> done.accept(Answer.of(parts.getFirst())));
+      return submit(Request.ListNeeds.from(in.parameter("cursor")));
     } catch (MalformedException notOurs) {
       throw new Rejection(400, "The cursor must be the \"next\" of an earlier page");
     }

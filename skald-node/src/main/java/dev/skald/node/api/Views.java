@@ -1,5 +1,6 @@
 package dev.skald.node.api;
 
+import dev.skald.core.host.CutReader;
 import dev.skald.core.routing.Address;
 import dev.skald.node.http.Answer;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,8 @@ public interface Views {
   CompletableFuture<Answer> cluster();
 
   Answer routes();
+
+  CutReader cuts();
 
   Answer locate(Address address);
 

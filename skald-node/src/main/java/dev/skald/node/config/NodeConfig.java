@@ -5,6 +5,7 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.NodeSpec;
 import dev.skald.core.routing.Topology;
+import dev.skald.node.storage.StorageLimits;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -128,6 +129,16 @@ public record NodeConfig(
             URI.create(spec.http()),
             spec.machine(),
             spec.zone());
+  }
+
+  public StorageLimits storageLimits() {
+    return new StorageLimits(
+        memory().stores(),
+        filesPerStore(),
+        retainedLog(),
+        retention(),
+        eraseWithin(),
+        directReads());
   }
 
   public Growth growth() {

@@ -4,6 +4,7 @@ import dev.skald.core.routing.ShardSpec;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Endpoint;
 import dev.skald.node.config.NodeConfig;
+import dev.skald.node.config.TextFiles;
 import dev.skald.node.security.NodeName;
 import dev.skald.node.security.Secrets;
 import dev.skald.node.security.Tls;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import tools.jackson.dataformat.toml.TomlMapper;
@@ -42,6 +44,8 @@ public final class ClusterSetup {
       # Never change cluster, founders, shards, or the names, order and number of [[nodes]].
       """;
 
+  private static final Set<String> NOT_INHERITED =
+      Set.of("version", "cluster", "node", "shards", "founders", "data");
   private static final int SHARDS_A_NODE = 3;
 
   private final List<Endpoint> http = new ArrayList<>();
@@ -148,6 +152,17 @@ public final class ClusterSetup {
     } catch (IOException | GeneralSecurityException e) {
       throw new ConfigException("Can't write a cluster in " + root + ": " + e, e);
     }
+  }
+
+  /** The top-level keys of a node's file that {@link #set} could give to another cluster. */
+  public static Map<String, String> settingsIn(Path file) {
+    Map<String, String> found = new TreeMap<>();
+    for (var key : TomlMapper.shared().readTree(TextFiles.read(file)).properties()) {
+      if (key.getValue().isValueNode() && !NOT_INHERITED.contains(key.getKey())) {
+        found.put(key.getKey(), key.getValue().asString());
+      }
+    }
+    return found;
   }
 
   /** Where {@link #write} puts the configuration of a node, counted from 0. */

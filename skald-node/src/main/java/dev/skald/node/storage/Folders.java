@@ -60,7 +60,7 @@ public final class Folders {
   }
 
   /** Deletes a file, or a folder and all that is in it, if it exists. */
-  static void delete(Path path) throws IOException {
+  public static void delete(Path path) throws IOException {
     if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
       for (String name : names(path)) {
         delete(path.resolve(name));

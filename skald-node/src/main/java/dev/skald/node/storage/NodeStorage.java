@@ -15,6 +15,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -129,6 +130,10 @@ public final class NodeStorage implements Storage, AutoCloseable {
 
   @Override
   public Store openStore(int shard, Loop loop) {
+    return openStore(shard, (Executor) loop::execute);
+  }
+
+  Store openStore(int shard, Executor loop) {
     return stores.computeIfAbsent(shard, unused -> newStore(shard, loop));
   }
 
@@ -154,7 +159,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
 
   @Override
   public void saveMap(byte[] bytes, Loop loop, Runnable done) {
-    map.save(bytes, () -> loop.execute(done));
+    saveMap(bytes, () -> loop.execute(done));
+  }
+
+  void saveMap(byte[] bytes, Runnable done) {
+    map.save(bytes, done);
   }
 
   /** Call it after the loops have stopped. Work that was not reported done may be dropped. */
@@ -175,10 +184,10 @@ public final class NodeStorage implements Storage, AutoCloseable {
     }
   }
 
-  private RocksStore newStore(int shard, Loop loop) {
+  private RocksStore newStore(int shard, Executor loop) {
     StoreFolder home = new StoreFolder(folder, shard);
     try {
-      return new RocksStore(home, settings, threads, reserve, loop::execute, onlyCopy);
+      return new RocksStore(home, settings, threads, reserve, loop, onlyCopy);
     } catch (IOException | RocksDBException e) {
       throw Database.isDamage(e) ? beyondRepair(home.path, e) : unusable(home.path, e);
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.RocksDBException;
 
-/** Hard links to a store's files. Each table is verified before any of it is given out. */
+/** Hard links to a store's files. Each table is verified before its start is given out. */
 final class SnapshotExport implements Store.Export {
   /**
    * What an export needs from its store.
@@ -94,7 +94,7 @@ final class SnapshotExport implements Store.Export {
     }
     Path path = folder.resolve(part.name());
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-      if (part.name().endsWith(".sst") && !verified.get(number)) {
+      if (offset == 0 && part.name().endsWith(".sst") && !verified.get(number)) {
         source.settings().verify(path);
         verified.set(number);
       }

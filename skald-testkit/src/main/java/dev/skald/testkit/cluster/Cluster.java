@@ -40,6 +40,16 @@ public final class Cluster {
    * @param reader takes a line for each fault, answer and outside call
    */
   public Cluster(App app, Layout layout, long seed, @Nullable Consumer<String> reader) {
+    this(app, layout, seed, reader, null);
+  }
+
+  /** As the other, but restores {@code backup} if it is given. Its number of shards must agree. */
+  public Cluster(
+      App app,
+      Layout layout,
+      long seed,
+      @Nullable Consumer<String> reader,
+      @Nullable Snapshot backup) {
     this.app = app;
     this.layout = layout;
     topology = founding = Topology.even(layout.nodes(), layout.shards());
@@ -50,6 +60,9 @@ public final class Cluster {
     outside = new Outside(this, random.split());
     for (int i = 0; i < layout.nodes(); i++) {
       nodes.add(new Node(this, i, random.split()));
+    }
+    if (backup != null) {
+      backup.restoreInto(this);
     }
     nodes.forEach(Node::start);
   }

@@ -1,7 +1,6 @@
 package dev.skald.testkit.storage;
 
 import dev.skald.core.port.DamagedException;
-import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.wire.Output;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -41,7 +41,7 @@ final class MemoryStore implements Store {
   }
 
   private final Home home;
-  private final Loop loop;
+  private final Executor loop;
   private final SimProcess process;
   private final RandomGenerator random;
 
@@ -57,7 +57,7 @@ final class MemoryStore implements Store {
   private boolean damaged;
   private boolean stalled;
 
-  MemoryStore(Home home, Loop loop, SimProcess process, RandomGenerator random) {
+  MemoryStore(Home home, Executor loop, SimProcess process, RandomGenerator random) {
     this.home = home;
     this.loop = loop;
     this.process = process;

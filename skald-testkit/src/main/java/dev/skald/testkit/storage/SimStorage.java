@@ -1,5 +1,7 @@
 package dev.skald.testkit.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.log.LogLimits;
 import dev.skald.core.log.WriteAheadLog;
 import dev.skald.core.port.Log;
@@ -119,6 +121,18 @@ public final class SimStorage {
     disk = image.copy();
   }
 
+  /** Writes the node's saved map, while no process runs. */
+  public void putMap(byte[] map) {
+    disk.map = map;
+  }
+
+  /** Writes a store from the parts of an export, end to end, and opens it while no process runs. */
+  public Store putStore(int shard, byte[] exported) {
+    disk.stores.put(shard, requireNonNull(StoreContents.decode(exported), "the export is damaged"));
+    return new MemoryStore(
+        new ShardHome(shard), Runnable::run, new SimProcess(scheduler, random, () -> 1), random);
+  }
+
   /** Ends the process, if any, and empties the disk. */
   public void wipe() {
     restore(new Image(new MemoryDisk()));
@@ -226,7 +240,7 @@ public final class SimStorage {
     @Override
     public Store openStore(int shard, Loop loop) {
       return stores.computeIfAbsent(
-          shard, unused -> new MemoryStore(new ShardHome(shard), loop, owner, random));
+          shard, unused -> new MemoryStore(new ShardHome(shard), loop::execute, owner, random));
     }
 
     @Override

@@ -1,0 +1,154 @@
+package dev.skald.cli.local;
+
+import dev.skald.cli.option.PlainHttp;
+import dev.skald.core.backup.Backup;
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.wire.Format;
+import dev.skald.node.config.ConfigException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code skald backup}. */
+@Command(name = "backup", description = "Back up a running cluster, copying only what is new.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class BackupCommand extends FolderCommand {
+  private static final int ATTEMPTS = 5;
+  private static final long PAUSE_MILLIS = 1000;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "The folder of this cluster's backups.")
+  private Path to;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "MB/S",
+      description = "How fast to read from each node. Default: 50.")
+  private int rate = 50;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "N",
+      description = "Afterwards, delete all but the latest N backups. Default: keep all.")
+  private int keep = Integer.MAX_VALUE;
+
+  @Mixin private PlainHttp plainHttp = new PlainHttp();
+
+  private final AtomicLong copied = new AtomicLong();
+
+  @Override
+  void run() throws IOException, InterruptedException {
+    if (rate < 1 || keep < 1) {
+      throw new ConfigException("--rate and --keep must be at least 1");
+    }
+    ClusterFile cluster = ClusterFile.read(dir);
+    try (BackupFolder folder = BackupFolder.forWriting(to);
+        DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
+      BackupFolder.Origin origin = Origins.save(cluster, folder);
+      requireSameCluster(folder, origin);
+      Map<Integer, URI> nodes = addresses(cluster, directory);
+      List<BackupFolder.Shard> shards;
+      try (CutClient client =
+          new CutClient(
+              directory,
+              nodes,
+              DirectoryClient.options(cluster, List.copyOf(nodes.values()), plainHttp))) {
+        shards = attemptUntilWhole(client, folder);
+      }
+      String name =
+          folder.write(Instant.now(), new BackupFolder.Contents(Format.newest(), origin, shards));
+      folder.prune(keep);
+      long size =
+          shards.stream()
+              .flatMap(shard -> shard.cut().parts().stream())
+              .mapToLong(part -> part.size())
+              .sum();
+      say(
+          String.format(
+              Locale.ROOT,
+              "Backup %s has %d shards and %.1f MB, of which %.1f MB were copied.",
+              name,
+              shards.size(),
+              size / 1e6,
+              copied.get() / 1e6));
+    }
+  }
+
+  private void requireSameCluster(BackupFolder folder, BackupFolder.Origin origin)
+      throws IOException {
+    List<String> earlier = folder.names();
+    if (!earlier.isEmpty()
+        && !folder.read(earlier.getLast()).origin().cluster().equals(origin.cluster())) {
+      throw new ConfigException(
+          to + " holds the backups of another cluster; choose another folder");
+    }
+  }
+
+  private static Map<Integer, URI> addresses(ClusterFile cluster, DirectoryClient directory)
+      throws IOException {
+    Map<Integer, URI> nodes = new TreeMap<>();
+    if (cluster.nodes().size() == 1) {
+      nodes.put(0, cluster.nodes().getFirst().http());
+    } else {
+      directory.list().nodes().forEach(node -> nodes.put(node.id(), URI.create(node.http())));
+    }
+    return nodes;
+  }
+
+  /** The files that a failed attempt has copied stay, so the next has less to do. */
+  private List<BackupFolder.Shard> attemptUntilWhole(CutClient client, BackupFolder folder)
+      throws IOException, InterruptedException {
+    Backup backup = new Backup(client);
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return copy(backup.cut(), client, folder);
+      } catch (IOException failure) {
+        if (attempt == ATTEMPTS || failure instanceof InterruptedIOException) {
+          throw failure;
+        }
+        say(failure.getMessage() + ". Starting again.");
+        Thread.sleep(PAUSE_MILLIS * attempt);
+      }
+    }
+  }
+
+  private List<BackupFolder.Shard> copy(List<ShardCut> cuts, CutClient client, BackupFolder folder)
+      throws IOException, InterruptedException {
+    List<BackupFolder.Shard> shards = new ArrayList<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<List<BackupFolder.Shard>>> copies = new ArrayList<>();
+      for (List<ShardCut> its :
+          cuts.stream().collect(Collectors.groupingBy(ShardCut::node)).values()) {
+        copies.add(
+            threads.submit(new CutCopier(client, folder, its, rate * 1_000_000L, copied)::copy));
+      }
+      for (Future<List<BackupFolder.Shard>> copy : copies) {
+        shards.addAll(copy.get());
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+    }
+    shards.sort(Comparator.comparingInt(shard -> shard.cut().shard()));
+    return shards;
+  }
+}

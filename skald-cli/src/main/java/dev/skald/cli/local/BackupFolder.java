@@ -1,0 +1,229 @@
+package dev.skald.cli.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.Json;
+import dev.skald.core.wire.Format;
+import dev.skald.node.config.ConfigException;
+import dev.skald.node.security.Secrets;
+import dev.skald.node.storage.Folders;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A folder of backups. Each backup is one JSON file in {@code backups}, which is written last and
+ * names files in {@code files}. Those are named by their contents, so backups share them.
+ */
+final class BackupFolder implements AutoCloseable {
+  private static final DateTimeFormatter NAMES =
+      DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+  /** All that is needed to make the cluster again, but for its secrets. */
+  record Contents(int format, Origin origin, List<Shard> shards) {}
+
+  /** {@code files} are the names in {@code files} of the cut's parts. */
+  record Shard(ShardCut cut, List<String> files) {}
+
+  /**
+   * The cluster that was backed up.
+   *
+   * @param shards how many it was founded with
+   * @param mainClass null for the built-in example
+   * @param classpath the application's entries, in order
+   * @param code the name in {@code files} of each file of those entries, by its relative path
+   */
+  record Origin(
+      String cluster,
+      int nodes,
+      int shards,
+      Map<String, String> settings,
+      Map<String, String> app,
+      @Nullable String mainClass,
+      List<String> classpath,
+      Map<String, String> code) {}
+
+  private final Path root;
+  private final @Nullable FileChannel lock;
+
+  private BackupFolder(Path root, @Nullable FileChannel lock) {
+    this.root = root;
+    this.lock = lock;
+  }
+
+  /** Makes the folder if need be. Only one backup at a time may write to it. */
+  static BackupFolder forWriting(Path root) throws IOException {
+    Folders.createPrivate(root);
+    FileChannel lock = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+    try {
+      if (lock.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+    } catch (OverlappingFileLockException held) {
+      lock.close();
+      throw new IOException("Another backup is being written to " + root, held);
+    }
+    Folders.createPrivate(root.resolve("files"));
+    Folders.createPrivate(root.resolve("backups"));
+    Folders.sync(root);
+    return new BackupFolder(root, lock);
+  }
+
+  /** Writes nothing, so the folder may be read-only. */
+  static BackupFolder forReading(Path root) {
+    return new BackupFolder(root, null);
+  }
+
+  /** The complete backups, oldest first. */
+  List<String> names() throws IOException {
+    if (!Files.isDirectory(root.resolve("backups"))) {
+      return List.of();
+    }
+    return list("backups").stream()
+        .filter(name -> name.endsWith(".json"))
+        .map(name -> name.substring(0, name.length() - ".json".length()))
+        .toList();
+  }
+
+  Contents read(String name) throws IOException {
+    Path file = root.resolve("backups").resolve(name + ".json");
+    try {
+      byte[] json = Files.readAllBytes(file);
+      int format = Json.tree(json).path("format").asInt(0);
+      if (!Format.isReadable(format)) {
+        throw new ConfigException(
+            file + " has format " + format + ", which this release can't read");
+      }
+      Signed signed = Json.read(json, Signed.class);
+      if (signed.contents() == null || !checksum(signed.contents()).equals(signed.checksum())) {
+        throw new BadJsonException("it fails its checksum");
+      }
+      return signed.contents();
+    } catch (BadJsonException damaged) {
+      throw new IOException(file + " is damaged: " + damaged.getMessage(), damaged);
+    }
+  }
+
+  private record Signed(int format, String checksum, @Nullable Contents contents) {}
+
+  private static String checksum(Contents contents) {
+    return Long.toHexString(Json.fingerprint(Json.write(contents)));
+  }
+
+  /** Completes a backup whose files are all there, and gives its name. */
+  String write(Instant time, Contents contents) throws IOException {
+    Folders.sync(root.resolve("files"));
+    String name = NAMES.format(time);
+    Signed signed = new Signed(contents.format(), checksum(contents), contents);
+    Secrets.write(
+        root.resolve("backups").resolve(name + ".json"),
+        Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsString(signed) + "\n");
+    return name;
+  }
+
+  Path file(String name) {
+    if (!name.matches("[0-9a-f]{64}")) {
+      throw new ConfigException(
+          "A backup in " + root + " names a file that can't be one of its own");
+    }
+    return root.resolve("files").resolve(name);
+  }
+
+  boolean has(String name, long size) throws IOException {
+    return Files.exists(file(name)) && Files.size(file(name)) == size;
+  }
+
+  /** Somewhere to write a file before it is {@linkplain #keep kept}. */
+  Path draft() throws IOException {
+    return Files.createTempFile(root.resolve("files"), "draft-", "");
+  }
+
+  void keep(Path draft, String name) throws IOException {
+    Folders.sync(draft);
+    Folders.move(draft, file(name));
+  }
+
+  /** Adds a file of this machine, unless it is there, and gives its name. */
+  String add(Path source) throws IOException {
+    String name = nameOf(source);
+    if (!has(name, Files.size(source))) {
+      Path draft = draft();
+      try (OutputStream out = Files.newOutputStream(draft)) {
+        Files.copy(source, out);
+      }
+      keep(draft, name);
+    }
+    return name;
+  }
+
+  static String nameOf(Path file) throws IOException {
+    try (DigestInputStream in = new DigestInputStream(Files.newInputStream(file), sha256())) {
+      in.transferTo(OutputStream.nullOutputStream());
+      return HexFormat.of().formatHex(in.getMessageDigest().digest());
+    }
+  }
+
+  static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every JVM has SHA-256", e);
+    }
+  }
+
+  /**
+   * Deletes all but the latest {@code keep} backups, and every file that none of the rest needs.
+   */
+  void prune(int keep) throws IOException {
+    List<String> names = names();
+    List<String> kept = names.subList(Math.max(0, names.size() - keep), names.size());
+    Set<String> needed = new HashSet<>();
+    for (String name : kept) {
+      Contents contents = read(name);
+      needed.addAll(contents.origin().code().values());
+      contents.shards().forEach(shard -> needed.addAll(shard.files()));
+    }
+    for (String name : names.subList(0, names.size() - kept.size())) {
+      Files.delete(root.resolve("backups").resolve(name + ".json"));
+    }
+    Folders.sync(root.resolve("backups"));
+    for (String name : list("files")) {
+      if (!needed.contains(name) && name.matches("[0-9a-f]{64}|draft-[0-9]+")) {
+        Files.delete(root.resolve("files").resolve(name));
+      }
+    }
+  }
+
+  private List<String> list(String folder) throws IOException {
+    try (Stream<Path> files = Files.list(root.resolve(folder))) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (lock != null) {
+      lock.close();
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package dev.skald.cli.local;
+
+import dev.skald.core.host.Restore;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.storage.Folders;
+import dev.skald.node.storage.RestoredFolder;
+import dev.skald.node.storage.StorageException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code skald restore}. */
+@Command(
+    name = "restore",
+    sortOptions = false,
+    description = {
+      "Make a new cluster from a backup. Its outside calls are held until skald release-calls.",
+      "Its code, settings and number of nodes are the backup's, unless options say otherwise."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class RestoreCommand extends FolderCommand {
+  private final Example example;
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "The folder of backups.")
+  private Path from;
+
+  @Option(names = "--backup", paramLabel = "NAME", description = "Which one. Default: the latest.")
+  private @Nullable String name;
+
+  @Mixin private ClusterOptions options = new ClusterOptions();
+
+  public RestoreCommand(Example example) {
+    this.example = example;
+  }
+
+  @Override
+  void run() throws IOException, InterruptedException {
+    try (BackupFolder folder = BackupFolder.forReading(from)) {
+      String chosen = choose(folder.names());
+      BackupFolder.Contents backup = folder.read(chosen);
+      requireEmpty();
+      boolean whole = false;
+      try {
+        ClusterFile cluster = restore(backup, folder);
+        whole = true;
+        say(
+            "Restored backup "
+                + chosen
+                + " as a "
+                + cluster.nodes().size()
+                + "-node cluster in "
+                + cluster.dir()
+                + ", with new tokens.");
+        say(
+            cluster.separateHosts()
+                ? "Copy each node's folder and lib to its machine, as docs/deployment.md describes."
+                : "Start it with: skald up --dir " + dir);
+        say(
+            "Its outside calls are held. Make sure that the old cluster is stopped, then run: skald release-calls --dir "
+                + dir);
+      } catch (StorageException e) {
+        throw new IOException(e.getMessage(), e);
+      } finally {
+        if (!whole) {
+          removeContents(); // Half a cluster must not be started by mistake.
+        }
+      }
+    }
+  }
+
+  private String choose(List<String> names) {
+    if (names.isEmpty()) {
+      throw new ConfigException(from + " holds no backup");
+    } else if (name != null && !names.contains(name)) {
+      throw new ConfigException("There is no backup " + name + "; there are " + names);
+    }
+    return name == null ? names.getLast() : name;
+  }
+
+  private void requireEmpty() throws IOException {
+    if (!contents().isEmpty()) {
+      throw new ConfigException(dir + " is not empty; restore into a new folder");
+    }
+  }
+
+  private void removeContents() throws IOException {
+    for (Path made : contents()) {
+      Folders.delete(made);
+    }
+  }
+
+  private List<Path> contents() throws IOException {
+    try (Stream<Path> files = Files.exists(dir) ? Files.list(dir) : Stream.of()) {
+      return files.toList();
+    }
+  }
+
+  private ClusterFile restore(BackupFolder.Contents backup, BackupFolder folder)
+      throws IOException, InterruptedException {
+    BackupFolder.Origin origin = backup.origin();
+    Path code = Files.createDirectories(dir).toRealPath().resolve("code-from-backup");
+    options.inherit(origin, options.namesCode() ? "" : Origins.unpack(origin, folder, code));
+    ClusterFile cluster = options.prepare(dir, example);
+    Folders.delete(code);
+    for (ClusterFile.Node node : cluster.nodes()) {
+      fill(NodeConfig.load(Path.of(node.config())), backup.shards(), folder);
+    }
+    cluster.write();
+    return cluster;
+  }
+
+  private static void fill(NodeConfig config, List<BackupFolder.Shard> saved, BackupFolder folder)
+      throws IOException, InterruptedException {
+    Restore restore =
+        new Restore(
+            saved.stream().map(BackupFolder.Shard::cut).toList(),
+            config.founders(),
+            config.topology());
+    List<ShardSpec> shards = restore.shards();
+    try (RestoredFolder data =
+        new RestoredFolder(
+            config.data(), config.clusterIdentity(), config.node(), config.storageLimits())) {
+      for (int i = 0; i < shards.size(); i++) {
+        ShardSpec shard = shards.get(i);
+        if (shard.isOn(config.node())) {
+          List<Path> files = saved.get(i).files().stream().map(folder::file).toList();
+          data.add(
+              shard.id(),
+              saved.get(i).cut().parts(),
+              files,
+              (store, done) -> restore.adapt(shard, store, done));
+        }
+      }
+      data.saveMap(restore.map());
+    }
+  }
+}

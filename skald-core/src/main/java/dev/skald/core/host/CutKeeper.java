@@ -1,0 +1,97 @@
+package dev.skald.core.host;
+
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.state.CommittedState;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a replica's files as they were at its latest cut, until a backup has copied them. */
+public final class CutKeeper {
+  /** The files are let go once nobody has asked about them for this long. */
+  public static final long LEASE_MILLIS = 600_000;
+
+  private final int node;
+  private final Loop loop;
+  private final Store store;
+
+  /** The cut that is kept or being saved, or 0. */
+  private long number;
+
+  private @Nullable ShardCut description;
+  private Store.@Nullable Export files;
+  private long askedAt;
+
+  CutKeeper(int node, Loop loop, Store store) {
+    this.node = node;
+    this.loop = loop;
+    this.store = store;
+  }
+
+  /** {@code state} must be exactly that of the cut. */
+  void take(long cut, ShardSpec shard, CommittedState state, Checkpointer checkpointer) {
+    release();
+    if (!checkpointer.saveNow()) {
+      return;
+    }
+    number = cut;
+    askedAt = loop.millis();
+    Position position = state.position();
+    long time = state.time();
+    // A store works in order, so this sees that checkpoint and no later one.
+    store.export(
+        export -> {
+          if (export != null && number == cut && export.position().equals(position)) {
+            files = export;
+            description = new ShardCut(cut, shard.id(), shard.end(), node, time, export.parts());
+            return;
+          }
+          if (export != null) {
+            export.close();
+          }
+          if (number == cut) {
+            release();
+          }
+        });
+  }
+
+  /** Whether that cut is kept, or is being saved. Asking renews its lease. */
+  boolean has(long cut) {
+    boolean has = cut != 0 && cut == number;
+    askedAt = has ? loop.millis() : askedAt;
+    return has;
+  }
+
+  /** The kept cut, once it has been saved. */
+  Optional<ShardCut> description() {
+    return Optional.ofNullable(description);
+  }
+
+  /** Gives bytes of one of the cut's files, or null if they can't be had. */
+  void read(int part, long offset, int length, Consumer<byte @Nullable []> done) {
+    if (files != null) {
+      files.read(part, offset, length, done);
+    } else {
+      done.accept(null);
+    }
+  }
+
+  void release() {
+    if (files != null) {
+      files.close();
+    }
+    files = null;
+    description = null;
+    number = 0;
+  }
+
+  void tick() {
+    if (number != 0 && loop.millis() - askedAt > LEASE_MILLIS) {
+      release();
+    }
+  }
+}

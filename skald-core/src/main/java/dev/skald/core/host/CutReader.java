@@ -1,0 +1,78 @@
+package dev.skald.core.host;
+
+import dev.skald.core.backup.ShardCut;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/**
+ * Gives a backup the cuts that a node's replicas keep. Any thread may use it. A future fails with
+ * an IOException if the node does not have the cut.
+ */
+public final class CutReader {
+  /** The most bytes in one read, so that a loop is never long in sending them. */
+  public static final int MAX_READ = 256 << 10;
+
+  private final Host host;
+  private final List<Worker> workers;
+
+  CutReader(Host host, List<Worker> workers) {
+    this.host = host;
+    this.workers = workers;
+  }
+
+  /** Empty while the cut is still being saved. */
+  public CompletableFuture<Optional<ShardCut>> describe(int shard, long number) {
+    return ask(shard, number, (keeper, answer) -> answer.complete(keeper.description()));
+  }
+
+  /** Up to {@code length} bytes of one of the cut's files. */
+  public CompletableFuture<byte[]> read(int shard, long number, int part, long offset, int length) {
+    return ask(
+        shard,
+        number,
+        (keeper, answer) ->
+            keeper.read(
+                part,
+                offset,
+                Math.min(length, MAX_READ),
+                bytes -> {
+                  if (bytes == null) {
+                    answer.completeExceptionally(
+                        new IOException("That part of the cut can't be read"));
+                  } else {
+                    answer.complete(bytes);
+                  }
+                }));
+  }
+
+  /** Lets the cut's files go. */
+  public CompletableFuture<Boolean> release(int shard, long number) {
+    return ask(
+        shard,
+        number,
+        (keeper, answer) -> {
+          keeper.release();
+          answer.complete(true);
+        });
+  }
+
+  private <T> CompletableFuture<T> ask(
+      int shard, long number, BiConsumer<CutKeeper, CompletableFuture<T>> question) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    Worker worker = workers.get(host.atlas().topology().shardOf(shard).slot() % workers.size());
+    worker.execute(
+        () -> {
+          ShardSlot slot = worker.replicas().get(shard);
+          if (slot != null && slot.test(replica -> replica.cutKeeper().has(number))) {
+            slot.with(replica -> question.accept(replica.cutKeeper(), answer));
+          } else {
+            answer.completeExceptionally(
+                new IOException("This node does not have cut " + number + " of shard " + shard));
+          }
+        });
+    return answer;
+  }
+}

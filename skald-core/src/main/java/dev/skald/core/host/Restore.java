@@ -1,0 +1,71 @@
+package dev.skald.core.host;
+
+import dev.skald.core.backup.Restoration;
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.deploy.Agreement;
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
+import dev.skald.core.routing.News;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.routing.Topology;
+import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.Placement;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns the shards of a backup into those of a new cluster, whose nodes have not yet started. */
+public final class Restore {
+  private final List<ShardSpec> shards = new ArrayList<>();
+  private final long backupAt;
+
+  /**
+   * @param founding the new cluster's shards by its configuration. They must be as many as the old
+   *     cluster was founded with, so that the backup's shards are these or parts of them.
+   */
+  public Restore(List<ShardCut> cuts, int nodes, Topology founding) {
+    List<ShardSpec> spread = Topology.even(nodes, cuts.size()).shards();
+    for (int i = 0; i < cuts.size(); i++) {
+      ShardCut cut = cuts.get(i);
+      ShardSpec whole = founding.shardOf(cut.shard());
+      if (cut.end() > whole.end() || cut.shard() != (i == 0 ? 0 : cuts.get(i - 1).end())) {
+        throw new IllegalArgumentException("The backup's shards don't fit the cluster's");
+      }
+      int slot = whole.id() == cut.shard() ? whole.slot() : spread.get(i).slot();
+      // As if each had moved once, so that this prevails over what the configuration says.
+      shards.add(new ShardSpec(cut.shard(), cut.end(), spread.get(i).nodes(), slot, 1, 1));
+    }
+    if (shards.getLast().end() != Topology.HASHES) {
+      throw new IllegalArgumentException("The backup lacks a shard");
+    }
+    backupAt = cuts.stream().mapToLong(ShardCut::time).min().orElseThrow();
+  }
+
+  /** In the order of the backup's. */
+  public List<ShardSpec> shards() {
+    return List.copyOf(shards);
+  }
+
+  /** What each node must have as its saved map. */
+  public byte[] map() {
+    return MapKeeper.encode(new News(List.of(), shards), Agreement.INITIAL);
+  }
+
+  /**
+   * Takes the old cluster's nodes out of a store that holds the shard's files, and holds its
+   * outside calls. Every replica is changed in the same way, so they start out equal.
+   */
+  public void adapt(ShardSpec shard, Store store, Runnable done) {
+    CommittedState state = new CommittedState(store);
+    Position cut = state.position();
+    state.applyMembership(new Position(cut.term(), cut.index() + 1), Bytes.EMPTY);
+    Rows rows = new Rows(state);
+    rows.keys(Table.DIRECTORY.key(), Integer.MAX_VALUE).forEach(rows::delete);
+    Placement.put(rows, shard);
+    Restoration.begin(rows, backupAt);
+    state.apply(new Position(cut.term(), cut.index() + 2), rows.seal(state.time()));
+    state.checkpointNow(index -> done.run());
+  }
+}

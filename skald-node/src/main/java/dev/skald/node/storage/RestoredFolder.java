@@ -1,0 +1,88 @@
+package dev.skald.node.storage;
+
+import dev.skald.core.port.Store;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Fills the data folder of a node that has never run with stores from a backup. */
+public final class RestoredFolder implements AutoCloseable {
+  private static final int CHUNK_BYTES = 4 << 20;
+
+  private final CompletableFuture<Void> failure = new CompletableFuture<>();
+  private final NodeStorage storage;
+
+  /** Replaces the replicas that the folder was founded with by none. */
+  public RestoredFolder(Path dataDir, String clusterId, int node, StorageLimits limits)
+      throws IOException {
+    Folders.delete(dataDir);
+    NodeStorage.format(dataDir, clusterId, node, List.of());
+    storage =
+        NodeStorage.open(dataDir, clusterId, node, false, limits, failure::completeExceptionally);
+  }
+
+  /**
+   * Makes a shard's store from {@code files}, which hold {@code parts}, and checks every block.
+   * Then has {@code adapt} change it, and say when that is durable.
+   */
+  public void add(
+      int shard, List<Store.Part> parts, List<Path> files, BiConsumer<Store, Runnable> adapt)
+      throws IOException, InterruptedException {
+    Store store = storage.openStore(shard, Runnable::run);
+    Store.Import arriving = store.beginImport(parts);
+    for (int i = 0; i < parts.size(); i++) {
+      int part = i;
+      try (InputStream in = Files.newInputStream(files.get(part))) {
+        for (long left = Files.size(files.get(part)); left > 0; left -= CHUNK_BYTES) {
+          byte[] bytes = in.readNBytes(CHUNK_BYTES);
+          await(store, shard, done -> arriving.append(part, bytes, done));
+        }
+      }
+    }
+    await(store, shard, arriving::install);
+    await(store, shard, done -> adapt.accept(store, () -> done.accept(true)));
+  }
+
+  public void saveMap(byte[] map) {
+    CompletableFuture<Void> saved = new CompletableFuture<>();
+    storage.saveMap(map, () -> saved.complete(null));
+    CompletableFuture.anyOf(saved, failure).join();
+  }
+
+  /** A store retries for ever on a full disk, which a command must not. */
+  private void await(Store store, int shard, Consumer<Consumer<Boolean>> work)
+      throws IOException, InterruptedException {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    work.accept(result::complete);
+    CompletableFuture<Object> outcome = CompletableFuture.anyOf(result, failure);
+    while (store.trouble() == null && !store.damaged()) {
+      try {
+        if (Boolean.TRUE.equals(outcome.get(1, TimeUnit.SECONDS))) {
+          return;
+        }
+        break;
+      } catch (TimeoutException stillWorking) {
+        // Look again whether the store is in trouble.
+      } catch (ExecutionException e) {
+        throw new IOException("Shard " + shard + " can't be restored: " + e.getCause(), e);
+      }
+    }
+    throw new IOException(
+        "Shard "
+            + shard
+            + " can't be restored: its files in the backup are damaged, or the disk is full");
+  }
+
+  @Override
+  public void close() {
+    storage.close();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.skald.testkit.cluster;
+
+import dev.skald.core.backup.Backup;
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.host.CutReader;
+import dev.skald.core.host.Restore;
+import dev.skald.core.json.Json;
+import dev.skald.core.routing.Request;
+import dev.skald.core.routing.Response;
+import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.wire.Output;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** A backup of a simulated cluster, taken and restored as {@code skald} does a real one's. */
+public final class Snapshot {
+  private static final long PATIENCE_MILLIS = 5000;
+
+  private final List<ShardCut> cuts;
+  private final List<byte[]> stores = new ArrayList<>();
+
+  private Snapshot(List<ShardCut> cuts) {
+    this.cuts = cuts;
+  }
+
+  /** Takes backups of one cluster, while its time passes. */
+  public static final class Taker implements Backup.Cluster {
+    private final Cluster cluster;
+    private final RandomGenerator random;
+    private final Backup backup = new Backup(this);
+
+    public Taker(Cluster cluster) {
+      this.cluster = cluster;
+      random = cluster.newRandom();
+    }
+
+    /** Makes one attempt, which any fault may spoil. */
+    public Snapshot take() throws IOException {
+      Snapshot snapshot = new Snapshot(backup.cut());
+      for (ShardCut cut : snapshot.cuts) {
+        Output store = new Output(1024);
+        for (int i = 0; i < cut.parts().size(); i++) {
+          int part = i;
+          for (long at = 0; at < cut.parts().get(part).size(); at += CutReader.MAX_READ) {
+            long offset = at;
+            store.raw(
+                ask(
+                    cut.node(),
+                    node ->
+                        node.read(cut.shard(), cut.number(), part, offset, CutReader.MAX_READ)));
+          }
+        }
+        snapshot.stores.add(store.toBytes());
+        ask(cut.node(), node -> node.release(cut.shard(), cut.number()));
+      }
+      return snapshot;
+    }
+
+    @Override
+    public Backup.Reached reach(int hash, long number) throws IOException {
+      sleep(random.nextInt(8)); // So that stamps often get to a shard first.
+      Node node = cluster.node(random.nextInt(cluster.nodes().size()));
+      Response answer = cluster.ask(node, new Request.Cut(hash, number));
+      if (!answer.code().succeeded()) {
+        throw new IOException(node + " answered " + answer.status());
+      }
+      return Json.read(answer.body(), Backup.Reached.class);
+    }
+
+    @Override
+    public Optional<ShardCut> describe(int node, int shard, long number) throws IOException {
+      return ask(node, reader -> reader.describe(shard, number));
+    }
+
+    @Override
+    public void sleep(long millis) {
+      cluster.time().runFor(millis);
+    }
+
+    private <T> T ask(int index, Function<CutReader, CompletableFuture<T>> question)
+        throws IOException {
+      Node node = cluster.node(index);
+      if (node.up()) {
+        CompletableFuture<T> answer = question.apply(node.host().cuts());
+        if (cluster.time().runUntil(answer::isDone, PATIENCE_MILLIS)
+            && !answer.isCompletedExceptionally()) {
+          return answer.join();
+        }
+      }
+      throw new IOException(node + " does not give its cut");
+    }
+  }
+
+  /** Fills the disks of a cluster whose nodes have not started. */
+  void restoreInto(Cluster cluster) {
+    Restore restore = new Restore(cuts, cluster.nodes().size(), cluster.topology());
+    int[] unfinished = {0};
+    for (Node node : cluster.nodes()) {
+      node.disk().wipe();
+      node.disk().format(List.of());
+      node.disk().putMap(restore.map());
+      for (int i = 0; i < cuts.size(); i++) {
+        ShardSpec shard = restore.shards().get(i);
+        if (shard.isOn(node.index())) {
+          unfinished[0]++;
+          restore.adapt(
+              shard, node.disk().putStore(shard.id(), stores.get(i)), () -> unfinished[0]--);
+        }
+      }
+    }
+    if (!cluster.time().runUntil(() -> unfinished[0] == 0, 60_000)) {
+      throw new IllegalStateException("The stores were not restored");
+    }
+  }
+}

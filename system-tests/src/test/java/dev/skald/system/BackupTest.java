@@ -1,0 +1,110 @@
+package dev.skald.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.json.Json;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The commands, on real stores. The simulation checks cuts under load and faults. */
+@Timeout(240)
+class BackupTest {
+  private static final String CART =
+      "{'customer':'ann','lines':[{'sku':'pen','quantity':1}],'walletAmount':0,'cardAmount':7,'card':'ok','address':{'country':'GB'}}";
+
+  @TempDir Path temp;
+
+  @Test
+  void aRestoredClusterHoldsItsCallsAndChargesNoRepeatedPurchaseTwice() throws Exception {
+    Path backups = temp.resolve("backups");
+    Path dir = temp.resolve("restored");
+    try (RealCluster old = RealCluster.up(temp.resolve("old"), "--shards=3", "--retention=30h")) {
+      old.call("stock/pen/restock", "{'quantity':10}");
+      assertThat(old.runSaga("checkout/early", CART)).isEqualTo("completed");
+      Cli.succeed("backup", "--dir", old.dir(), "--to", backups);
+      List<Path> first = files(backups.resolve("files"));
+      assertThat(old.runSaga("checkout/saved", CART)).isEqualTo("completed");
+      Cli.succeed("backup", "--dir", old.dir(), "--to", backups, "--keep=1");
+      assertThat(files(backups.resolve("backups"))).hasSize(1);
+      assertThat(files(backups.resolve("files")))
+          .as("shared with the first")
+          .containsAnyElementsOf(first);
+      assertThat(old.runSaga("checkout/lost", CART)).isEqualTo("completed");
+      for (String node : List.of("n1", "n2", "n3")) {
+        old.kill(node);
+      }
+
+      String provider = old.description().at("/provider/http").asString();
+      Cli.succeed(
+          "restore",
+          "--from",
+          backups,
+          "--dir",
+          dir,
+          "--nodes=1",
+          "--port",
+          RealCluster.freePorts(),
+          "--provider",
+          provider);
+      assertThat(dir.resolve("n1/node.toml")).content().contains("30h");
+      try (RealCluster restored = new RealCluster(dir)) {
+        Cli.succeed("up", "--dir", dir);
+        assertThat(restored.state("stock/pen").path("reserved").asInt()).isEqualTo(2);
+        assertThat(restored.insist("GET", "/v1/sagas/checkout/lost", "").status()).isEqualTo(404);
+
+        restored.insist("PUT", "/v1/sagas/checkout/lost", CART);
+        while (stalled(dir).isEmpty()) {
+          Thread.sleep(100);
+        }
+        assertThat(stalled(dir).path(0).path("reason").asString()).contains("release-calls");
+        assertThat(old.providerSummary().path("calls").asInt()).isEqualTo(3);
+
+        Cli.succeed("release-calls", "--dir", dir);
+        assertThat(restored.runSaga("checkout/lost", CART)).isEqualTo("completed");
+        assertThat(restored.runSaga("checkout/new", CART)).isEqualTo("completed");
+        assertThat(old.providerSummary().path("netAmount").asInt()).isEqualTo(4 * 7);
+        assertThat(Cli.run("backup", "--dir", dir, "--to", backups).err())
+            .contains("another cluster");
+      }
+    }
+    aDamagedBackupLeavesNoCluster(backups);
+  }
+
+  private void aDamagedBackupLeavesNoCluster(Path backups) throws Exception {
+    JsonNode backup = Json.tree(Files.readAllBytes(files(backups.resolve("backups")).getFirst()));
+    JsonNode shard = backup.at("/contents/shards/0");
+    int table =
+        shard.at("/cut/parts").findValuesAsString("name").stream()
+            .map(name -> name.endsWith(".sst"))
+            .toList()
+            .indexOf(true);
+    Path file = backups.resolve("files").resolve(shard.path("files").path(table).asString());
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[3] ^= 1;
+    Files.write(file, bytes);
+
+    Path dir = temp.resolve("damaged");
+    assertThat(Cli.run("restore", "--from", backups, "--dir", dir).err()).contains("damaged");
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  private static JsonNode stalled(Path dir) {
+    return Json.tree(
+            Cli.run("stalled", "--json", "--dir", dir).out().getBytes(StandardCharsets.UTF_8))
+        .path("stalled");
+  }
+
+  private static List<Path> files(Path folder) throws Exception {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.sorted(Comparator.naturalOrder()).toList();
+    }
+  }
+}
