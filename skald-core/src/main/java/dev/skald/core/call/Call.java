@@ -58,7 +58,7 @@ public record Call(
     Address owner = Address.read(in);
     StepKey key = StepKey.read(in);
     Purpose purpose = in.oneOf(PURPOSES);
-    String action = in.string();
+    String action = in.name();
     byte[] body = in.bytes();
     byte[] result = in.bytes();
     ReplyTo replyTo = ReplyTo.read(in);

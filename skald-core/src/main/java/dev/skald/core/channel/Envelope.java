@@ -26,24 +26,20 @@ public sealed interface Envelope {
     return switch (kind) {
       case 0 ->
           new Event(
-              Address.read(in), Address.read(in), in.string(), in.bytes(), in.bool(), in.bytes());
+              Address.read(in), Address.read(in), in.name(), in.bytes(), in.bool(), in.bytes());
       case 1 ->
           new Step(
               Address.read(in),
               Address.read(in),
               StepKey.read(in),
-              in.string(),
+              in.name(),
               in.bytes(),
               in.bool());
       case 2 -> new Undo(Address.read(in), Address.read(in), StepKey.read(in));
       case 3 -> new Release(in.i32(), StepKey.read(in));
       case 4 ->
           new StepReply(
-              Address.read(in),
-              StepKey.read(in),
-              in.oneOf(StepReply.KINDS),
-              in.string(),
-              in.bytes());
+              Address.read(in), StepKey.read(in), in.oneOf(StepReply.KINDS), in.name(), in.bytes());
       case 5 ->
           new Start(
               Address.read(in),
@@ -58,7 +54,7 @@ public sealed interface Envelope {
               Address.read(in),
               Address.read(in),
               in.varint(),
-              in.string(),
+              in.name(),
               in.bytes(),
               ReplyTo.read(in));
       case 9 -> new Cancel(Address.read(in), Address.read(in), ReplyTo.read(in));

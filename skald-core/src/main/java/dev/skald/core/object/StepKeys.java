@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What each step did to its object, kept under the step's key until its saga releases that. */
 final class StepKeys {
+  /** The length of a key, unless its saga has very many steps. */
+  private static final int KEY_BYTES = 14;
+
   private static final int PAGE = 1024;
 
   /**
@@ -31,7 +34,7 @@ final class StepKeys {
 
     static Taken read(Input in) {
       return in.bool()
-          ? new Taken(Address.read(in), in.string(), in.bytes(), in.bytes(), in.bool())
+          ? new Taken(Address.read(in), in.name(), in.bytes(), in.bytes(), in.bool())
           : CLOSED;
     }
 
@@ -68,7 +71,7 @@ final class StepKeys {
   }
 
   static Key keyOf(int objectHash, StepKey step) {
-    return Key.of(step.writeTo(Table.STEP_KEY.key().i32(objectHash)));
+    return Key.of(step.writeTo(Table.STEP_KEY.key(KEY_BYTES).i32(objectHash)));
   }
 
   @Nullable Taken find(Key key) {

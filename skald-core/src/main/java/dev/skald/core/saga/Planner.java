@@ -26,9 +26,7 @@ import dev.skald.core.routing.ResultCode;
 import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -40,8 +38,6 @@ final class Planner {
   private static final int MAX_BRANCHES = 5000;
   private static final int MAX_CALLS = 100;
   private static final int MAX_MESSAGE_BYTES = 4 << 20;
-  private static final int KEPT_INPUTS = 1024;
-  private static final int LARGEST_KEPT_INPUT = 2048;
   private static final Address SIGNAL = new Address("signal", "");
 
   /** A branch that is about to start, with its message. */
@@ -51,9 +47,6 @@ final class Planner {
   private final Catalog catalog;
   private final SagaStore store;
 
-  /** Recent sagas' inputs, by nonce, so that each stage need not parse its saga's again. */
-  private final Map<Long, Object> inputs = new LinkedHashMap<>();
-
   Planner(Context context, SagaStore store) {
     this.context = context;
     this.store = store;
@@ -62,8 +55,11 @@ final class Planner {
 
   /** The plan that the saga started with, if this build has it. */
   @Nullable SagaModel planOf(SagaRow saga) {
-    SagaModel model = catalog.saga(saga.address.type(), saga.terms.version());
-    return model != null && model.terms().shape() == saga.terms.shape() ? model : null;
+    if (saga.plan == null) {
+      SagaModel model = catalog.saga(saga.address.type(), saga.terms.version());
+      saga.plan = model != null && model.terms().shape() == saga.terms.shape() ? model : null;
+    }
+    return saga.plan;
   }
 
   /** Why a saga with no {@link #planOf} can't go on. */
@@ -87,39 +83,36 @@ final class Planner {
     return model == null ? "step " + (step + 1) : model.step(step).name();
   }
 
-  void keepInput(SagaRow saga, Object input, int bytes) {
-    if (bytes <= LARGEST_KEPT_INPUT) {
-      inputs.put(saga.nonce, input);
-      if (inputs.size() > KEPT_INPUTS) {
-        inputs.remove(inputs.keySet().iterator().next());
-      }
+  /** Spares the saga's steps parsing its input, unless one of them could change it for the next. */
+  static void keepInput(SagaRow saga, Object input, int bytes) {
+    if (Codec.isImmutable(input)) {
+      saga.input = input;
+      saga.inputBytes = bytes;
     }
   }
 
-  void forgetInput(SagaRow saga) {
-    inputs.remove(saga.nonce);
+  private Object inputOf(SagaRow saga, SagaModel model) {
+    Object input = saga.input;
+    if (input == null) {
+      byte[] json = context.user.useShard(() -> store.origin(saga)).input();
+      input = model.input().fromStore(json);
+      keepInput(saga, input, json.length);
+    }
+    return input;
   }
 
-  /** The work of the saga's next stage. {@code given} is its input, if that is at hand. */
-  List<Piece> nextStage(SagaRow saga, SagaModel model, @Nullable Object given) throws Failure {
-    Object parsed = given != null ? given : inputs.get(saga.nonce);
+  /** The work of the saga's next stage. */
+  List<Piece> nextStage(SagaRow saga, SagaModel model) throws Failure {
     return context.user.runFirmly(
         saga.address,
         () -> {
-          Object input =
-              parsed != null
-                  ? parsed
-                  : model
-                      .input()
-                      .fromStore(context.user.useShard(() -> store.origin(saga)).input());
           List<Piece> pieces = new ArrayList<>();
           for (int step = 0; step < model.saga().steps().size(); step++) {
             Plan.Entry<Object> entry = model.step(step);
             if (entry.stage() != saga.stages) {
               continue;
             }
-            // One step must not see what another has done to the input.
-            for (Object work : workOf(entry, model.input().copy(input), new Done(saga, model))) {
+            for (Object work : workOf(entry, inputOf(saga, model), new Done(saga, model))) {
               pieces.add(entry.kind().waits() ? wait(step, entry) : piece(step, saga.stages, work));
             }
           }

@@ -54,12 +54,12 @@ final class SagaMachine {
   void start(SagaRow saga, String sender, SagaStore.Origin origin, @Nullable Object parsedInput) {
     store.begin(saga, origin);
     if (parsedInput != null) {
-      planner.keepInput(saga, parsedInput, origin.input().length);
+      Planner.keepInput(saga, parsedInput, origin.input().length);
     }
     store.record(
         saga, new Entry(sender, "start", "", origin.input(), Entry.Verdict.STARTED, Bytes.EMPTY));
     context.counters.add(Counters.Count.SAGAS_STARTED, 1);
-    proceed(saga, parsedInput);
+    proceed(saga);
   }
 
   /** A branch's work has been applied. {@code detail} is what must be kept of it, if anything. */
@@ -81,7 +81,7 @@ final class SagaMachine {
       // Nothing else has changed, and looking at every branch for each reply would be quadratic.
       store.saveRow(saga);
     } else {
-      proceed(saga, null);
+      proceed(saga);
     }
   }
 
@@ -97,7 +97,7 @@ final class SagaMachine {
       recordBranch(saga, index, Entry.Verdict.REFUSED, reason.getBytes(UTF_8));
       decideToUndo(saga, planner.stepName(saga, branch.step), reason);
     }
-    proceed(saga, null);
+    proceed(saga);
   }
 
   /** A step has come back unhandled, because it needs another build. */
@@ -114,7 +114,7 @@ final class SagaMachine {
     Branch branch = saga.branches.get(index);
     branch.time = ticket;
     branch.state = Branch.State.PENDING;
-    proceed(saga, null);
+    proceed(saga);
   }
 
   void undone(SagaRow saga, int index) {
@@ -126,7 +126,7 @@ final class SagaMachine {
       context.afterEventualCommit(
           () -> context.env.observer().undone(branch.target.type(), millis));
     }
-    proceed(saga, null);
+    proceed(saga);
   }
 
   /** An undo must wait to delete its object, and so must the undos that are due after it. */
@@ -174,12 +174,12 @@ final class SagaMachine {
         branch.settle(Branch.State.APPLIED);
       }
     }
-    proceed(saga, null);
+    proceed(saga);
   }
 
   void cancel(SagaRow saga, String sender) {
     decideToUndo(saga, "", sender.isEmpty() ? "it was cancelled" : "it was cancelled by " + sender);
-    proceed(saga, null);
+    proceed(saga);
   }
 
   /** Acts on whatever is due, or on every retry if an operator {@code insists}. */
@@ -214,7 +214,7 @@ final class SagaMachine {
         stall(saga, Planner.lacking(saga));
       }
     }
-    proceed(saga, null);
+    proceed(saga);
   }
 
   private void stopWaiting(SagaRow saga, int index) {
@@ -266,9 +266,9 @@ final class SagaMachine {
     }
   }
 
-  private void proceed(SagaRow saga, @Nullable Object parsedInput) {
+  private void proceed(SagaRow saga) {
     if (saga.status != SagaRow.Status.COMPENSATING) {
-      goForward(saga, parsedInput);
+      goForward(saga);
     }
     if (saga.status == SagaRow.Status.COMPENSATING) {
       goBack(saga);
@@ -276,7 +276,7 @@ final class SagaMachine {
     store.save(saga);
   }
 
-  private void goForward(SagaRow saga, @Nullable Object parsedInput) {
+  private void goForward(SagaRow saga) {
     SagaModel launched = null;
     while (!saga.ended() && allAre(saga, Branch.State.APPLIED)) {
       SagaModel model = planner.planOf(saga);
@@ -297,7 +297,7 @@ final class SagaMachine {
               saga, saga.status == SagaRow.Status.FINISHING ? model.saga().firstFinalStage() : 0);
           end(saga, SagaRow.Status.COMPLETED);
         } else {
-          launch(saga, model, planner.nextStage(saga, model, parsedInput));
+          launch(saga, model, planner.nextStage(saga, model));
           launched = model;
         }
         saga.stall = "";
@@ -491,7 +491,6 @@ final class SagaMachine {
               : replyTo.refused(saga.address, saga.reason));
     }
     store.retire(saga);
-    planner.forgetInput(saga);
     context.counters.add(
         completed ? Counters.Count.SAGAS_COMPLETED : Counters.Count.SAGAS_COMPENSATED, 1);
     context.span(saga.trace, saga.address.type(), saga.address, status.label, saga.startedAt);

@@ -35,6 +35,8 @@ final class SagaRow implements Row {
 
   private static final Status[] STATUSES = Status.values();
 
+  private static final SagaModel.Terms NO_TERMS = new SagaModel.Terms(0, 0, 0, false);
+
   final Address address;
   final Key key;
   long expiresAt = Long.MAX_VALUE;
@@ -54,7 +56,7 @@ final class SagaRow implements Row {
   /** Makes its steps' keys differ from those of any other saga, even a later one with this id. */
   long nonce;
 
-  SagaModel.Terms terms = new SagaModel.Terms(0, 0, 0, false);
+  SagaModel.Terms terms = NO_TERMS;
   long startedAt;
 
   /** When the latest stage, or the undoing, began; or when it ended. */
@@ -83,6 +85,15 @@ final class SagaRow implements Row {
 
   boolean hasCallback;
   String trace = "";
+
+  // These are not stored. They save looking up, parsing and encoding the same thing at each reply.
+  @Nullable SagaModel plan;
+  @Nullable Key timerKey;
+
+  /** Its input, if that has been parsed and no step could change it, and the bytes of its JSON. */
+  @Nullable Object input;
+
+  int inputBytes;
 
   // How many branches have been weighed, and their weight. Branches are only ever added.
   private int weighed;
@@ -216,8 +227,15 @@ final class SagaRow implements Row {
     terms.writeTo(out.i64(nonce));
     out.varint(startedAt).varint(phaseAt).varint(wakeAt).varint(stages).varint(messageBytes);
     out.varint(branches.size());
-    branches.forEach(branch -> branch.writeTo(out));
+    for (int i = 0; i < branches.size(); i++) {
+      branches.get(i).writeTo(out);
+    }
     out.string(stall).varint(failures).varint(retryAt).bool(listed).bool(hasCallback).string(trace);
+  }
+
+  @Override
+  public int keptBytes() {
+    return ended() ? 0 : 4 * (weight() + inputBytes);
   }
 
   @Override

@@ -97,11 +97,12 @@ final class SagaStore {
     long wake = saga.nextWake();
     if (wake != saga.wakeAt) {
       if (saga.wakeAt != 0) {
-        timers.remove(timerKey(saga));
+        timers.remove(saga.timerKey != null ? saga.timerKey : timerKey(saga));
       }
       saga.wakeAt = wake;
       if (wake != 0) {
-        timers.add(timerKey(saga), Row.Raw.EMPTY);
+        saga.timerKey = timerKey(saga);
+        timers.add(saga.timerKey, Row.Raw.EMPTY);
       }
     }
     // A stalled call is listed by itself, with its key.

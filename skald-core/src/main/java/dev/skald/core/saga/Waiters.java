@@ -33,6 +33,9 @@ final class Waiters {
   private final Map<Address, List<Waiter>> waiting = new HashMap<>();
   private final ArrayDeque<Owed> owed = new ArrayDeque<>();
 
+  /** No wait ends before this. */
+  private long earliestEnd = Long.MAX_VALUE;
+
   private long nextSweep;
 
   Waiters(Context context, Reporter reporter) {
@@ -42,9 +45,11 @@ final class Waiters {
   }
 
   void add(Address saga, int waitMillis, ResultCode ifRunning, Consumer<Response> answer) {
+    long until = context.loop.millis() + waitMillis;
+    earliestEnd = Math.min(earliestEnd, until);
     waiting
         .computeIfAbsent(saga, any -> new ArrayList<>(1))
-        .add(new Waiter(context.loop.millis() + waitMillis, ifRunning, answer));
+        .add(new Waiter(until, ifRunning, answer));
   }
 
   /** The saga has ended, or has something to show them while it waits for a signal. */
@@ -79,10 +84,11 @@ final class Waiters {
       answer(next.waiter(), next.response());
     }
     long now = context.loop.millis();
-    if (now < nextSweep) {
+    if (now < nextSweep || now < earliestEnd) {
       return;
     }
     nextSweep = now + SWEEP_MILLIS;
+    earliestEnd = Long.MAX_VALUE;
     waiting.forEach(
         (saga, waiters) -> {
           for (Iterator<Waiter> each = waiters.iterator(); each.hasNext(); ) {
@@ -90,6 +96,8 @@ final class Waiters {
             if (waiter.until() <= now) {
               each.remove();
               answer(waiter, reporter.describe(running.apply(saga), waiter.ifRunning()));
+            } else {
+              earliestEnd = Math.min(earliestEnd, waiter.until());
             }
           }
         });

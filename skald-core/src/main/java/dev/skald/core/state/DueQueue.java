@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * prefix, the time, and whatever makes it unique.
  */
 public final class DueQueue {
+  /** A new key that is due later than this stays out of memory. Most are removed long before. */
+  private static final long NEAR_MILLIS = 2000;
+
   private final Rows rows;
   private final byte[] prefix;
   private final Key end;
@@ -24,6 +27,9 @@ public final class DueQueue {
 
   private final Set<Key> taken = new HashSet<>();
   private Key horizon;
+
+  /** The time that {@link #firstDue} was last asked about. */
+  private long present;
 
   public DueQueue(Rows rows, Output prefix, int capacity) {
     this.rows = rows;
@@ -50,11 +56,17 @@ public final class DueQueue {
   /** Adds a row under a new key. */
   public void add(Key key, Row row) {
     rows.insert(key, row);
-    if (key.compareTo(horizon) < 0) {
-      window.add(key);
-      if (window.size() > capacity) {
-        horizon = window.removeLast();
-      }
+    if (key.compareTo(horizon) >= 0) {
+      return;
+    }
+    if (due(key) - NEAR_MILLIS > present
+        && (window.isEmpty() || key.compareTo(window.last()) > 0)) {
+      horizon = key;
+      return;
+    }
+    window.add(key);
+    if (window.size() > capacity) {
+      horizon = window.removeLast();
     }
   }
 
@@ -83,7 +95,12 @@ public final class DueQueue {
 
   /** The first key, if it is due by {@code time}. */
   public @Nullable Key firstDue(long time) {
-    if (window.isEmpty() && !horizon.equals(end)) {
+    present = time;
+    return first(time);
+  }
+
+  private @Nullable Key first(long time) {
+    if (window.isEmpty() && mayHaveMoreBy(time)) {
       refill();
     }
     return !window.isEmpty() && due(window.first()) <= time ? window.first() : null;
@@ -96,8 +113,14 @@ public final class DueQueue {
 
   /** When the first key is due, or the end of time. */
   public long nextDue() {
-    Key first = firstDue(Long.MAX_VALUE);
+    Key first = first(Long.MAX_VALUE);
     return first == null ? Long.MAX_VALUE : due(first);
+  }
+
+  /** Whether a key beyond the horizon could be due by then. */
+  private boolean mayHaveMoreBy(long time) {
+    boolean hasTime = horizon.bytes().length >= prefix.length + Long.BYTES;
+    return hasTime ? due(horizon) <= time : !horizon.equals(end);
   }
 
   private void refill() {

@@ -14,9 +14,12 @@ public interface Row {
     return 0;
   }
 
-  /** Whether it will soon be read again, so that the leader should keep it as an object. */
-  default boolean neededSoon() {
-    return false;
+  /**
+   * Roughly the heap that it holds, if it will soon be read again and so should stay an object
+   * after its commit. Otherwise 0.
+   */
+  default int keptBytes() {
+    return 0;
   }
 
   /** A value that is only bytes. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's view of a shard, which runs ahead of the commit. A row that it has changed stays a
- * live object until its batch commits, or longer if it is {@link Row#neededSoon}. So whoever
+ * live object until its batch commits, or longer if it has {@link Row#keptBytes}. So whoever
  * changes what {@link #get} gave must {@link #put} it.
  */
 public final class Rows {
@@ -32,8 +32,8 @@ public final class Rows {
   /** What a change costs beyond its key and its row's own weight, roughly. */
   private static final int CHANGE_WEIGHT = 24;
 
-  /** The most weight of committed rows to keep as objects, which take a few times as much heap. */
-  private static final int MOST_KEPT_WEIGHT = 1 << 20;
+  /** The most heap for committed rows that stay objects. */
+  private static final int MOST_KEPT_BYTES = 8 << 20;
 
   private static final int PAGE = 16_384;
 
@@ -54,7 +54,7 @@ public final class Rows {
   private long seals = 1;
   private long committedBatch;
   private long weight;
-  private long keptWeight;
+  private long keptBytes;
   private @Nullable Predicate<Key> foreign;
 
   public Rows(CommittedState committed) {
@@ -154,7 +154,7 @@ public final class Rows {
       slot = slots.add(key);
     }
     if (slot.batch != batch) {
-      keptWeight -= slot.batch <= committedBatch ? slot.weight : 0;
+      keptBytes -= slot.batch <= committedBatch ? slot.weight : 0;
       slot.batch = batch;
       slot.inserted = inserted;
       slot.weight = 0;
@@ -285,17 +285,17 @@ public final class Rows {
       if (slot.batch > committedBatch) {
         continue; // The open batch has changed it again.
       }
-      if (slot.row != null && slot.row.neededSoon()) {
-        keptWeight += slot.weight;
-      } else {
+      slot.weight = slot.row == null ? 0 : slot.row.keptBytes();
+      keptBytes += slot.weight;
+      if (slot.weight == 0) {
         slots.remove(slot);
       }
     }
     sealed.clear();
     sorted.clear();
-    if (keptWeight > MOST_KEPT_WEIGHT) {
+    if (keptBytes > MOST_KEPT_BYTES) {
       slots.retainIf(slot -> slot.batch > committedBatch);
-      keptWeight = 0;
+      keptBytes = 0;
     }
   }
 }

@@ -16,6 +16,8 @@ final class Slots {
     @Nullable Row row;
 
     long batch;
+
+    /** What it adds to that batch or, once that has committed, the heap that it holds. */
     int weight;
 
     /** Whether the key was known not to exist before that batch. */

@@ -86,11 +86,16 @@ public enum Table {
 
   /** Starts a key. */
   public Output key() {
-    return new Output(48).u8(id);
+    return key(48);
+  }
+
+  /** Starts a key that need not be copied if it comes to exactly that length. */
+  public Output key(int length) {
+    return new Output(length).u8(id);
   }
 
   /** Starts the key of a row that belongs to one object or saga, and so sorts by its hash. */
   public Output key(Address owner) {
-    return owner.writeTo(key().i32(owner.hash()));
+    return owner.writeTo(key(OWNER_AT + owner.size()).i32(owner.hash()));
   }
 }

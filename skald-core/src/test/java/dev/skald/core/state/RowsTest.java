@@ -37,13 +37,8 @@ class RowsTest {
     }
 
     @Override
-    public int weight() {
-      return 20_000; // So that the limit on kept rows is reached.
-    }
-
-    @Override
-    public boolean neededSoon() {
-      return bytes[0] % 2 == 0;
+    public int keptBytes() {
+      return bytes[0] % 2 == 0 ? 200_000 : 0; // So that the limit is reached.
     }
   }
 
