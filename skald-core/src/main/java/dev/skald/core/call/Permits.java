@@ -2,6 +2,7 @@ package dev.skald.core.call;
 
 import dev.skald.core.context.Context;
 import dev.skald.core.routing.Frames;
+import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
@@ -12,8 +13,6 @@ import java.util.SequencedMap;
 final class Permits {
   /** While it wants or holds any, a leader asks for an answer at least this often. */
   static final long REPEAT_MILLIS = 200;
-
-  private static final long SILENCE_MILLIS = 3 * REPEAT_MILLIS;
 
   /**
    * A service counts a call when it arrives. Until it is answered, a call is taken to be on its way
@@ -34,15 +33,16 @@ final class Permits {
   private long spent;
   private long ended;
   private Tally reported = new Tally(0, 0, 0, 0, 0);
-  private int reportedTo = Leaders.NOBODY;
-  private long reportedAt;
-  private long heardAt;
+  private final LeaderClient keeper;
+  private int keeperShard;
+  private long polledAt;
   private long repeatedAt;
 
   Permits(Context context, String service) {
     this.context = context;
     this.service = service;
     keeperHash = Keeper.hashOf(service);
+    keeper = new LeaderClient(context.env.leaders());
     holder = context.loop.random().nextLong();
   }
 
@@ -66,7 +66,8 @@ final class Permits {
   void receive(Input frame) {
     if (frame.i64() == holder) {
       received = Math.max(received, Math.min(frame.varlong(), received + Tally.MOST_WANTED));
-      heardAt = repeatedAt = context.loop.millis();
+      repeatedAt = context.loop.millis();
+      keeper.answered(repeatedAt);
     }
   }
 
@@ -85,29 +86,30 @@ final class Permits {
     int wanted = (int) Math.min(Tally.MOST_WANTED, ready - (received - used));
     int urgent = Math.clamp(newCalls - (received - used), 0, wanted);
     Tally tally = new Tally(received, spent, ended, wanted, urgent);
-    if (reported.idle()) {
-      heardAt = repeatedAt = now;
-      if (tally.equals(reported)) {
-        return;
-      }
+    if (reported.idle() && tally.equals(reported)) {
+      return;
     }
     int shard = context.env.topology().shardOf(keeperHash).id();
-    if (now - heardAt > SILENCE_MILLIS) {
-      heardAt = now;
-      context.env.leaders().guessPast(shard, reportedTo);
+    if (reported.idle() || shard != keeperShard) {
+      keeperShard = shard;
+      repeatedAt = polledAt = now;
+      keeper.begin(shard, now);
     }
-    int node = context.env.leaders().of(shard);
+    // Once a tick is enough. A redirect changes what all of a node's shards believe, so if each
+    // followed every redirect at once, one request would cause several.
+    boolean moved = false;
+    if (now - polledAt >= Leaders.TICK_MILLIS) {
+      polledAt = now;
+      moved = keeper.poll(now) == LeaderClient.Advice.START_OVER;
+    }
     boolean repeats = now - repeatedAt >= REPEAT_MILLIS;
-    // A node's shards share one belief. If all followed each redirect at once, they would breed.
-    boolean moved = node != reportedTo && now - reportedAt >= Leaders.TICK_MILLIS;
     if (repeats || moved || !tally.equals(reported)) {
-      reportedAt = now;
       repeatedAt = repeats ? now : repeatedAt;
       reported = tally;
-      reportedTo = node;
+
       Output frame = Frames.start(Frames.Kind.PERMIT_REQUEST, shard, 64).i32(context.shard.id());
       tally.writeTo(frame.string(service).i64(holder)).u8(repeats ? 1 : 0);
-      context.loop.send(node, frame.toBytes());
+      context.loop.send(keeper.node(), frame.toBytes());
     }
   }
 }

@@ -3,7 +3,6 @@ package dev.skald.core.routing;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** A node's beliefs about who leads each shard. They only guide frames. Any thread may use it. */
 public final class Leaders {
@@ -13,19 +12,22 @@ public final class Leaders {
   /** How often those who send to leaders look at their time-outs, and at these beliefs. */
   public static final int TICK_MILLIS = 20;
 
-  /**
-   * @param node the one to try
-   * @param reported the one last said to lead, which differs while {@code node} is only a guess
-   */
-  private record Belief(int node, int reported, boolean certain) {}
+  private enum Source {
+    /** The last leader was silent, and this is merely the next replica. */
+    GUESS,
+    /** Another node has said so, or has said that it does not lead. */
+    HEARSAY,
+    /** This node's own replica knows. */
+    OWN_REPLICA
+  }
+
+  private record Belief(int node, Source source) {}
 
   private final Atlas atlas;
   private final Liveness liveness = new Liveness();
 
   /** By shard id. A shard with no entry is thought to have its preferred leader. */
   private final Map<Integer, Belief> beliefs = new ConcurrentHashMap<>();
-
-  private final AtomicInteger changes = new AtomicInteger();
 
   public Leaders(Atlas atlas) {
     this.atlas = atlas;
@@ -42,30 +44,26 @@ public final class Leaders {
     return belief != null ? belief.node() : members(shard).getFirst();
   }
 
-  /**
-   * Grows whenever a shard turns out to have lost its leader. Silence alone does not count, because
-   * among hundreds of busy nodes one is always slow.
-   */
-  public int changes() {
-    return changes.get();
-  }
-
   /** What this node's own replica knows, which outranks what others say. */
   public synchronized void observe(int shard, int leader) {
-    believe(shard, leader == NOBODY ? of(shard) : leader, leader != NOBODY);
+    beliefs.put(
+        shard,
+        leader == NOBODY
+            ? new Belief(of(shard), Source.HEARSAY)
+            : new Belief(leader, Source.OWN_REPLICA));
   }
 
   /** {@code node} is silent, so try the next replica. It will say if the leader is unchanged. */
-  public synchronized void guessPast(int shard, int node) {
+  synchronized void guessPast(int shard, int node) {
     if (mayDoubt(shard, node)) {
-      beliefs.put(shard, new Belief(after(shard, node), reported(shard), false));
+      beliefs.put(shard, new Belief(after(shard, node), Source.GUESS));
     }
   }
 
   /** {@code node} has answered as the leader, which settles a guess. */
   public void answered(int shard, int node) {
     Belief belief = beliefs.get(shard);
-    if (belief != null && belief.node() != belief.reported()) {
+    if (belief != null && belief.source() == Source.GUESS) {
       doubt(shard, belief.node(), node);
     }
   }
@@ -79,7 +77,7 @@ public final class Leaders {
         liveness.await(leader);
         named = false;
       }
-      believe(shard, named ? leader : after(shard, node), false);
+      beliefs.put(shard, new Belief(named ? leader : after(shard, node), Source.HEARSAY));
     }
   }
 
@@ -90,7 +88,7 @@ public final class Leaders {
 
   private boolean mayDoubt(int shard, int node) {
     Belief belief = beliefs.get(shard);
-    return (belief == null || !belief.certain()) && of(shard) == node;
+    return (belief == null || belief.source() != Source.OWN_REPLICA) && of(shard) == node;
   }
 
   /** The next replica that is not down, or else simply the next. */
@@ -104,18 +102,6 @@ public final class Leaders {
       }
     }
     return members.get((place + 1) % members.size());
-  }
-
-  private int reported(int shard) {
-    Belief belief = beliefs.get(shard);
-    return belief != null ? belief.reported() : of(shard);
-  }
-
-  private void believe(int shard, int leader, boolean certain) {
-    if (reported(shard) != leader) {
-      changes.incrementAndGet();
-    }
-    beliefs.put(shard, new Belief(leader, leader, certain));
   }
 
   private synchronized void forgetMoved() {

@@ -12,49 +12,61 @@ class LeadersTest {
   private final Leaders leaders = new Leaders(new Atlas(Topology.even(5, 1), List.of()));
 
   @Test
-  void aSlowLeaderThatItsFollowerStillNamesIsNoChange() {
+  void aSlowLeaderThatItsFollowerStillNamesIsTriedAgain() {
     leaders.guessPast(SHARD, 0);
-    expect(1, 0);
+    expect(1);
     leaders.doubt(SHARD, 1, 0);
-    expect(0, 0);
+    expect(0);
   }
 
   @Test
   void aSlowLeaderThatAnswersAfterAllIsTriedAgain() {
     leaders.guessPast(SHARD, 0);
     leaders.answered(SHARD, 0);
-    expect(0, 0);
+    expect(0);
   }
 
   @Test
-  void aGuessThatAnswersIsAChange() {
+  void aGuessThatAnswersIsKept() {
     leaders.guessPast(SHARD, 0);
     leaders.answered(SHARD, 1);
-    expect(1, 1);
+    expect(1);
   }
 
   @Test
-  void aFollowerThatNamesAnotherLeaderIsAChange() {
+  void aFollowerThatNamesAnotherLeaderIsBelieved() {
     leaders.guessPast(SHARD, 0);
     leaders.doubt(SHARD, 1, 2);
-    expect(2, 1);
+    expect(2);
   }
 
   @Test
-  void aBrokenConnectionIsAChange() {
+  void aLeaderThatIsDownIsPassedOver() {
     leaders.suspect(0);
-    expect(1, 1);
+    expect(1);
   }
 
   @Test
   void aLateAnswerFromTheOldLeaderDoesNotBringItBack() {
     leaders.doubt(SHARD, 0, 2);
     leaders.answered(SHARD, 0);
-    expect(2, 1);
+    expect(2);
   }
 
-  private void expect(int leader, int changes) {
+  @Test
+  void aFollowerThatStillNamesALeaderThatIsDownIsNotBelievedUntilThatAnswers() {
+    leaders.liveness().watch(0).markDown();
+    leaders.suspect(0);
+    leaders.doubt(SHARD, 1, 0);
+    expect(2);
+    leaders.doubt(SHARD, 2, 0);
+    expect(1);
+    leaders.liveness().answered(0);
+    leaders.doubt(SHARD, 1, 0);
+    expect(0);
+  }
+
+  private void expect(int leader) {
     assertThat(leaders.of(SHARD)).isEqualTo(leader);
-    assertThat(leaders.changes()).isEqualTo(changes);
   }
 }
