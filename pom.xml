@@ -15,6 +15,7 @@
 
   <modules>
     <module>skald-api</module>
+    <module>skald-model</module>
     <module>skald-core</module>
     <module>skald-node</module>
     <module>skald-testkit</module>

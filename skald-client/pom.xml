@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.skald</groupId>
-      <artifactId>skald-core</artifactId>
+      <artifactId>skald-model</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -33,6 +33,7 @@
         <include>dev/skald/skald-api/**</include>
         <include>dev/skald/skald-client/**</include>
         <include>dev/skald/skald-core/**</include>
+        <include>dev/skald/skald-model/**</include>
         <include>dev/skald/skald-node/**</include>
         <include>dev/skald/skald-testkit/**</include>
       </includes>

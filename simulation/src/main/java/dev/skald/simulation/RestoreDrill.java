@@ -1,7 +1,7 @@
 package dev.skald.simulation;
 
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.request.Request;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.load.CheckoutLoad;

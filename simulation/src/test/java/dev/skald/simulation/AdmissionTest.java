@@ -2,8 +2,8 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.ResultCode;
 import dev.skald.simulation.Shop.Period;
 import dev.skald.simulation.load.Operator;
 import dev.skald.testkit.cluster.Node;

@@ -2,13 +2,13 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.ShardStatus;
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Request.Pause.Verb;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ResultCode;
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Request.Pause.Verb;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import dev.skald.simulation.Shop.Period;
 import dev.skald.simulation.load.Operator;
 import dev.skald.testkit.cluster.Node;

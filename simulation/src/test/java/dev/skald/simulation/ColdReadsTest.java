@@ -3,7 +3,7 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.testkit.cluster.Node;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
 import dev.skald.core.state.Table;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.load.Provider;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.simulation.lab.Alarm;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Lab;

@@ -3,13 +3,13 @@ package dev.skald.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.directory.Overview;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.request.Request;
 import dev.skald.simulation.load.SpreadLoad;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;

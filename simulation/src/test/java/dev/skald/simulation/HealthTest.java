@@ -2,13 +2,13 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.cluster.MapUpdate;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.directory.Order;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.host.ShardStatus;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.News;
-import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
@@ -67,8 +67,8 @@ class HealthTest {
               stage.network.trap(
                   frame ->
                       frame.to() == 0
-                          && (frame.kind() == Frames.Kind.NEWS
-                              || (frame.kind() == Frames.Kind.HELLO && frame.from() == 1)));
+                          && (frame.kind() == Frames.Kind.MAP_UPDATE
+                              || (frame.kind() == Frames.Kind.HEARTBEAT && frame.from() == 1)));
           stage.leader(1).host().carryOut(new Order(UPPER, 0, List.of(1, 2, 4)));
           stage.await(() -> stage.cluster.topology().shardOf(UPPER).isOn(4));
           stage.time.runFor(200);
@@ -183,7 +183,8 @@ class HealthTest {
           stage.await(() -> stage.cluster.topology().shardOf(0).isOn(3));
           stage.world.awaitHealth();
           // The directory's orders are lost, or it would move the replica away again.
-          stage.network.trap(frame -> frame.kind() == Frames.Kind.BULLETIN && frame.to() != 3);
+          stage.network.trap(
+              frame -> frame.kind() == Frames.Kind.HEARTBEAT_REPLY && frame.to() != 3);
           Network.Trap trap = keepFrom(stage, node, 0);
           node.crash();
           if (wiped) {
@@ -214,15 +215,16 @@ class HealthTest {
     Predicate<Network.Frame> telling =
         frame ->
             frame.target() == shard
-                || frame.kind() == Frames.Kind.NEWS
-                || frame.kind() == Frames.Kind.BULLETIN;
+                || frame.kind() == Frames.Kind.MAP_UPDATE
+                || frame.kind() == Frames.Kind.HEARTBEAT_REPLY;
     return stage.network.trap(frame -> frame.to() == node.index() && telling.test(frame));
   }
 
   /** What any peer says in passing: where one shard is, and who its nodes are. */
   private static void tell(Stage stage, Node node, int shard) {
-    News news = stage.cluster.node(1).host().atlas().about(shard);
-    stage.network.deliver(new Network.Frame(1, node.index(), Frames.Kind.NEWS, news.toFrame()));
+    MapUpdate news = stage.cluster.node(1).host().clusterMap().about(shard);
+    stage.network.deliver(
+        new Network.Frame(1, node.index(), Frames.Kind.MAP_UPDATE, news.toFrame()));
   }
 
   private static void assertUnhealthyUntilOpened(

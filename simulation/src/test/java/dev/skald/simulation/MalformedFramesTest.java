@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.channel.Lane;
-import dev.skald.core.routing.Frames;
+import dev.skald.core.frame.Frames;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Relay;
 import dev.skald.simulation.lab.Trip;

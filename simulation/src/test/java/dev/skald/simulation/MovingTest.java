@@ -2,11 +2,11 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Order;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.request.Request;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.load.Client;
@@ -60,7 +60,7 @@ class MovingTest {
   void aBystanderFindsANewLeaderWithoutTheDirectory() {
     play(
         stage -> {
-          stage.network.trap(frame -> frame.kind() == Frames.Kind.BULLETIN);
+          stage.network.trap(frame -> frame.kind() == Frames.Kind.HEARTBEAT_REPLY);
           order(stage, List.of(0, 1, 3));
           stage.await(() -> shard(stage).generation() == 1);
           stage.time.runFor(1000);
@@ -69,9 +69,10 @@ class MovingTest {
           order(stage, List.of(3, 0, 1));
           stage.await(() -> stage.leader(0).index() == 3);
           stage.cluster.node(2).losePower();
-          stage.network.trap(frame -> frame.from() == 4 && frame.kind() == Frames.Kind.HELLO);
+          stage.network.trap(frame -> frame.from() == 4 && frame.kind() == Frames.Kind.HEARTBEAT);
           gossip.open();
-          assertThat(stage.cluster.node(4).host().atlas().topology().shardOf(0).epoch()).isZero();
+          assertThat(stage.cluster.node(4).host().clusterMap().topology().shardOf(0).epoch())
+              .isZero();
           long start = stage.time.micros();
 
           Request call = stage.client.call("tape", "t", new Tape.Append(1, false, Flaw.NONE, ""));
@@ -127,8 +128,8 @@ class MovingTest {
           Network.Trap news =
               stage.network.trap(
                   frame ->
-                      frame.kind() == Frames.Kind.NEWS
-                          || frame.kind() == Frames.Kind.BULLETIN
+                      frame.kind() == Frames.Kind.MAP_UPDATE
+                          || frame.kind() == Frames.Kind.HEARTBEAT_REPLY
                           || (frame.kind() == Frames.Kind.PRESENT && frame.to() != 0));
           order(stage, List.of(0, 1, 3));
           stage.await(() -> shard(stage).generation() == 1);
@@ -252,7 +253,7 @@ class MovingTest {
         stage -> {
           // Node 1 stays, but never hears of the next group, in which node 3 is never heard.
           Set<Frames.Kind> telling =
-              Set.of(Frames.Kind.NEWS, Frames.Kind.BULLETIN, Frames.Kind.PRESENT);
+              Set.of(Frames.Kind.MAP_UPDATE, Frames.Kind.HEARTBEAT_REPLY, Frames.Kind.PRESENT);
           Network.Trap news =
               stage.network.trap(
                   frame ->
@@ -309,7 +310,7 @@ class MovingTest {
           stage.time.runFor(5000);
 
           // The old group has made the same move again, but only node 3 has the later marks.
-          assertThat(founder.host().atlas().topology().shardOf(0).generation()).isOne();
+          assertThat(founder.host().clusterMap().topology().shardOf(0).generation()).isOne();
           Request read = Request.read("tape", "t");
           assertThat(stage.cluster.ask(founder, read).status()).isEqualTo(503);
 

@@ -3,11 +3,11 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.directory.Overview;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.simulation.lab.Trip;
 import dev.skald.simulation.load.Provider.Mood;
 import dev.skald.testkit.cluster.Layout;
@@ -193,7 +193,7 @@ class RelayTest {
           stage.time.runFor(2000);
           assertThat(kinds)
               .containsExactlyInAnyOrder(
-                  Frames.Kind.REPLICATION, Frames.Kind.HELLO, Frames.Kind.BULLETIN);
+                  Frames.Kind.REPLICATION, Frames.Kind.HEARTBEAT, Frames.Kind.HEARTBEAT_REPLY);
         });
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.host.ShardStatus;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.testkit.cluster.Layout;

@@ -3,8 +3,8 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.channel.Lane;
-import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.Request;
+import dev.skald.core.frame.Frames;
+import dev.skald.core.request.Request;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.simulation.check.FinalState;

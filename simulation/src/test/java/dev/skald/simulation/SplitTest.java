@@ -3,13 +3,13 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.channel.Lane;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.frame.Frames;
+import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.core.wire.Bytes;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.lab.Alarm;
@@ -222,7 +222,7 @@ class SplitTest {
             Tape.Append append = new Tape.Append(mark, false, Flaw.NONE, "");
             tapes.forEach(tape -> batch.add(stage.client.call("tape", tape, append)));
           }
-          assertThat(stale.host().atlas().topology().shards()).hasSize(1);
+          assertThat(stale.host().clusterMap().topology().shards()).hasSize(1);
           heal.run();
           List<Response> answers = new ArrayList<>();
           stale.submit(batch, answers::addAll);

@@ -2,10 +2,10 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.frame.Frames;
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.storage.SimStorage;

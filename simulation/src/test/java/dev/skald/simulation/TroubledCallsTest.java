@@ -2,7 +2,7 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
 import dev.skald.simulation.Market.Card;
 import dev.skald.testkit.cluster.Node;
 import java.time.Duration;

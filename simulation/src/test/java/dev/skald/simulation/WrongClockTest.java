@@ -3,8 +3,8 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.simulation.lab.Alarm;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;

@@ -7,10 +7,9 @@ import dev.skald.api.Message;
 import dev.skald.api.Query;
 import dev.skald.api.Saga;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Request;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
@@ -159,9 +158,9 @@ public final class AsyncClient {
 
   private static byte[] body(Object value) {
     byte[] json = Json.write(value);
-    if (json.length > Request.MAX_BODY) {
+    if (json.length > Json.MAX_BYTES) {
       throw new IllegalArgumentException(
-          "A message may have " + Request.MAX_BODY + " bytes of JSON, not " + json.length);
+          "A message may have " + Json.MAX_BYTES + " bytes of JSON, not " + json.length);
     }
     return json;
   }

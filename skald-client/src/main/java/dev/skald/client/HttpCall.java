@@ -2,7 +2,7 @@ package dev.skald.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.stream.Collectors;

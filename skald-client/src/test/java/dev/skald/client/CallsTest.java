@@ -8,8 +8,7 @@ import dev.skald.api.Refusal;
 import dev.skald.client.MockCluster.Reply;
 import dev.skald.client.MockCluster.Seen;
 import dev.skald.client.Notebook.Append;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.model.Address;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -423,7 +422,7 @@ class CallsTest {
   void callsGoToTheLeaderButNeverToAnAddressThatWasNotGiven() throws Exception {
     try (MockCluster stranger = new MockCluster();
         SkaldClient client = connect()) {
-      int half = Topology.HASHES / 2;
+      int half = Address.HASHES / 2;
       cluster.leaders =
           () ->
               List.of(

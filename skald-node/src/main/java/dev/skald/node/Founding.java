@@ -3,8 +3,8 @@ package dev.skald.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.ShardStatus;
-import dev.skald.core.routing.ShardSpec;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.http.Answer;
 import dev.skald.node.loop.OffLoop;
@@ -93,7 +93,7 @@ final class Founding {
     // A node that has heard of a term, or of more nodes, belongs to a cluster that has run.
     boolean untouched =
         shards.stream().allMatch(shard -> shard.term() == 0 && shard.applied() == 0)
-            && node.host.atlas().nodes().size() == config.founders();
+            && node.host.clusterMap().nodes().size() == config.founders();
     return untouched ? file.state() : new State("", file.state().ticket());
   }
 
@@ -130,7 +130,7 @@ final class Founding {
   private List<Optional<State>> askAll(String ticket) {
     var asked =
         IntStream.range(0, config.founders())
-            .mapToObj(founder -> node.questions.ask(founder, QUESTION + ticket))
+            .mapToObj(founder -> node.peerQueries.ask(founder, QUESTION + ticket))
             .toList();
     return asked.stream()
         .map(answer -> answer.join().map(text -> State.parse(new String(text, UTF_8))))

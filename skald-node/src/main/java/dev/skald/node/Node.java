@@ -1,11 +1,11 @@
 package dev.skald.node;
 
 import dev.skald.api.App;
+import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.host.Host;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Observer;
 import dev.skald.core.rehearsal.Rehearsal;
-import dev.skald.core.routing.Atlas;
 import dev.skald.node.api.Api;
 import dev.skald.node.api.Core;
 import dev.skald.node.api.Guard;
@@ -18,7 +18,7 @@ import dev.skald.node.monitor.Metrics;
 import dev.skald.node.monitor.Tracing;
 import dev.skald.node.outbound.HttpCaller;
 import dev.skald.node.peer.FrameSink;
-import dev.skald.node.peer.Questions;
+import dev.skald.node.peer.PeerQueries;
 import dev.skald.node.peer.Transport;
 import dev.skald.node.security.Tls;
 import dev.skald.node.security.TokenFile;
@@ -65,7 +65,7 @@ final class Node {
   final List<Reactor> reactors;
   final Founding founding;
   final Host host;
-  final Questions questions;
+  final PeerQueries peerQueries;
   final HttpServer server;
   final URI uri;
   private volatile boolean stopping;
@@ -99,8 +99,8 @@ final class Node {
         IntStream.range(0, config.loops()).mapToObj(i -> new Reactor(i, Node::halt)).toList();
     cleanUp.push(new Watchdog(reactors, config.handlerTimeout())::close);
     cleanUp.push(this::stopLoops);
-    Atlas atlas = config.atlas();
-    Transport transport = new Transport(config, atlas, peerTls, reactors, new Frames());
+    ClusterMap clusterMap = config.clusterMap();
+    Transport transport = new Transport(config, clusterMap, peerTls, reactors, new Frames());
     int callsEach = Math.ceilDiv(config.outboundConnections(), reactors.size());
     List<NodeLoop> loops =
         reactors.stream()
@@ -109,7 +109,7 @@ final class Node {
     host =
         new Host(
             app,
-            atlas,
+            clusterMap,
             config.node(),
             config.settings(),
             config.growth(),
@@ -117,11 +117,11 @@ final class Node {
             loops,
             observer);
     NodeViews views = new NodeViews(this);
-    questions = new Questions(transport, views::answer);
+    peerQueries = new PeerQueries(transport, views::answer);
     server =
         new HttpServer(
             reactors,
-            r -> new Api(r, coreOn(r), views, atlas::topology, guard, metrics.requests()),
+            r -> new Api(r, coreOn(r), views, clusterMap::topology, guard, metrics.requests()),
             clientTls,
             HttpServer.Limits.of(http.maxConnections(), config.memory().requests()));
 
@@ -246,7 +246,7 @@ final class Node {
   }
 
   private void addMeters(Transport.Counters peers, Instant certificateEnd) {
-    metrics.gauge("skald.shards", () -> host.atlas().topology().shards().size());
+    metrics.gauge("skald.shards", () -> host.clusterMap().topology().shards().size());
     metrics.gauge("skald.healthy", () -> healthy() ? 1 : 0);
     metrics.gauge("skald.slow", () -> host.health().slow() ? 1 : 0);
     metrics.gauge("skald.steady", () -> steady() ? 1 : 0);
@@ -316,13 +316,13 @@ final class Node {
   private final class Frames implements FrameSink {
     @Override
     public int loopFor(byte[] frame) {
-      return Questions.owns(frame) ? Questions.LOOP : host.workerFor(frame);
+      return PeerQueries.owns(frame) ? PeerQueries.LOOP : host.workerFor(frame);
     }
 
     @Override
     public void receive(int loop, int sender, byte[] frame) {
-      if (Questions.owns(frame)) {
-        questions.receive(sender, frame);
+      if (PeerQueries.owns(frame)) {
+        peerQueries.receive(sender, frame);
       } else {
         host.worker(loop).receive(sender, frame);
       }

@@ -9,7 +9,7 @@ import dev.skald.node.loop.LoopThread;
 import dev.skald.node.loop.Reactor;
 import dev.skald.node.outbound.Blocking;
 import dev.skald.node.outbound.HttpCaller;
-import dev.skald.node.peer.Port;
+import dev.skald.node.peer.LoopTransport;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -20,10 +20,10 @@ import java.util.random.RandomGenerator;
 final class NodeLoop implements Loop {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Reactor reactor;
-  private final Port port;
+  private final LoopTransport port;
   private final HttpCaller caller;
 
-  NodeLoop(Reactor reactor, Port port, HttpCaller caller) {
+  NodeLoop(Reactor reactor, LoopTransport port, HttpCaller caller) {
     this.reactor = reactor;
     this.port = port;
     this.caller = caller;

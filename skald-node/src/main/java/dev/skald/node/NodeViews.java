@@ -5,14 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.skald.api.ObjectType;
 import dev.skald.api.Saga;
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.CutReader;
 import dev.skald.core.host.ShardStatus;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
 import dev.skald.core.openapi.OpenApi;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Atlas;
-import dev.skald.core.routing.NodeSpec;
-import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Bytes;
 import dev.skald.node.api.Views;
 import dev.skald.node.config.NodeConfig.Member;
@@ -45,13 +45,13 @@ final class NodeViews implements Views {
 
   private final Node node;
   private final int self;
-  private final Atlas atlas;
+  private final ClusterMap clusterMap;
   private volatile byte @Nullable [] openApi;
 
   NodeViews(Node node) {
     this.node = node;
     self = node.config.node();
-    atlas = node.host.atlas();
+    clusterMap = node.host.clusterMap();
   }
 
   CompletableFuture<byte[]> answer(String question) {
@@ -144,7 +144,7 @@ final class NodeViews implements Views {
           view.putPOJO("objects", node.app.objects().stream().map(ObjectType::name).toList());
           view.putPOJO("sagas", node.app.sagas().stream().map(Saga::name).distinct().toList());
           ArrayNode shards = view.putArray("shards");
-          for (ShardSpec shard : atlas.topology().shards()) {
+          for (ShardSpec shard : clusterMap.topology().shards()) {
             shards
                 .addObject()
                 .put("shard", shard.id())
@@ -172,7 +172,7 @@ final class NodeViews implements Views {
   public Answer routes() {
     ObjectNode view = object().put("self", url(self));
     ArrayNode shards = view.putArray("shards");
-    for (ShardSpec shard : atlas.topology().shards()) {
+    for (ShardSpec shard : clusterMap.topology().shards()) {
       shards
           .addObject()
           .put("start", shard.id())
@@ -184,7 +184,7 @@ final class NodeViews implements Views {
 
   @Override
   public Answer locate(Address address) {
-    ShardSpec shard = atlas.topology().shardOf(address.hash());
+    ShardSpec shard = clusterMap.topology().shardOf(address.hash());
     return Answer.json(
         object()
             .put("shard", shard.id())
@@ -205,7 +205,7 @@ final class NodeViews implements Views {
   @Override
   public CompletableFuture<Answer> assumeLost(String name) {
     int lost =
-        atlas.nodes().stream()
+        clusterMap.nodes().stream()
             .filter(each -> each.name().equals(name))
             .mapToInt(NodeSpec::id)
             .findFirst()
@@ -213,7 +213,7 @@ final class NodeViews implements Views {
     if (lost < 0) {
       return completedFuture(Answer.problem(404, "No node has that name"));
     }
-    return node.questions
+    return node.peerQueries
         .ask(lost, ALIVE)
         .thenCompose(
             alive ->
@@ -237,7 +237,7 @@ final class NodeViews implements Views {
 
   private Optional<Integer> leader(ShardSpec shard) {
     int leader = node.host.leaderOf(shard.id());
-    return Optional.of(leader).filter(number -> atlas.node(number) != null);
+    return Optional.of(leader).filter(number -> clusterMap.node(number) != null);
   }
 
   private CompletableFuture<Answer> fromStatus(Function<List<ShardStatus>, Answer> view) {
@@ -247,9 +247,9 @@ final class NodeViews implements Views {
   private CompletableFuture<Answer> askAll(
       String question, Function<Map<Integer, Optional<byte[]>>, Answer> view) {
     Map<Integer, CompletableFuture<Optional<byte[]>>> asked = new TreeMap<>();
-    atlas.nodes().stream()
+    clusterMap.nodes().stream()
         .filter(each -> each.state() != NodeSpec.State.REMOVED)
-        .forEach(each -> asked.put(each.id(), node.questions.ask(each.id(), question)));
+        .forEach(each -> asked.put(each.id(), node.peerQueries.ask(each.id(), question)));
     return CompletableFuture.supplyAsync(
         () -> {
           Map<Integer, Optional<byte[]>> answers = new TreeMap<>();
@@ -268,12 +268,12 @@ final class NodeViews implements Views {
   }
 
   private String url(int number) {
-    Member member = Objects.requireNonNull(node.config.member(number, atlas));
+    Member member = Objects.requireNonNull(node.config.member(number, clusterMap));
     return (member.http().getPort() == 0 ? node.uri : member.http()).toString();
   }
 
   private String name(int number) {
-    Member member = node.config.member(number, atlas);
+    Member member = node.config.member(number, clusterMap);
     return member == null ? "node " + number : member.name();
   }
 

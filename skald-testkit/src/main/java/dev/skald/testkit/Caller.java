@@ -1,8 +1,8 @@
 package dev.skald.testkit;
 
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Nemesis;
 import dev.skald.testkit.cluster.Trace;

@@ -1,9 +1,9 @@
 package dev.skald.testkit;
 
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
+import dev.skald.core.model.Address;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import java.util.Locale;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.api.App;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
 import dev.skald.testkit.Releases.V1;
 import dev.skald.testkit.Releases.V2;
 import dev.skald.testkit.cluster.Cluster;

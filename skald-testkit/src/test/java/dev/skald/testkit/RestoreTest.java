@@ -13,7 +13,7 @@ import dev.skald.api.Service;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Pace;

@@ -34,6 +34,25 @@ class BoundariesTest {
           access -> access.getTarget().getFullName().endsWith(".Executor)"));
 
   @Test
+  void theClientNeedsOnlyTheModel() {
+    classes()
+        .that()
+        .resideInAPackage("dev.skald.client..")
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage(
+            "java..",
+            "javax..",
+            "org.jspecify..",
+            "tools.jackson..",
+            "dev.skald.api",
+            "dev.skald.client",
+            "dev.skald.core.json",
+            "dev.skald.core.model")
+        .check(SKALD);
+  }
+
+  @Test
   void packagesFormNoCycle() {
     slices().matching("dev.skald.(**)").should().beFreeOfCycles().check(SKALD);
   }

@@ -1,10 +1,10 @@
 package dev.skald.simulation.load;
 
 import dev.skald.api.Event;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.model.Address;
+import dev.skald.core.request.Request;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Account;
 import dev.skald.simulation.lab.Challenge;

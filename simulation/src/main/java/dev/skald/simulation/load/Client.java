@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Message;
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.check.Violation;
 import dev.skald.testkit.cluster.Cluster;

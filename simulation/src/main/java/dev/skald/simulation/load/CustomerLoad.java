@@ -1,6 +1,6 @@
 package dev.skald.simulation.load;
 
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.testkit.cluster.Timeline;
 import dev.skald.tidewell.Customer;

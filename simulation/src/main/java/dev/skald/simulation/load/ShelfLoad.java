@@ -2,7 +2,7 @@ package dev.skald.simulation.load;
 
 import dev.skald.api.Message;
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Shelf;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.skald.cli.local;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.Restore;
-import dev.skald.core.routing.ShardSpec;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.Folders;

@@ -2,7 +2,7 @@ package dev.skald.cli.ops;
 
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.cluster.Topology;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;

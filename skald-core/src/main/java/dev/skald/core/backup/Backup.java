@@ -1,6 +1,6 @@
 package dev.skald.core.backup;
 
-import dev.skald.core.routing.Topology;
+import dev.skald.core.cluster.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

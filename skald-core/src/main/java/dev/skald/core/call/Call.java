@@ -2,7 +2,7 @@ package dev.skald.core.call;
 
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.core.state.Row;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;

@@ -7,9 +7,9 @@ import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.deploy.Parts;
+import dev.skald.core.model.Address;
 import dev.skald.core.model.ServiceModel;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
@@ -151,7 +151,7 @@ public final class Calls {
           .receive(node, shard, frame);
     } else {
       // The sender has not heard of a split.
-      context.loop.send(node, context.env.atlas().about(context.shard.id()).toFrame());
+      context.loop.send(node, context.env.clusterMap().about(context.shard.id()).toFrame());
     }
   }
 

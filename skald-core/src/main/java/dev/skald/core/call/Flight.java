@@ -16,7 +16,7 @@ import dev.skald.core.context.UserCode;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.ServiceModel;
 import dev.skald.core.port.NotSentException;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package dev.skald.core.call;
 
 import dev.skald.api.Service;
 import dev.skald.core.context.Context;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Frames;
+import dev.skald.core.frame.Frames;
+import dev.skald.core.model.Address;
 import dev.skald.core.wire.Input;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -1,7 +1,7 @@
 package dev.skald.core.call;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.routing.Frames;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.wire.Input;

@@ -1,7 +1,7 @@
 package dev.skald.core.channel;
 
+import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
-import dev.skald.core.routing.Address;
 import dev.skald.core.state.Row;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;

@@ -1,8 +1,8 @@
 package dev.skald.core.channel;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Context;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.model.Address;
 import dev.skald.core.state.Table;
 import java.util.HashMap;
 import java.util.Iterator;

@@ -1,6 +1,6 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.routing.Frames;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 

@@ -5,7 +5,7 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.context.Troubles.Trouble;
 import dev.skald.core.json.Migrations;
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;

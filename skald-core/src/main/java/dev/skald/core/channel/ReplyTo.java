@@ -2,7 +2,7 @@ package dev.skald.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.skald.core.context;
 
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

@@ -1,17 +1,17 @@
 package dev.skald.core.context;
 
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.Leaders;
-import dev.skald.core.routing.Topology;
 
 /** What all the shards of a node share. Any thread may use it. */
 public record Environment(
     int node,
-    Atlas atlas,
+    ClusterMap clusterMap,
     Catalog catalog,
     Settings settings,
     Growth growth,
@@ -22,6 +22,6 @@ public record Environment(
 
   /** The latest known. A later call may give another. */
   public Topology topology() {
-    return atlas.topology();
+    return clusterMap.topology();
   }
 }

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import org.jspecify.annotations.Nullable;
 
 /** The application's code threw or could not be run. Nothing that it asked for took effect. */

@@ -1,9 +1,9 @@
 package dev.skald.core.context;
 
-import dev.skald.core.routing.Cursors;
-import dev.skald.core.routing.JsonObject;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.request.Cursors;
+import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.MalformedException;

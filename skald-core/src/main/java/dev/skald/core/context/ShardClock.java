@@ -1,7 +1,7 @@
 package dev.skald.core.context;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
-import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.skald.core.context;
 
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.JsonObject;
+import dev.skald.core.model.Address;
+import dev.skald.core.request.JsonObject;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;

@@ -6,7 +6,7 @@ import dev.skald.core.wire.Output;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a {@link Hello} that says what the node runs.
+ * The part of a {@link Heartbeat} that says what the node runs.
  *
  * @param manifest as JSON if the directory has asked for it, and otherwise empty
  * @param revision that of the node's {@link Agreement}

@@ -12,7 +12,7 @@ import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
@@ -57,7 +57,7 @@ final class Builds {
   private final Map<Long, Manifest> manifests = new HashMap<>();
   private final Map<Integer, Long> revisionByNode = new HashMap<>();
 
-  /** Runs ahead of the commit. Nodes are told only what the atlas has. */
+  /** Runs ahead of the commit. Nodes are told only what the cluster map has. */
   private Agreement agreement = Agreement.INITIAL;
 
   /** The forms of data that any node may have written. */
@@ -86,7 +86,7 @@ final class Builds {
       update(Set.of(context.env.node())); // Alone, it need not wait for any report.
     }
     Agreement latest = agreement;
-    context.afterEventualCommit(() -> context.env.atlas().learn(latest));
+    context.afterEventualCommit(() -> context.env.clusterMap().learn(latest));
   }
 
   BuildReport.Reply receive(int node, BuildReport report) {
@@ -98,7 +98,7 @@ final class Builds {
     if (manifest != null) {
       record(node, report.digest(), manifest);
     }
-    Agreement committed = context.env.atlas().agreement();
+    Agreement committed = context.env.clusterMap().agreement();
     return new BuildReport.Reply(
         manifest == null, report.revision() < committed.revision() ? committed : null);
   }
@@ -166,7 +166,7 @@ final class Builds {
     }
     agreement = later;
     put(AGREEMENT, 0, later.writeTo(new Output(1024)).toBytes());
-    context.afterCommit(() -> context.env.atlas().learn(later));
+    context.afterCommit(() -> context.env.clusterMap().learn(later));
   }
 
   private boolean allRun(Set<Integer> nodes, long digest) {
@@ -221,7 +221,7 @@ final class Builds {
 
   /** {@code live} are the nodes that must have heard of the agreement, or null if not yet known. */
   BuildsView view(@Nullable Set<Integer> live) {
-    revisionByNode.put(context.env.node(), context.env.atlas().agreement().revision());
+    revisionByNode.put(context.env.node(), context.env.clusterMap().agreement().revision());
     Set<String> leaving = new TreeSet<>();
     if (next != null) {
       buildsOf(counted).forEach(build -> leaving.addAll(build.parts()));

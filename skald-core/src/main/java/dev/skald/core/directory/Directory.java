@@ -1,16 +1,16 @@
 package dev.skald.core.directory;
 
+import dev.skald.core.cluster.MapUpdate;
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.NodeSpec.State;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.News;
-import dev.skald.core.routing.NodeSpec;
-import dev.skald.core.routing.NodeSpec.State;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ResultCode;
-import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Input;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,8 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The directory, as run by the leader of the first shard. Only the {@link Register} is stored. Who
- * is alive and what has been ordered start afresh with each leader, which can only delay a move.
+ * The directory, as run by the leader of the first shard. Only the {@link MetadataStore} is stored.
+ * Who is alive and what has been ordered start afresh with each leader, which can only delay a
+ * move.
  */
 public final class Directory {
   /** The shard whose Raft group holds it. No split or move ever changes this id. */
@@ -37,7 +38,7 @@ public final class Directory {
   private static final long PLAN_MILLIS = 200;
 
   /** A node or a shard that has not been heard of for this long is given no orders. */
-  private static final long SILENCE_MILLIS = 3 * Agent.HELLO_MILLIS + 500;
+  private static final long SILENCE_MILLIS = 3 * Heartbeater.HEARTBEAT_MILLIS + 500;
 
   /** Longer than a leader acts on an order that is no longer repeated. */
   private static final long LAPSE_MILLIS = 7000;
@@ -55,7 +56,7 @@ public final class Directory {
   private record Run(long id, long heardAt) {}
 
   private final Context context;
-  private final Register register;
+  private final MetadataStore metadata;
   private final Builds builds;
   private final long openedAt;
   private final Map<Integer, Long> heardAt = new HashMap<>();
@@ -69,49 +70,54 @@ public final class Directory {
   private final Map<Integer, Order> orders = new TreeMap<>();
   private final Heat heat = new Heat();
   private @Nullable Topology recorded;
-  private @Nullable Survey planned;
+  private @Nullable ClusterState planned;
   private long plannedAt;
 
   public Directory(Context context) {
     this.context = context;
-    register = new Register(context);
+    metadata = new MetadataStore(context);
     builds = new Builds(context);
     openedAt = plannedAt = context.loop.millis();
-    if (register.nodes().isEmpty() && context.shard.nodes().size() > 1) {
-      context.env.atlas().nodes().forEach(founder -> register.put(founder.in(State.ACTIVE)));
+    if (metadata.nodes().isEmpty() && context.shard.nodes().size() > 1) {
+      context.env.clusterMap().nodes().forEach(founder -> metadata.put(founder.in(State.ACTIVE)));
     }
-  }
-
-  /** Takes a node's {@link Hello}. The answer needs no commit, as it may be old without harm. */
-  public void receive(int sender, Input frame) {
-    Hello hello = Hello.read(frame);
-    long now = context.loop.millis();
-    heardAt.put(sender, now);
-    aliveAt.put(sender, now);
-    hello.peers().forEach(peer -> aliveAt.put(peer, now));
-    NodeSpec node = register.node(sender);
-    if (node != null && node.state() == State.JOINING) {
-      LOG.info("{} has joined the cluster.", node.name());
-      register.put(node.in(State.ACTIVE));
-    }
-    context.env.atlas().learn(new News(List.of(), hello.led()));
-    hello.led().forEach(shard -> reports.put(shard.id(), new Report(sender, now)));
-    for (int i = 0; i < Math.min(hello.led().size(), hello.loads().size()); i++) {
-      heat.report(hello.led().get(i).id(), hello.loads().get(i));
-    }
-    List<Order> its =
-        hello.led().stream().map(shard -> orders.get(shard.id())).filter(Objects::nonNull).toList();
-    tell(
-        sender,
-        hello.version(),
-        knowsAllOf(sender, hello.run(), now) ? hello.run() : 0,
-        its,
-        builds.receive(sender, hello.build()));
   }
 
   /**
-   * Whether every shard has reported since that run of the node began. The register won't do, as it
-   * hears of a move or a split only afterwards.
+   * Takes a node's {@link Heartbeat}. The answer needs no commit, as it may be old without harm.
+   */
+  public void receive(int sender, Input frame) {
+    Heartbeat heartbeat = Heartbeat.read(frame);
+    long now = context.loop.millis();
+    heardAt.put(sender, now);
+    aliveAt.put(sender, now);
+    heartbeat.peers().forEach(peer -> aliveAt.put(peer, now));
+    NodeSpec node = metadata.node(sender);
+    if (node != null && node.state() == State.JOINING) {
+      LOG.info("{} has joined the cluster.", node.name());
+      metadata.put(node.in(State.ACTIVE));
+    }
+    context.env.clusterMap().learn(new MapUpdate(List.of(), heartbeat.led()));
+    heartbeat.led().forEach(shard -> reports.put(shard.id(), new Report(sender, now)));
+    for (int i = 0; i < Math.min(heartbeat.led().size(), heartbeat.loads().size()); i++) {
+      heat.report(heartbeat.led().get(i).id(), heartbeat.loads().get(i));
+    }
+    List<Order> its =
+        heartbeat.led().stream()
+            .map(shard -> orders.get(shard.id()))
+            .filter(Objects::nonNull)
+            .toList();
+    tell(
+        sender,
+        heartbeat.version(),
+        knowsAllOf(sender, heartbeat.run(), now) ? heartbeat.run() : 0,
+        its,
+        builds.receive(sender, heartbeat.build()));
+  }
+
+  /**
+   * Whether every shard has reported since that run of the node began. The stored metadata won't
+   * do, as it hears of a move or a split only afterwards.
    */
   private boolean knowsAllOf(int node, long run, long now) {
     if (run == 0) {
@@ -130,14 +136,14 @@ public final class Directory {
 
   private void tell(
       int node, long seen, long vouchedRun, List<Order> its, BuildReport.Reply reply) {
-    News news = register.since(seen);
+    MapUpdate update = metadata.since(seen);
     if (vouchedRun != 0) {
-      news.shards().addAll(context.env.topology().shardsOn(node));
+      update.shards().addAll(context.env.topology().shardsOn(node));
     }
-    Bulletin bulletin =
-        new Bulletin(
-            context.env.node(), seen, register.publishedVersion(), vouchedRun, news, its, reply);
-    context.loop.send(node, bulletin.toFrame());
+    HeartbeatReply heartbeatReply =
+        new HeartbeatReply(
+            context.env.node(), seen, metadata.publishedVersion(), vouchedRun, update, its, reply);
+    context.loop.send(node, heartbeatReply.toFrame());
   }
 
   /** Answers {@link Request.Cluster}. */
@@ -145,14 +151,14 @@ public final class Directory {
     if (BUILD_VERBS.contains(request.verb())) {
       return runOnBuilds(request);
     }
-    if (request.verb().equals("split") && !register.nodes().isEmpty()) {
+    if (request.verb().equals("split") && !metadata.nodes().isEmpty()) {
       split(request.subject());
     } else {
-      new Roster(register).change(request.verb(), request.subject(), request.body());
+      new Membership(metadata).change(request.verb(), request.subject(), request.body());
     }
-    Survey survey = survey(context.loop.millis());
-    plan(survey);
-    return Response.ok(Json.write(Overview.of(survey, List.copyOf(orders.values()), ready())));
+    ClusterState state = state(context.loop.millis());
+    plan(state);
+    return Response.ok(Json.write(Overview.of(state, List.copyOf(orders.values()), ready())));
   }
 
   private Response runOnBuilds(Request.Cluster request) throws Failure {
@@ -161,20 +167,20 @@ public final class Directory {
     } else if (request.verb().equals("withdraw")) {
       builds.withdraw();
     }
-    Survey survey = survey(context.loop.millis());
-    builds.update(mayLead(survey));
-    boolean alone = register.nodes().isEmpty();
-    Set<Integer> live = alone ? mayLead(survey) : survey.live();
-    boolean allFound = alone || ready() || live.containsAll(mayLead(survey));
+    ClusterState state = state(context.loop.millis());
+    builds.update(mayLead(state));
+    boolean alone = metadata.nodes().isEmpty();
+    Set<Integer> live = alone ? mayLead(state) : state.live();
+    boolean allFound = alone || ready() || live.containsAll(mayLead(state));
     return Response.ok(Json.write(builds.view(allFound ? live : null)));
   }
 
   /** All nodes but those that have not joined, have left, or are dead and have been replaced. */
-  private Set<Integer> mayLead(Survey survey) {
+  private Set<Integer> mayLead(ClusterState state) {
     Set<Integer> nodes = new HashSet<>(Set.of(context.env.node()));
-    for (NodeSpec node : survey.nodes()) {
+    for (NodeSpec node : state.nodes()) {
       boolean replaced =
-          survey.dead().contains(node.id()) && survey.topology().shardsOn(node.id()).isEmpty();
+          state.dead().contains(node.id()) && state.topology().shardsOn(node.id()).isEmpty();
       if (node.state() != State.JOINING && node.state() != State.REMOVED && !replaced) {
         nodes.add(node.id());
       }
@@ -190,11 +196,11 @@ public final class Directory {
     }
     long start = Long.parseLong(bounds.group(1));
     long end = Long.parseLong(bounds.group(2));
-    Survey survey = survey(context.loop.millis());
-    ShardSpec shard = survey.topology().shardOf((int) start);
+    ClusterState state = state(context.loop.millis());
+    ShardSpec shard = state.topology().shardOf((int) start);
     if (shard.id() != start
         || end <= start
-        || survey.topology().shardOf((int) (end - 1)).end() != end) {
+        || state.topology().shardOf((int) (end - 1)).end() != end) {
       throw new Failure(ResultCode.NOT_FOUND, "no shard has or had that range");
     }
     Order order = new Order(shard.id(), shard.epoch(), List.of());
@@ -204,7 +210,7 @@ public final class Directory {
     if (end - start < NARROWEST_TO_SPLIT) {
       throw new Failure(ResultCode.CONFLICT, "that shard is too narrow to be halved");
     }
-    if (!survey.allows(order)) {
+    if (!state.allows(order)) {
       throw new Failure(
           ResultCode.CONFLICT,
           "that shard's leader or one of its nodes has not reported; try again");
@@ -212,18 +218,18 @@ public final class Directory {
     // Any other order for the shard is planned afresh for the halves.
     orders.put(shard.id(), order);
     int leader = Objects.requireNonNull(reports.get(shard.id())).leader();
-    tell(leader, register.publishedVersion(), 0, List.of(order), BuildReport.Reply.NOTHING);
+    tell(leader, metadata.publishedVersion(), 0, List.of(order), BuildReport.Reply.NOTHING);
   }
 
   public void tick() {
     long now = context.loop.millis();
     if (now - plannedAt >= PLAN_MILLIS) {
       plannedAt = now;
-      Survey survey = survey(now);
-      builds.update(mayLead(survey));
-      if (!register.nodes().isEmpty()) {
-        plan(survey);
-        removeEmptied(survey.topology(), now);
+      ClusterState state = state(now);
+      builds.update(mayLead(state));
+      if (!metadata.nodes().isEmpty()) {
+        plan(state);
+        removeEmptied(state.topology(), now);
       }
     }
   }
@@ -233,11 +239,11 @@ public final class Directory {
     return context.loop.millis() - openedAt >= SILENCE_MILLIS;
   }
 
-  private Survey survey(long now) {
+  private ClusterState state(long now) {
     Set<Integer> live = new HashSet<>();
     Set<Integer> dead = new HashSet<>();
     long rebuildAfter = context.env.growth().rebuildAfter().toMillis();
-    for (NodeSpec node : register.nodes()) {
+    for (NodeSpec node : metadata.nodes()) {
       long silence = now - aliveAt.getOrDefault(node.id(), openedAt);
       Long heard = heardAt.get(node.id());
       if (silence >= Math.max(SILENCE_MILLIS, rebuildAfter)) {
@@ -254,27 +260,28 @@ public final class Directory {
           }
         });
     Topology topology = context.env.topology();
-    return new Survey(
-        topology, List.copyOf(register.nodes()), live, dead, led, heat.of(topology.shards()));
+    return new ClusterState(
+        topology, List.copyOf(metadata.nodes()), live, dead, led, heat.of(topology.shards()));
   }
 
-  private void plan(Survey survey) {
-    if (!survey.topology().equals(recorded)) {
-      recorded = survey.topology();
-      recorded.shards().forEach(register::offer);
+  private void plan(ClusterState state) {
+    if (!state.topology().equals(recorded)) {
+      recorded = state.topology();
+      recorded.shards().forEach(metadata::offer);
     }
-    if (!ready() || survey.equals(planned)) {
+    if (!ready() || state.equals(planned)) {
       return;
     }
-    planned = survey;
-    orders.values().removeIf(order -> !survey.allows(order));
-    Planner planner = new Planner(survey, orders.values(), context.env.growth().shardsPerNode());
+    planned = state;
+    orders.values().removeIf(order -> !state.allows(order));
+    Rebalancer planner =
+        new Rebalancer(state, orders.values(), context.env.growth().shardsPerNode());
     for (Order order : planner.plan()) {
       orders.put(order.shard(), order);
       Report report = Objects.requireNonNull(reports.get(order.shard()));
       tell(
           report.leader(),
-          register.publishedVersion(),
+          metadata.publishedVersion(),
           0,
           List.of(order),
           BuildReport.Reply.NOTHING);
@@ -288,12 +295,12 @@ public final class Directory {
   private void removeEmptied(Topology topology, long now) {
     orders.values().forEach(order -> order.nodes().forEach(node -> neededAt.put(node, now)));
     List<NodeSpec> leaving =
-        register.nodes().stream().filter(node -> node.state() == State.LEAVING).toList();
+        metadata.nodes().stream().filter(node -> node.state() == State.LEAVING).toList();
     for (NodeSpec node : leaving) {
       long quietFrom = neededAt.getOrDefault(node.id(), openedAt) + LAPSE_MILLIS;
       if (topology.shards().stream().allMatch(shard -> isClear(shard, node.id(), quietFrom))) {
         LOG.info("{} holds no replica, and is removed from the cluster.", node.name());
-        register.put(node.in(State.REMOVED));
+        metadata.put(node.in(State.REMOVED));
       }
     }
   }

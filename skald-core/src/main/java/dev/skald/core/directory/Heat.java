@@ -1,6 +1,6 @@
 package dev.skald.core.directory;
 
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.cluster.ShardSpec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.skald.core.directory;
 
-import dev.skald.core.routing.NodeSpec;
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.ShardSpec;
 import java.util.List;
 import java.util.Locale;
 
@@ -40,31 +40,31 @@ public record Overview(
       boolean leadsNothing,
       double share) {}
 
-  static Overview of(Survey survey, List<Order> orders, boolean planning) {
-    int[] replicas = new int[survey.nodes().size()];
+  static Overview of(ClusterState state, List<Order> orders, boolean planning) {
+    int[] replicas = new int[state.nodes().size()];
     int[] leads = new int[replicas.length];
     double[] shares = new double[replicas.length];
     int crowded = 0;
-    List<ShardSpec> shards = survey.topology().shards();
+    List<ShardSpec> shards = state.topology().shards();
     for (ShardSpec shard : shards) {
       leads[shard.nodes().getFirst()]++;
-      crowded += shard.nodes().stream().anyMatch(n -> survey.clashes(shard, n, n) > 0) ? 1 : 0;
+      crowded += shard.nodes().stream().anyMatch(n -> state.clashes(shard, n, n) > 0) ? 1 : 0;
       for (int node : shard.nodes()) {
         replicas[node]++;
         shares[node] += shard.share();
       }
     }
     List<Node> nodes =
-        survey.nodes().stream()
-            .map(n -> describe(n, survey, replicas[n.id()], leads[n.id()], shares[n.id()]))
+        state.nodes().stream()
+            .map(n -> describe(n, state, replicas[n.id()], leads[n.id()], shares[n.id()]))
             .toList();
-    boolean settled = planning && orders.isEmpty() && survey.led().size() == shards.size();
+    boolean settled = planning && orders.isEmpty() && state.led().size() == shards.size();
     return new Overview(
-        settled, planning && survey.massLoss(), shards.size(), crowded, nodes, orders);
+        settled, planning && state.massLoss(), shards.size(), crowded, nodes, orders);
   }
 
   private static Node describe(
-      NodeSpec node, Survey survey, int replicas, int leads, double share) {
+      NodeSpec node, ClusterState state, int replicas, int leads, double share) {
     return new Node(
         node.id(),
         node.name(),
@@ -73,7 +73,7 @@ public record Overview(
         node.machine(),
         node.zone(),
         node.state().name().toLowerCase(Locale.ROOT),
-        survey.live().contains(node.id()),
+        state.live().contains(node.id()),
         replicas,
         leads,
         node.leadsNothing(),

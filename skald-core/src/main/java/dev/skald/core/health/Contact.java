@@ -1,9 +1,9 @@
 package dev.skald.core.health;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
+import dev.skald.core.request.Request;
 import dev.skald.core.routing.Gateway;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.ShardSpec;
 import java.util.List;
 
 /**

@@ -1,11 +1,11 @@
 package dev.skald.core.health;
 
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
 import dev.skald.core.replication.Lag;
-import dev.skald.core.routing.Atlas;
 import dev.skald.core.routing.Gateway;
-import dev.skald.core.routing.NodeSpec;
-import dev.skald.core.routing.ShardSpec;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
@@ -30,7 +30,7 @@ public final class NodeHealth {
   private record Report(List<ReplicaHealth> replicas, long at) {}
 
   private final int node;
-  private final Atlas atlas;
+  private final ClusterMap clusterMap;
   private final BooleanSupplier mapConfirmed;
   private final long trustsMapAt;
   private final AtomicReferenceArray<Report> reports;
@@ -48,12 +48,12 @@ public final class NodeHealth {
   /** {@code hadMap} is false for an empty disk, which can't know what it ought to hold. */
   public NodeHealth(
       int node,
-      Atlas atlas,
+      ClusterMap clusterMap,
       List<? extends Loop> loops,
       boolean hadMap,
       BooleanSupplier mapConfirmed) {
     this.node = node;
-    this.atlas = atlas;
+    this.clusterMap = clusterMap;
     this.mapConfirmed = mapConfirmed;
     loop = loops.getFirst();
     long now = loop.millis();
@@ -76,7 +76,8 @@ public final class NodeHealth {
     alive = now - oldest < STUCK_MILLIS;
     if (index == 0) {
       trustsMap = now >= trustsMapAt;
-      inContact = contact.check(count(ReplicaHealth::led) > 0, atlas.topology().shards(), gateway);
+      inContact =
+          contact.check(count(ReplicaHealth::led) > 0, clusterMap.topology().shards(), gateway);
       judgePace(now);
     }
   }
@@ -135,10 +136,10 @@ public final class NodeHealth {
   }
 
   private boolean holdsItsShards() {
-    NodeSpec self = atlas.node(node);
+    NodeSpec self = clusterMap.node(node);
     return (self == null || self.state() != NodeSpec.State.REMOVED)
         && all(ReplicaHealth::sound)
-        && atlas.topology().shards().stream().allMatch(this::accountsFor);
+        && clusterMap.topology().shards().stream().allMatch(this::accountsFor);
   }
 
   /** A count would not do: a replica just dropped could stand in for one not yet opened. */

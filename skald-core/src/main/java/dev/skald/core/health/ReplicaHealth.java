@@ -1,7 +1,7 @@
 package dev.skald.core.health;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.replication.Lag;
-import dev.skald.core.routing.ShardSpec;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package dev.skald.core.host;
 
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.routing.Atlas;
-import dev.skald.core.routing.ShardSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +45,9 @@ final class Birth {
   }
 
   /** Whether the child no longer depends on the parent. Only an established one can have moved. */
-  boolean over(Atlas atlas) {
-    return established || atlas.topology().shardOf(child.id()).generation() > child.generation();
+  boolean over(ClusterMap clusterMap) {
+    return established
+        || clusterMap.topology().shardOf(child.id()).generation() > child.generation();
   }
 
   /** Offers the child a copy of the parent's store, now and then, once its checkpoints are done. */

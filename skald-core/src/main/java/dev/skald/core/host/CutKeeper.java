@@ -1,10 +1,10 @@
 package dev.skald.core.host;
 
 import dev.skald.core.backup.ShardCut;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.state.CommittedState;
 import java.util.Optional;
 import java.util.function.Consumer;

@@ -62,7 +62,8 @@ public final class CutReader {
   private <T> CompletableFuture<T> ask(
       int shard, long number, BiConsumer<CutKeeper, CompletableFuture<T>> question) {
     CompletableFuture<T> answer = new CompletableFuture<>();
-    Worker worker = workers.get(host.atlas().topology().shardOf(shard).slot() % workers.size());
+    Worker worker =
+        workers.get(host.clusterMap().topology().shardOf(shard).slot() % workers.size());
     worker.execute(
         () -> {
           ShardSlot slot = worker.replicas().get(shard);

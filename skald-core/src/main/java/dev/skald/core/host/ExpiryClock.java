@@ -1,11 +1,11 @@
 package dev.skald.core.host;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.ShardClock;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Store;
 import dev.skald.core.replication.Replica;
-import dev.skald.core.routing.ShardSpec;
 
 /** Tells a replica's store what time has passed, so that its rows expire without any commit. */
 final class ExpiryClock {

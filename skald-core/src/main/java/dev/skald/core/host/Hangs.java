@@ -1,6 +1,6 @@
 package dev.skald.core.host;
 
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;

@@ -1,11 +1,13 @@
 package dev.skald.core.host;
 
 import dev.skald.api.App;
+import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.Readiness;
 import dev.skald.core.context.SlowCode;
-import dev.skald.core.directory.Agent;
+import dev.skald.core.directory.Heartbeater;
 import dev.skald.core.directory.Order;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.health.NodeHealth;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Growth;
@@ -17,8 +19,6 @@ import dev.skald.core.port.Store;
 import dev.skald.core.relay.FailureDetector;
 import dev.skald.core.relay.FrameRouter;
 import dev.skald.core.relay.RoutedLoop;
-import dev.skald.core.routing.Atlas;
-import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.wire.Input;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** One node's core: a {@link Worker} for each loop. Its methods may be called from any thread. */
 public final class Host {
   private final Environment env;
-  private final Agent agent;
+  private final Heartbeater heartbeater;
   private final NodeHealth health;
   private final List<Worker> workers = new ArrayList<>();
   private final FailureDetector detector;
@@ -43,7 +43,7 @@ public final class Host {
   /** Throws IllegalArgumentException if the application is not well formed. */
   public Host(
       App app,
-      Atlas atlas,
+      ClusterMap clusterMap,
       int node,
       Settings settings,
       Growth growth,
@@ -53,42 +53,42 @@ public final class Host {
     env =
         new Environment(
             node,
-            atlas,
+            clusterMap,
             new Catalog(app),
             settings,
             growth,
-            new Leaders(atlas),
+            new Leaders(clusterMap),
             new Readiness(),
             new SlowCode(),
             observer);
     MapKeeper map =
         new MapKeeper(
-            atlas,
+            clusterMap,
             storage,
             loops.getFirst(),
             () -> onEachLoop(worker -> worker.replicas().follow()));
-    detector = new FailureDetector(node, atlas, env.leaders());
+    detector = new FailureDetector(node, clusterMap, env.leaders());
     List<RoutedLoop> routedLoops = new ArrayList<>();
     for (int i = 0; i < loops.size(); i++) {
       routers.add(
           new FrameRouter(loops.get(i), i, loops.size(), node, detector, new RoutersOwner(i)));
       routedLoops.add(new RoutedLoop(loops.get(i), routers.get(i)));
     }
-    agent = new Agent(env, routedLoops.getFirst(), new AgentsOwner());
-    health = new NodeHealth(node, atlas, loops, map.found(), agent::vouched);
+    heartbeater = new Heartbeater(env, routedLoops.getFirst(), new HeartbeatersOwner());
+    health = new NodeHealth(node, clusterMap, loops, map.found(), heartbeater::vouched);
     for (int i = 0; i < loops.size(); i++) {
       int loop = i;
       RoutedLoop routed = routedLoops.get(i);
       Replicas replicas =
           new Replicas(
               env, routed, storage, slot -> slot % loops.size() == loop, map::saved, this::deliver);
-      workers.add(new Worker(env, routed, i, routed.router(), replicas, health, agent));
+      workers.add(new Worker(env, routed, i, routed.router(), replicas, health, heartbeater));
     }
   }
 
   /** What this node knows of the cluster's nodes and shards. */
-  public Atlas atlas() {
-    return env.atlas();
+  public ClusterMap clusterMap() {
+    return env.clusterMap();
   }
 
   public CutReader cuts() {
@@ -200,7 +200,7 @@ public final class Host {
     }
   }
 
-  private final class AgentsOwner implements Agent.Owner {
+  private final class HeartbeatersOwner implements Heartbeater.Owner {
     @Override
     public Map<Integer, Long> loads() {
       Map<Integer, Long> loads = new TreeMap<>();

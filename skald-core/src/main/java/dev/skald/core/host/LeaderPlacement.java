@@ -1,10 +1,10 @@
 package dev.skald.core.host;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Environment;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Loop;
 import dev.skald.core.replication.Replica;
-import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.ShardSpec;
 import java.util.List;
 
 /**

@@ -1,12 +1,12 @@
 package dev.skald.core.host;
 
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.MapUpdate;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.deploy.Agreement;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
-import dev.skald.core.routing.Atlas;
-import dev.skald.core.routing.News;
-import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
@@ -23,7 +23,7 @@ final class MapKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(MapKeeper.class);
   private static final int FORMAT = 1;
 
-  private final Atlas atlas;
+  private final ClusterMap clusterMap;
   private final Storage storage;
   private final Loop loop;
   private final Runnable onSaved;
@@ -32,9 +32,9 @@ final class MapKeeper {
   private volatile Topology saved;
   private boolean saving;
 
-  /** Adds what the disk knows to {@code atlas}. {@code onSaved} runs on {@code loop}. */
-  MapKeeper(Atlas atlas, Storage storage, Loop loop, Runnable onSaved) {
-    this.atlas = atlas;
+  /** Adds what the disk knows to {@code clusterMap}. {@code onSaved} runs on {@code loop}. */
+  MapKeeper(ClusterMap clusterMap, Storage storage, Loop loop, Runnable onSaved) {
+    this.clusterMap = clusterMap;
     this.storage = storage;
     this.loop = loop;
     this.onSaved = onSaved;
@@ -43,8 +43,8 @@ final class MapKeeper {
     if (map != null) {
       load(map);
     }
-    saved = atlas.topology();
-    atlas.onChange(
+    saved = clusterMap.topology();
+    clusterMap.onChange(
         () -> {
           if (!changed.getAndSet(true)) {
             loop.execute(this::save);
@@ -71,17 +71,17 @@ final class MapKeeper {
           "This node's map has format " + map[0] + ". Run the release that wrote it.");
     } else {
       Input in = new Input(map, 1, length);
-      atlas.learn(News.read(in));
+      clusterMap.learn(MapUpdate.read(in));
       Agreement agreement = in.remaining() > 0 ? Agreement.read(in) : Agreement.INITIAL;
       agreement.requireSupported();
       // A node on its own has no peer's build to allow for, least of all its own last one.
-      if (atlas.nodes().size() > 1) {
-        atlas.learn(agreement);
+      if (clusterMap.nodes().size() > 1) {
+        clusterMap.learn(agreement);
       }
     }
   }
 
-  static byte[] encode(News map, Agreement agreement) {
+  static byte[] encode(MapUpdate map, Agreement agreement) {
     Output out = agreement.writeTo(map.writeTo(new Output(1024).u8(FORMAT)));
     return out.i64(Bytes.hash(out.array(), 0, out.size())).toBytes();
   }
@@ -91,14 +91,14 @@ final class MapKeeper {
       return;
     }
     saving = true;
-    List<ShardSpec> pledged = atlas.takePledged();
-    Topology topology = atlas.topology().with(pledged);
+    List<ShardSpec> unsaved = clusterMap.takeUnsaved();
+    Topology topology = clusterMap.topology().with(unsaved);
     storage.saveMap(
-        encode(new News(atlas.nodes(), topology.shards()), atlas.agreement()),
+        encode(new MapUpdate(clusterMap.nodes(), topology.shards()), clusterMap.agreement()),
         loop,
         () -> {
           saving = false;
-          atlas.learn(new News(List.of(), pledged));
+          clusterMap.learn(new MapUpdate(List.of(), unsaved));
           saved = topology;
           onSaved.run();
           save();

@@ -1,8 +1,8 @@
 package dev.skald.core.host;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Context;
 import dev.skald.core.replication.Replica;
-import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.state.Placement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ final class Mover {
     this.term = term;
     closing = succession.ended();
     if (!closing) {
-      context.env.atlas().learn(recorded());
+      context.env.clusterMap().learn(recorded());
     }
   }
 

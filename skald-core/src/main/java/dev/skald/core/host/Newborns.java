@@ -1,10 +1,10 @@
 package dev.skald.core.host;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Environment;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
-import dev.skald.core.routing.ShardSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,7 +50,7 @@ final class Newborns {
     }
     int id = birth.child.id();
     if (!copy.position().equals(birth.base)
-        || birth.over(env.atlas())
+        || birth.over(env.clusterMap())
         || adopting.contains(id)
         || adopted.containsKey(id)
         || !replicas.vacate(id)) {
@@ -122,6 +122,6 @@ final class Newborns {
     if (slot != null && slot.test(child -> child.applied() > birth.base.index())) {
       birth.establish();
     }
-    return birth.over(env.atlas());
+    return birth.over(env.clusterMap());
   }
 }

@@ -1,10 +1,10 @@
 package dev.skald.core.host;
 
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Environment;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
-import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -2,12 +2,12 @@ package dev.skald.core.host;
 
 import dev.skald.core.backup.Restoration;
 import dev.skald.core.backup.ShardCut;
+import dev.skald.core.cluster.MapUpdate;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.deploy.Agreement;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.routing.News;
-import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;
@@ -50,7 +50,7 @@ public final class Restore {
 
   /** What each node must have as its saved map. */
   public byte[] map() {
-    return MapKeeper.encode(new News(List.of(), shards), Agreement.INITIAL);
+    return MapKeeper.encode(new MapUpdate(List.of(), shards), Agreement.INITIAL);
   }
 
   /**

@@ -1,13 +1,16 @@
 package dev.skald.core.host;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.ShardClock;
 import dev.skald.core.context.Workload;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.health.ReplicaHealth;
 import dev.skald.core.host.Tenure.Office;
 import dev.skald.core.leader.Leader;
+import dev.skald.core.model.Address;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
@@ -15,12 +18,9 @@ import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.replication.RaftReplica;
 import dev.skald.core.replication.Replica;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Callers;
-import dev.skald.core.routing.Exchange;
-import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.routing.OpenRequests;
+import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.scheduler.Scheduler;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.wire.Input;
@@ -147,8 +147,8 @@ final class Shard implements Replica.Owner {
   }
 
   /** Gives the directory a node's report, and returns false if this replica does not run it. */
-  boolean receiveHello(int node, Input frame) {
-    return inOffice(office -> office.leader().receiveHello(node, frame));
+  boolean receiveHeartbeat(int node, Input frame) {
+    return inOffice(office -> office.leader().receiveHeartbeat(node, frame));
   }
 
   /** Whether it leads, and its group is not about to end. */
@@ -175,7 +175,7 @@ final class Shard implements Replica.Owner {
     switch (kind) {
       case REPLICATION -> {
         if (frame.varint() != spec.generation()) {
-          loop.send(node, env.atlas().about(spec.id()).toFrame());
+          loop.send(node, env.clusterMap().about(spec.id()).toFrame());
         } else if (replica.hears(node)) {
           clock.read(node, frame);
           if (frame.remaining() > 0) {
@@ -209,20 +209,20 @@ final class Shard implements Replica.Owner {
   }
 
   private void receiveRequests(int node, Input frame) {
-    Exchange.Caller caller = Exchange.Caller.read(node, frame);
+    RequestFrames.Caller caller = RequestFrames.Caller.read(node, frame);
     int end = frame.i32();
     Office office = office();
-    if (office != null && end == Exchange.INQUIRY) {
-      office.callers().answerInquiry(loop, caller, frame);
+    if (office != null && end == RequestFrames.INQUIRY) {
+      office.openRequests().answerInquiry(loop, caller, frame);
       return;
     }
     if (office != null && end <= office.rangeEnd()) {
-      office.leader().receiveRequests(office.callers().hold(caller), frame);
+      office.leader().receiveRequests(office.openRequests().hold(caller), frame);
       return;
     }
     if (office != null) {
       // The gateway has not heard of a split.
-      loop.send(node, env.atlas().about(spec.id()).toFrame());
+      loop.send(node, env.clusterMap().about(spec.id()).toFrame());
     }
     caller.notLeader(loop, replica.referral(), trouble());
   }
@@ -305,11 +305,11 @@ final class Shard implements Replica.Owner {
 
   /** Starts the upper half from the state as it is, and gives the lower half's batch. */
   private byte[] divide(Position position, Split split) {
-    env.atlas().learn(split.lower(), split.upper());
+    env.clusterMap().learn(split.lower(), split.upper());
     // A later split proves that the one before it is over.
     endBirth();
     Birth begun = new Birth(split.upper(), state.position(), replica.predates(position));
-    if (split.upper().isOn(env.node()) && !begun.over(env.atlas())) {
+    if (split.upper().isOn(env.node()) && !begun.over(env.clusterMap())) {
       LOG.info("Shard {} splits, and its upper half is shard {}.", spec.id(), split.upper().id());
       birth = begun;
       checkpointer.saveAndHold();
@@ -339,7 +339,7 @@ final class Shard implements Replica.Owner {
     hangs.forEach(leader::quarantine);
     return new Office(
         leader,
-        new Callers(),
+        new OpenRequests(),
         new Mover(context, replica, succession, spec, leadingTerm),
         new Splitter(context, replica, checkpointer),
         context.shard.end());
@@ -416,7 +416,7 @@ final class Shard implements Replica.Owner {
   }
 
   void tick(Willingness willingness) {
-    if (birth != null && birth.over(env.atlas())) {
+    if (birth != null && birth.over(env.clusterMap())) {
       endBirth();
     } else if (birth != null) {
       birth.offer(store, nursery, loop.millis());

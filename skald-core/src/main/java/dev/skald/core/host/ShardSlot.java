@@ -1,5 +1,6 @@
 package dev.skald.core.host;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.Workload;
@@ -11,7 +12,6 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
 import dev.skald.core.replication.Replica;
-import dev.skald.core.routing.ShardSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.skald.core.host;
 
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 

@@ -1,9 +1,9 @@
 package dev.skald.core.host;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Context;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.replication.Replica;
-import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;

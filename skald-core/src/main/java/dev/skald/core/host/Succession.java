@@ -1,12 +1,12 @@
 package dev.skald.core.host;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Environment;
 import dev.skald.core.directory.Directory;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.replication.Replica;
-import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Placement;
 import dev.skald.core.wire.Input;
@@ -47,7 +47,7 @@ final class Succession {
   private final Set<Integer> holders = new HashSet<>();
 
   /** Who has called the roll, and is answered once the log is synced. */
-  private final Set<Integer> callers = new HashSet<>();
+  private final Set<Integer> openRequests = new HashSet<>();
 
   private @Nullable Placement next;
   private long endedAt;
@@ -119,7 +119,7 @@ final class Succession {
     if (newcomer != Replica.NOBODY && loop.millis() - invitedAt >= INVITATION_MILLIS) {
       invitedAt = loop.millis();
       Output frame = Frames.start(Frames.Kind.INVITATION, group.id(), 256);
-      loop.send(newcomer, env.atlas().about(group.id()).writeTo(frame).toBytes());
+      loop.send(newcomer, env.clusterMap().about(group.id()).writeTo(frame).toBytes());
     }
     return newcomer;
   }
@@ -140,27 +140,27 @@ final class Succession {
 
   void receive(int node, Frames.Kind kind, Input frame) {
     if (frame.varint() != group.generation()) {
-      loop.send(node, env.atlas().about(group.id()).toFrame());
+      loop.send(node, env.clusterMap().about(group.id()).toFrame());
     } else if (kind == Frames.Kind.PRESENT) {
       runs.put(node, frame.i64());
       if (frame.bool()) {
         holders.add(node);
       }
     } else if (!frame.bool()) {
-      callers.add(node);
+      openRequests.add(node);
     } else if (next != null && next.spec().isOn(env.node()) && synced() && !announced) {
       // A learner counts as a holder only once its saved map keeps it from deleting its copy.
       announced = true;
-      env.atlas().pledge(next.spec());
+      env.clusterMap().learnOnceSaved(next.spec());
     }
   }
 
   /** Called in each round of the loop. */
   void work() {
-    if (!callers.isEmpty() && (next == null || synced())) {
+    if (!openRequests.isEmpty() && (next == null || synced())) {
       byte[] frame = start(Frames.Kind.PRESENT).i64(run).bool(next != null).toBytes();
-      callers.forEach(node -> loop.send(node, frame));
-      callers.clear();
+      openRequests.forEach(node -> loop.send(node, frame));
+      openRequests.clear();
     }
     if (next != null && !announced && group.isOn(env.node())) {
       if (synced()) {
@@ -200,12 +200,12 @@ final class Succession {
 
   /** Tells the shard's nodes and the directory of a committed change. */
   void publish(ShardSpec moved) {
-    env.atlas().learn(moved);
-    byte[] news = env.atlas().about(group.id()).toFrame();
+    env.clusterMap().learn(moved);
+    byte[] update = env.clusterMap().about(group.id()).toFrame();
     Stream.of(moved.nodes(), group.nodes(), List.of(env.leaders().of(Directory.SHARD)))
         .flatMap(this::others)
         .distinct()
-        .forEach(node -> loop.send(node, news));
+        .forEach(node -> loop.send(node, update));
   }
 
   private boolean synced() {

@@ -4,7 +4,7 @@ import dev.skald.core.leader.Leader;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Store;
 import dev.skald.core.replication.Replica;
-import dev.skald.core.routing.Callers;
+import dev.skald.core.routing.OpenRequests;
 import dev.skald.core.scheduler.Task;
 import dev.skald.core.state.CommittedState;
 import java.util.List;
@@ -22,7 +22,8 @@ final class Tenure {
    *
    * @param rangeEnd where the shard's hashes end
    */
-  record Office(Leader leader, Callers callers, Mover mover, Splitter splitter, int rangeEnd) {
+  record Office(
+      Leader leader, OpenRequests openRequests, Mover mover, Splitter splitter, int rangeEnd) {
     /** Whether the leader has filled its last batch. */
     boolean closing() {
       return mover.closing() || splitter.closing();

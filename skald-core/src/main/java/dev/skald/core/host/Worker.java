@@ -1,24 +1,24 @@
 package dev.skald.core.host;
 
+import dev.skald.core.cluster.MapUpdate;
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Environment;
-import dev.skald.core.directory.Agent;
 import dev.skald.core.directory.Directory;
+import dev.skald.core.directory.Heartbeater;
 import dev.skald.core.directory.Order;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.health.NodeHealth;
 import dev.skald.core.health.ReplicaHealth;
+import dev.skald.core.model.Address;
 import dev.skald.core.port.Loop;
 import dev.skald.core.relay.FrameRouter;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Exchange;
-import dev.skald.core.routing.Frames;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.Liveness;
-import dev.skald.core.routing.News;
-import dev.skald.core.routing.NodeSpec;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.scheduler.Scheduler;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
@@ -50,7 +50,7 @@ public final class Worker {
   private final Map<Address, Long> pardonedAt = new HashMap<>();
 
   /** It runs on the first loop, and the directory's frames come there. */
-  private final Agent agent;
+  private final Heartbeater heartbeater;
 
   private @Nullable Gateway gateway;
   private long ticks;
@@ -67,8 +67,8 @@ public final class Worker {
       FrameRouter router,
       Replicas replicas,
       NodeHealth health,
-      Agent agent) {
-    this.agent = agent;
+      Heartbeater heartbeater) {
+    this.heartbeater = heartbeater;
     this.env = env;
     this.loop = loop;
     this.index = index;
@@ -82,7 +82,7 @@ public final class Worker {
   public void start() {
     replicas.follow();
     if (index == 0) {
-      agent.start();
+      heartbeater.start();
     }
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
   }
@@ -99,12 +99,12 @@ public final class Worker {
         case RESPONSE -> gateway().receive(node, in);
         case RELAY -> router.receiveRelayed(node, in);
         case PROBE -> router.receiveProbe(node, Liveness.DIRECT, in);
-        case HELLO, BULLETIN -> forDirectory(node, kind, in);
-        case NEWS -> hear(node, News.read(in));
+        case HEARTBEAT, HEARTBEAT_REPLY -> forDirectory(node, kind, in);
+        case MAP_UPDATE -> hear(node, MapUpdate.read(in));
         case INVITATION -> {
-          News news = News.read(in);
-          if (hear(node, news)) {
-            news.shards().forEach(replicas::invited);
+          MapUpdate update = MapUpdate.read(in);
+          if (hear(node, update)) {
+            update.shards().forEach(replicas::invited);
           }
         }
         default -> {
@@ -115,12 +115,12 @@ public final class Worker {
           } else {
             slot.heard(node);
             if (kind == Frames.Kind.REPLICATION) {
-              agent.heard(node);
+              heartbeater.heard(node);
             }
             boolean forLeader = kind == Frames.Kind.REQUEST || kind.isRedirected();
             if (forLeader && slot.spec().generation() > 0 && !slot.test(Shard::leads)) {
               // The sender may not know that the leader is a member at all.
-              loop.send(node, env.atlas().about(target).toFrame());
+              loop.send(node, env.clusterMap().about(target).toFrame());
             }
             slot.with(shard -> shard.receive(node, kind, in));
           }
@@ -135,20 +135,20 @@ public final class Worker {
     ShardSlot slot = replicas.get(Directory.SHARD);
     if (index != 0) {
       throw new MalformedException("the directory is not in that shard");
-    } else if (kind == Frames.Kind.BULLETIN) {
-      agent.receive(node, frame);
-    } else if (slot == null || !slot.test(shard -> shard.receiveHello(node, frame))) {
-      agent.redirect(node);
+    } else if (kind == Frames.Kind.HEARTBEAT_REPLY) {
+      heartbeater.receive(node, frame);
+    } else if (slot == null || !slot.test(shard -> shard.receiveHeartbeat(node, frame))) {
+      heartbeater.redirect(node);
     }
   }
 
-  /** Learns the news. If it is old, corrects the sender and returns false. */
-  private boolean hear(int node, News news) {
-    env.atlas().learn(news);
+  /** Learns the update. If it is old, corrects the sender and returns false. */
+  private boolean hear(int node, MapUpdate update) {
+    env.clusterMap().learn(update);
     boolean current = true;
-    for (ShardSpec shard : news.shards()) {
+    for (ShardSpec shard : update.shards()) {
       if (env.topology().shardOf(shard.id()).epoch() > shard.epoch()) {
-        loop.send(node, env.atlas().about(shard.id()).toFrame());
+        loop.send(node, env.clusterMap().about(shard.id()).toFrame());
         current = false;
       }
     }
@@ -157,11 +157,11 @@ public final class Worker {
 
   /** Answers a frame for a shard that is not here, with where it is thought to be. */
   private void turnAway(int node, Frames.Kind kind, int shard, Input frame) {
-    loop.send(node, env.atlas().about(shard).toFrame());
+    loop.send(node, env.clusterMap().about(shard).toFrame());
     int leader = env.leaders().of(shard);
     int other = leader == env.node() ? Leaders.NOBODY : leader;
     if (kind == Frames.Kind.REQUEST) {
-      Exchange.Caller.read(node, frame).notLeader(loop, other, "");
+      RequestFrames.Caller.read(node, frame).notLeader(loop, other, "");
     } else if (kind.isRedirected()) {
       loop.send(node, Frames.redirect(frame.i32(), shard, other));
     }
@@ -175,7 +175,7 @@ public final class Worker {
   /** Made on first use, because only the loop's own thread may draw its random numbers. */
   private Gateway gateway() {
     if (gateway == null) {
-      gateway = new Gateway(loop, index, env.atlas(), env.leaders());
+      gateway = new Gateway(loop, index, env.clusterMap(), env.leaders());
     }
     return gateway;
   }
@@ -269,7 +269,7 @@ public final class Worker {
     if (retiring) {
       return Willingness.LEAVING;
     }
-    NodeSpec self = env.atlas().node(env.node());
+    NodeSpec self = env.clusterMap().node(env.node());
     if (health.slow() || (self != null && self.leadsNothing())) {
       env.readiness().startOver();
       return Willingness.RELUCTANT;

@@ -1,11 +1,11 @@
 package dev.skald.core.journal;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Cursors;
-import dev.skald.core.routing.JsonObject;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.model.Address;
+import dev.skald.core.request.Cursors;
+import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;

@@ -1,7 +1,7 @@
 package dev.skald.core.journal;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;

@@ -2,8 +2,8 @@ package dev.skald.core.journal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.JsonObject;
+import dev.skald.core.model.Address;
+import dev.skald.core.request.JsonObject;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;

@@ -2,10 +2,10 @@ package dev.skald.core.leader;
 
 import dev.skald.core.channel.Inbox;
 import dev.skald.core.context.Context;
+import dev.skald.core.model.Address;
 import dev.skald.core.object.ObjectEngine;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Exchange;
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
+import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.scheduler.Congestion;
 import java.util.HashSet;
 import java.util.List;
@@ -41,7 +41,7 @@ final class Admission {
     all = List.of(control, starts, calls, heavyCalls);
   }
 
-  void add(Exchange.Caller caller, List<Request> requests, int bytes) {
+  void add(RequestFrames.Caller caller, List<Request> requests, int bytes) {
     Request first = requests.getFirst();
     boolean start = first instanceof Request.Start;
     RequestQueue queue = first.isControl() ? control : start ? starts : queueForCalls(requests);

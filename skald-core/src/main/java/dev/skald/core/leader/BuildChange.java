@@ -2,7 +2,7 @@ package dev.skald.core.leader;
 
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Troubles;
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Key;

@@ -3,7 +3,7 @@ package dev.skald.core.leader;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.context.Workload;
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import java.util.HashMap;

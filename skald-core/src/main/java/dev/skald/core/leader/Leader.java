@@ -11,10 +11,10 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Workload;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.journal.Journal;
+import dev.skald.core.model.Address;
 import dev.skald.core.object.ObjectEngine;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Exchange;
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
+import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.scheduler.Task;
 import dev.skald.core.scheduler.WorkClass;
@@ -110,9 +110,9 @@ public final class Leader {
         });
   }
 
-  public void receiveRequests(Exchange.Caller caller, Input frame) {
+  public void receiveRequests(RequestFrames.Caller caller, Input frame) {
     int bytes = frame.remaining();
-    List<Request> requests = Exchange.readRequests(frame);
+    List<Request> requests = RequestFrames.readRequests(frame);
     if (!requests.isEmpty()) {
       admission.add(caller, requests, bytes);
     }
@@ -122,7 +122,7 @@ public final class Leader {
     inbox.receive(node, frame);
   }
 
-  public void receiveHello(int node, Input frame) {
+  public void receiveHeartbeat(int node, Input frame) {
     if (directory != null) {
       directory.receive(node, frame);
     }

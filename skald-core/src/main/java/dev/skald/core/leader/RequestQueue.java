@@ -4,12 +4,12 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.OpenBatch;
+import dev.skald.core.model.Address;
 import dev.skald.core.object.ObjectEngine;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Exchange;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Prefetch;
@@ -44,7 +44,7 @@ final class RequestQueue {
 
   /** One gateway's requests, handled in order and answered together. */
   private final class Group {
-    final Exchange.Caller caller;
+    final RequestFrames.Caller caller;
     final List<Request> requests;
     final Response[] responses;
     final int bytes;
@@ -57,7 +57,7 @@ final class RequestQueue {
     /** By object, the first call that has to be repeated. Later ones must not pass it. */
     @Nullable Map<Address, Integer> blocked;
 
-    Group(Exchange.Caller caller, List<Request> requests, int bytes) {
+    Group(RequestFrames.Caller caller, List<Request> requests, int bytes) {
       this.caller = caller;
       this.requests = requests;
       this.bytes = bytes;
@@ -109,7 +109,7 @@ final class RequestQueue {
     congestion = new Congestion(context.loop.millis());
   }
 
-  void add(Exchange.Caller caller, List<Request> requests, int bytes) {
+  void add(RequestFrames.Caller caller, List<Request> requests, int bytes) {
     Group group = new Group(caller, requests, bytes + 128 * requests.size());
     if (sheds && congestion.excessMillis(waitingRequests, delayMillis(group.arrivedAt)) > 0) {
       refuse(caller, requests);
@@ -156,7 +156,7 @@ final class RequestQueue {
     }
   }
 
-  void refuse(Exchange.Caller caller, List<Request> requests) {
+  void refuse(RequestFrames.Caller caller, List<Request> requests) {
     context.counters.add(Counters.Count.REFUSED_AS_BUSY, requests.size());
     caller.answer(context.loop, Collections.nCopies(requests.size(), BUSY));
   }

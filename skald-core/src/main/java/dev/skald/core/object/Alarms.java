@@ -10,7 +10,7 @@ import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.journal.Entry;
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.core.state.Rows;
 import dev.skald.core.wire.Bytes;
 import java.util.List;

@@ -20,13 +20,13 @@ import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.UnknownFields;
 import dev.skald.core.model.ActionModel;
+import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.model.UnavailableCodeException;
 import dev.skald.core.port.SideJob;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
@@ -240,7 +240,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
 
   private void startSaga(Saga<?, ?> saga, String id, Object input, @Nullable ReplyTo replyTo) {
     SagaModel named = modelOf(saga);
-    SagaModel model = catalog.startable(named, context.env.atlas().agreement());
+    SagaModel model = catalog.startable(named, context.env.clusterMap().agreement());
     if (model == null || model.saga().inputType() != named.saga().inputType()) {
       throw new UnavailableCodeException(named.part());
     }
@@ -423,7 +423,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
 
   /** Work for a part that the build now being deployed lacks would never be done. */
   private void requireStaying(String part) {
-    if (context.env.atlas().agreement().isLeaving(part)) {
+    if (context.env.clusterMap().agreement().isLeaving(part)) {
       throw new UnavailableCodeException(part);
     }
   }

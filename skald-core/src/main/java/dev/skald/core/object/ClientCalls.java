@@ -13,14 +13,14 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.journal.Entry;
+import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
 import dev.skald.core.model.ObjectModel;
 import dev.skald.core.model.UnavailableCodeException;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.JsonObject;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
@@ -97,7 +97,7 @@ final class ClientCalls {
           ResultCode.OUT_OF_ORDER,
           "the call that this one follows has not been handled; send that first");
     }
-    if (!context.env.atlas().agreement().everyNodeHas(handler.part())) {
+    if (!context.env.clusterMap().agreement().everyNodeHas(handler.part())) {
       throw Failure.duringDeploy(UnavailableCodeException.reason(handler.part()));
     }
     ObjectRow object = ObjectRow.load(context.rows, address);

@@ -1,7 +1,7 @@
 package dev.skald.core.object;
 
 import dev.skald.core.journal.Head;
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;

@@ -2,7 +2,7 @@ package dev.skald.core.object;
 
 import dev.skald.api.Recurrence;
 import dev.skald.core.context.Failure;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Row;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;

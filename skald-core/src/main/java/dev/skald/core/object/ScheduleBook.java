@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Troubles;
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;

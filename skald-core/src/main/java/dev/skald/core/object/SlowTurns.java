@@ -5,7 +5,7 @@ import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.UserCode;
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.core.scheduler.Congestion;
 import java.util.ArrayDeque;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package dev.skald.core.object;
 
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;

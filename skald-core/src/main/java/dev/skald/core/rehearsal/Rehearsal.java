@@ -1,25 +1,25 @@
 package dev.skald.core.rehearsal;
 
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.Readiness;
 import dev.skald.core.context.ShardClock;
 import dev.skald.core.context.SlowCode;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.leader.Leader;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Atlas;
-import dev.skald.core.routing.Exchange;
-import dev.skald.core.routing.Frames;
+import dev.skald.core.request.Response;
 import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.Leaders;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.scheduler.Scheduler;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.wire.Input;
@@ -48,20 +48,20 @@ public final class Rehearsal {
   private final Gateway gateway;
 
   private Rehearsal() {
-    Atlas atlas = new Atlas(Topology.even(1, SHARDS), List.of());
+    ClusterMap clusterMap = new ClusterMap(Topology.even(1, SHARDS), List.of());
     Environment env =
         new Environment(
             0,
-            atlas,
+            clusterMap,
             new Catalog(Script.app()),
             Settings.DEFAULT,
             new Growth(0, Growth.DEFAULT_REBUILD_AFTER),
-            new Leaders(atlas),
+            new Leaders(clusterMap),
             new Readiness(),
             new SlowCode(),
             Observer.NONE);
-    gateway = new Gateway(loop, 0, atlas, env.leaders());
-    for (ShardSpec shard : atlas.topology().shards()) {
+    gateway = new Gateway(loop, 0, clusterMap, env.leaders());
+    for (ShardSpec shard : clusterMap.topology().shards()) {
       CommittedState state = new CommittedState(new EmptyStore());
       ShardClock clock = new ShardClock(loop, shard, 0);
       Context context = new Context(env, shard, loop, state, clock, new Counters());
@@ -111,7 +111,7 @@ public final class Rehearsal {
       case PARCEL -> leader(target).receiveParcel(0, frame);
       case RECEIPT -> leader(target).receiveReceipt(0, frame);
       case REQUEST -> {
-        Exchange.Caller caller = Exchange.Caller.read(0, frame);
+        RequestFrames.Caller caller = RequestFrames.Caller.read(0, frame);
         frame.i32(); // The end of the range, which never changes here.
         leader(target).receiveRequests(caller, frame);
       }

@@ -11,7 +11,7 @@ import dev.skald.api.Service;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;

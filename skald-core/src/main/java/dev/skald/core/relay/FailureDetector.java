@@ -1,6 +1,6 @@
 package dev.skald.core.relay;
 
-import dev.skald.core.routing.Atlas;
+import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.Liveness;
 import dev.skald.core.routing.Liveness.Peer;
@@ -55,7 +55,7 @@ public final class FailureDetector {
   }
 
   private final int self;
-  private final Atlas atlas;
+  private final ClusterMap clusterMap;
   private final Leaders leaders;
   private final Liveness liveness;
   private final List<Watch> watches = new ArrayList<>();
@@ -66,9 +66,9 @@ public final class FailureDetector {
   /** It is tried for other peers too, since it may be this node's only way out. */
   private volatile int lastGoodRelay = Liveness.DIRECT;
 
-  public FailureDetector(int self, Atlas atlas, Leaders leaders) {
+  public FailureDetector(int self, ClusterMap clusterMap, Leaders leaders) {
     this.self = self;
-    this.atlas = atlas;
+    this.clusterMap = clusterMap;
     this.leaders = leaders;
     liveness = leaders.liveness();
   }
@@ -224,7 +224,7 @@ public final class FailureDetector {
   }
 
   private List<Integer> replicaPeersOf(int node, int except) {
-    return atlas.topology().shardsOn(node).stream()
+    return clusterMap.topology().shardsOn(node).stream()
         .flatMap(shard -> shard.nodes().stream())
         .filter(other -> other != node && other != except && !liveness.isDown(other))
         .distinct()

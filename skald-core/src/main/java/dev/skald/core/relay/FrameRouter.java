@@ -1,7 +1,7 @@
 package dev.skald.core.relay;
 
+import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Loop;
-import dev.skald.core.routing.Frames;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.Liveness;
 import dev.skald.core.wire.Input;

@@ -1,5 +1,6 @@
 package dev.skald.core.replication;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
@@ -17,7 +18,6 @@ import dev.skald.core.replication.Message.RequestVote;
 import dev.skald.core.replication.Message.SteppedDown;
 import dev.skald.core.replication.Message.TimeoutNow;
 import dev.skald.core.replication.Message.Vote;
-import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import java.util.List;

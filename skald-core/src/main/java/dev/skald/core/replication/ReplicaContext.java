@@ -1,10 +1,10 @@
 package dev.skald.core.replication;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.routing.ShardSpec;
 import dev.skald.core.wire.Output;
 import java.util.List;
 

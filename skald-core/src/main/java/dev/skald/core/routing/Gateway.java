@@ -1,7 +1,13 @@
 package dev.skald.core.routing;
 
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Loop;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import java.util.ArrayDeque;
@@ -60,7 +66,7 @@ public final class Gateway {
 
   private final Loop loop;
   private final int index;
-  private final Atlas atlas;
+  private final ClusterMap clusterMap;
   private final Leaders leaders;
 
   /** Each group's latest attempt, the oldest first. An answer to an earlier one is ignored. */
@@ -73,10 +79,10 @@ public final class Gateway {
   private long pendingBytes;
 
   /** {@code index} is the loop's number on its node. */
-  public Gateway(Loop loop, int index, Atlas atlas, Leaders leaders) {
+  public Gateway(Loop loop, int index, ClusterMap clusterMap, Leaders leaders) {
     this.loop = loop;
     this.index = index;
-    this.atlas = atlas;
+    this.clusterMap = clusterMap;
     this.leaders = leaders;
     // An answer meant for an earlier run of this process must match nothing.
     nextId = FIRST_ID + (loop.random().nextLong() >>> 9);
@@ -87,7 +93,7 @@ public final class Gateway {
   public void submit(List<Request> requests, Consumer<List<Response>> done) {
     long now = loop.millis();
     if (requests.size() == 1 && faultIn(requests.getFirst()) == null) {
-      ShardSpec shard = atlas.topology().shardOf(requests.getFirst().hash());
+      ShardSpec shard = clusterMap.topology().shardOf(requests.getFirst().hash());
       admit(new RequestGroup(shard, requests, now, done), now);
       return;
     }
@@ -99,7 +105,7 @@ public final class Gateway {
       }
     }
     List<RequestGroup> groups =
-        RequestGroup.byShard(atlas.topology(), requests, responses, now, done);
+        RequestGroup.byShard(clusterMap.topology(), requests, responses, now, done);
     if (groups.isEmpty()) {
       done.accept(Arrays.asList(responses));
     }
@@ -145,13 +151,13 @@ public final class Gateway {
     sent.put(id, new Attempt(group, destination));
     loop.send(
         group.target,
-        Exchange.requestFrame(
+        RequestFrames.requestFrame(
             group.range, index, id, group.mayHaveRun, group.requestsAt(now), group.bytes));
   }
 
   /** Sends a group again, in several if its shard is now known to have split. */
   private void resend(RequestGroup whole, long now) {
-    Topology topology = atlas.topology();
+    Topology topology = clusterMap.topology();
     if (topology.shardOf(whole.shard()).end() == whole.range.end()) {
       send(whole, now);
       return;
@@ -177,9 +183,9 @@ public final class Gateway {
       return;
     }
     RequestGroup group = attempt.group;
-    switch (Exchange.readFate(frame)) {
+    switch (RequestFrames.readFate(frame)) {
       case ANSWERED -> {
-        List<Response> responses = Exchange.readResponses(frame);
+        List<Response> responses = RequestFrames.readResponses(frame);
         if (responses.size() != group.requests.size()) {
           throw new MalformedException("the answers don't match the requests");
         }
@@ -208,8 +214,8 @@ public final class Gateway {
     if (destination != null) {
       destination.inquiring = false;
     }
-    switch (Exchange.readFate(frame)) {
-      case MISSING -> Exchange.readIds(frame).forEach(this::lostIfUnanswered);
+    switch (RequestFrames.readFate(frame)) {
+      case MISSING -> RequestFrames.readIds(frame).forEach(this::lostIfUnanswered);
       case NOT_LEADER -> {
         leaders.doubt(shard, node, frame.varint() - 1);
         takeAll(group -> group.shard() == shard && group.target == node && group.repeatable)
@@ -319,7 +325,7 @@ public final class Gateway {
         destination.nextInquiry = now + INQUIRY_MILLIS;
         loop.send(
             destination.leader.node(),
-            Exchange.inquiryFrame(
+            RequestFrames.inquiryFrame(
                 destination.shard, index, destination.shard, destination.toInquire));
         destination.toInquire.clear();
       } else if (now >= destination.nextInquiry) {

@@ -1,5 +1,6 @@
 package dev.skald.core.routing;
 
+import dev.skald.core.cluster.ClusterMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,15 +24,15 @@ public final class Leaders {
 
   private record Belief(int node, Source source) {}
 
-  private final Atlas atlas;
+  private final ClusterMap clusterMap;
   private final Liveness liveness = new Liveness();
 
   /** By shard id. A shard with no entry is thought to have its preferred leader. */
   private final Map<Integer, Belief> beliefs = new ConcurrentHashMap<>();
 
-  public Leaders(Atlas atlas) {
-    this.atlas = atlas;
-    atlas.onChange(this::forgetMoved);
+  public Leaders(ClusterMap clusterMap) {
+    this.clusterMap = clusterMap;
+    clusterMap.onChange(this::forgetMoved);
   }
 
   public Liveness liveness() {
@@ -83,7 +84,7 @@ public final class Leaders {
 
   /** {@code node} is down, so try another replica of each shard sent there. */
   public synchronized void suspect(int node) {
-    atlas.topology().shardsOn(node).forEach(shard -> doubt(shard.id(), node, NOBODY));
+    clusterMap.topology().shardsOn(node).forEach(shard -> doubt(shard.id(), node, NOBODY));
   }
 
   private boolean mayDoubt(int shard, int node) {
@@ -111,6 +112,6 @@ public final class Leaders {
   }
 
   private List<Integer> members(int shard) {
-    return atlas.topology().shardOf(shard).nodes();
+    return clusterMap.topology().shardOf(shard).nodes();
   }
 }

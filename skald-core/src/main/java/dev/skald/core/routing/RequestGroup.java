@@ -1,5 +1,9 @@
 package dev.skald.core.routing;
 
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

@@ -1,6 +1,6 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 

@@ -9,10 +9,10 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
+import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,7 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
-import dev.skald.core.routing.JsonObject;
+import dev.skald.core.request.JsonObject;
 import dev.skald.core.wire.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Failure;
 import dev.skald.core.model.SagaModel;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.request.ResultCode;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.Set;

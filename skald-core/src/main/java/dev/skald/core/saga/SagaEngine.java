@@ -21,14 +21,14 @@ import dev.skald.core.journal.Journal;
 import dev.skald.core.journal.Redactor;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
+import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.model.UnavailableCodeException;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.JsonObject;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ResultCode;
-import dev.skald.core.routing.Search;
+import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.request.Search;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
@@ -101,7 +101,7 @@ public final class SagaEngine {
   }
 
   private SagaModel startable(SagaModel highest) throws Failure {
-    SagaModel plan = context.env.catalog().startable(highest, context.env.atlas().agreement());
+    SagaModel plan = context.env.catalog().startable(highest, context.env.clusterMap().agreement());
     if (plan == null || !plan.saga().exposed()) {
       throw Failure.duringDeploy(UnavailableCodeException.reason(highest.part()));
     }

@@ -13,7 +13,7 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Bytes;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,8 +2,8 @@ package dev.skald.core.saga;
 
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.journal.Head;
+import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
-import dev.skald.core.routing.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.wire.Bytes;

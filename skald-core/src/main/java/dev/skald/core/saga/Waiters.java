@@ -1,9 +1,9 @@
 package dev.skald.core.saga;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ResultCode;
+import dev.skald.core.model.Address;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.skald.core.state;
 
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.model.Address;
 import dev.skald.core.wire.Input;
 import java.util.ArrayList;
 import java.util.List;

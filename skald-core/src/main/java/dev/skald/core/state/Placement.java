@@ -1,6 +1,6 @@
 package dev.skald.core.state;
 
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.skald.core.state;
 
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.cluster.ShardSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.skald.core.state;
 
+import dev.skald.core.model.Address;
 import dev.skald.core.port.Store;
-import dev.skald.core.routing.Address;
 import dev.skald.core.wire.Output;
 
 /** Every kind of row, by the first byte of its key. These numbers are part of the stored format. */

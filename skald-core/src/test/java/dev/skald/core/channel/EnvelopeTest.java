@@ -3,8 +3,8 @@ package dev.skald.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
-import dev.skald.core.routing.Address;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;

@@ -2,8 +2,8 @@ package dev.skald.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.routing.RequestCodec;
-import dev.skald.core.routing.Response;
+import dev.skald.core.request.RequestCodec;
+import dev.skald.core.request.Response;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;

@@ -2,8 +2,8 @@ package dev.skald.core.context;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.port.Loop;
-import dev.skald.core.routing.Topology;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.lang.reflect.Proxy;

@@ -2,13 +2,13 @@ package dev.skald.core.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.port.Loop;
-import dev.skald.core.routing.Atlas;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.Leaders;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.Topology;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,8 +33,8 @@ class ContactTest {
 
   @Test
   void aNodesOwnRefusalsAreNoSignOfALeader() {
-    Atlas atlas = new Atlas(Topology.even(3, 1), List.of());
-    Gateway gateway = new Gateway(loop, 0, atlas, new Leaders(atlas));
+    ClusterMap clusterMap = new ClusterMap(Topology.even(3, 1), List.of());
+    Gateway gateway = new Gateway(loop, 0, clusterMap, new Leaders(clusterMap));
     Request large = Request.call("type", "key", "handler", new byte[Request.MAX_BODY], "");
     List<Response> answers = new ArrayList<>();
     while (answers.isEmpty()) {
@@ -44,7 +44,7 @@ class ContactTest {
 
     Contact contact = new Contact(loop);
     for (; millis < 3000; millis += Leaders.TICK_MILLIS) {
-      assertThat(contact.check(false, atlas.topology().shards(), gateway)).isFalse();
+      assertThat(contact.check(false, clusterMap.topology().shards(), gateway)).isFalse();
     }
   }
 }

@@ -2,6 +2,8 @@ package dev.skald.core.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.Topology;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -9,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class LeadersTest {
   private static final int SHARD = 0;
 
-  private final Leaders leaders = new Leaders(new Atlas(Topology.even(5, 1), List.of()));
+  private final Leaders leaders = new Leaders(new ClusterMap(Topology.even(5, 1), List.of()));
 
   @Test
   void aSlowLeaderThatItsFollowerStillNamesIsTriedAgain() {

@@ -18,10 +18,10 @@ import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Request.Pause.Verb;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.model.Address;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Request.Pause.Verb;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.node.console.Console;
 import dev.skald.node.http.Answer;

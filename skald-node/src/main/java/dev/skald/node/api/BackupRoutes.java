@@ -1,8 +1,8 @@
 package dev.skald.node.api;
 
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.host.CutReader;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.request.Request;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import java.io.IOException;

@@ -3,9 +3,9 @@ package dev.skald.node.api;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
+import dev.skald.core.model.Address;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.core.wire.Bytes;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;

@@ -1,7 +1,7 @@
 package dev.skald.node.api;
 
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import java.util.List;
 import java.util.function.Consumer;
 

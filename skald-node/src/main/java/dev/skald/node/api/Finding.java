@@ -1,13 +1,13 @@
 package dev.skald.node.api;
 
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.FeedCursor;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ResultCode;
-import dev.skald.core.routing.Search;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.model.Address;
+import dev.skald.core.request.FeedCursor;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.request.Search;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;

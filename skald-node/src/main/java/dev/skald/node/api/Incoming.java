@@ -3,7 +3,7 @@ package dev.skald.node.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.security.Caller;
 import io.netty.handler.codec.http.HttpHeaders;

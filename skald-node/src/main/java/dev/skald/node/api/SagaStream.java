@@ -2,8 +2,8 @@ package dev.skald.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.routing.Address;
-import dev.skald.core.routing.Request;
+import dev.skald.core.model.Address;
+import dev.skald.core.request.Request;
 import dev.skald.core.wire.Bytes;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;

@@ -1,7 +1,7 @@
 package dev.skald.node.api;
 
 import dev.skald.core.host.CutReader;
-import dev.skald.core.routing.Address;
+import dev.skald.core.model.Address;
 import dev.skald.node.http.Answer;
 import java.util.concurrent.CompletableFuture;
 

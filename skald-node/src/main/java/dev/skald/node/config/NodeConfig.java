@@ -1,10 +1,10 @@
 package dev.skald.node.config;
 
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Atlas;
-import dev.skald.core.routing.NodeSpec;
-import dev.skald.core.routing.Topology;
 import dev.skald.node.storage.StorageLimits;
 import java.net.URI;
 import java.nio.file.Path;
@@ -98,7 +98,7 @@ public record NodeConfig(
   }
 
   /** What this node knows before it reads its disk or hears from the directory. */
-  public Atlas atlas() {
+  public ClusterMap clusterMap() {
     List<NodeSpec> known = new ArrayList<>();
     for (Member m : nodes) {
       known.add(
@@ -112,15 +112,15 @@ public record NodeConfig(
               NodeSpec.State.ACTIVE,
               0));
     }
-    return new Atlas(topology(), known);
+    return new ClusterMap(topology(), known);
   }
 
   /** How this node reaches another: as this file says, or else as the directory does. */
-  public @Nullable Member member(int number, Atlas atlas) {
+  public @Nullable Member member(int number, ClusterMap clusterMap) {
     if (number < nodes.size()) {
       return nodes.get(number);
     }
-    NodeSpec spec = atlas.node(number);
+    NodeSpec spec = clusterMap.node(number);
     return spec == null
         ? null
         : new Member(

@@ -1,8 +1,8 @@
 package dev.skald.node.http;
 
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.ProblemDocument;
-import dev.skald.core.routing.Response;
+import dev.skald.core.request.ProblemDocument;
+import dev.skald.core.request.Response;
 import java.util.HashMap;
 import java.util.Map;
 

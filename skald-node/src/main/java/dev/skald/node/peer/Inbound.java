@@ -1,6 +1,6 @@
 package dev.skald.node.peer;
 
-import dev.skald.core.routing.Frames;
+import dev.skald.core.frame.Frames;
 import dev.skald.node.security.NodeName;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a peer's frames, each after its length in four bytes, and tells it that they arrive. */
 final class Inbound extends ChannelInboundHandlerAdapter {
-  private final Port port;
+  private final LoopTransport port;
   private final Runnable authenticated;
   private @Nullable Channel channel;
   private int sender = -1;
@@ -26,7 +26,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
   private int filled;
   private byte @Nullable [] frame;
 
-  Inbound(Port port, Runnable authenticated) {
+  Inbound(LoopTransport port, Runnable authenticated) {
     this.port = port;
     this.authenticated = authenticated;
   }

@@ -31,7 +31,7 @@ final class Link {
   private static final int STALE = 20;
   static final int UNUSED = 600;
 
-  final Port port;
+  final LoopTransport port;
   final int node;
 
   private final List<ByteBuf> pending = new ArrayList<>();
@@ -52,7 +52,7 @@ final class Link {
   private boolean flushDue;
   private boolean refused;
 
-  Link(Port port, int node) {
+  Link(LoopTransport port, int node) {
     this.port = port;
     this.node = node;
   }

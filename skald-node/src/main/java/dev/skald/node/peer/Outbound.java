@@ -104,7 +104,7 @@ final class Outbound extends ChannelInboundHandlerAdapter implements HandshakeLi
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    context.writeAndFlush(Doorway.preface(link.port.loop.index()));
+    context.writeAndFlush(PeerAcceptor.preface(link.port.loop.index()));
     SslHandler tls = transport.tls.dialing().newHandler(context.alloc());
     tls.setHandshakeTimeoutMillis(0);
     context.pipeline().addFirst(tls);

@@ -1,7 +1,7 @@
 package dev.skald.node.peer;
 
-import dev.skald.core.routing.Atlas;
-import dev.skald.core.routing.NodeSpec;
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.NodeSpec;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.loop.Reactor;
 import dev.skald.node.loop.Sockets;
@@ -32,23 +32,27 @@ public final class Transport {
   final NodeConfig config;
   final Tls.Peers tls;
   final FrameSink sink;
-  final List<Port> ports;
+  final List<LoopTransport> ports;
   final Counters counters =
       new Counters(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
 
-  private final Atlas atlas;
+  private final ClusterMap clusterMap;
   private final Map<Integer, Long> lastWarning = new ConcurrentHashMap<>();
 
   public Transport(
-      NodeConfig config, Atlas atlas, Tls.Peers tls, List<Reactor> loops, FrameSink sink) {
+      NodeConfig config,
+      ClusterMap clusterMap,
+      Tls.Peers tls,
+      List<Reactor> loops,
+      FrameSink sink) {
     this.config = config;
-    this.atlas = atlas;
+    this.clusterMap = clusterMap;
     this.tls = tls;
     this.sink = sink;
-    ports = loops.stream().map(loop -> new Port(this, loop, loops.size())).toList();
+    ports = loops.stream().map(loop -> new LoopTransport(this, loop, loops.size())).toList();
   }
 
-  public Port port(int loop) {
+  public LoopTransport port(int loop) {
     return ports.get(loop);
   }
 
@@ -58,23 +62,23 @@ public final class Transport {
 
   /** Starts accepting peers, until the loops stop. */
   public void listen() throws IOException {
-    Doorway doorway = new Doorway(this);
+    PeerAcceptor doorway = new PeerAcceptor(this);
     Sockets.listen(ports.getFirst().loop, config.peer().listen().resolve(), doorway::accept);
   }
 
   /** Whether it has an address for the node. The directory's news of a new one takes a moment. */
   boolean knows(int node) {
-    return atlas.node(node) != null;
+    return clusterMap.node(node) != null;
   }
 
   boolean removed(int node) {
-    NodeSpec spec = atlas.node(node);
+    NodeSpec spec = clusterMap.node(node);
     return spec != null && spec.state() == NodeSpec.State.REMOVED;
   }
 
   /** A node that it {@link #knows}. */
   NodeConfig.Member member(int node) {
-    return Objects.requireNonNull(config.member(node, atlas));
+    return Objects.requireNonNull(config.member(node, clusterMap));
   }
 
   void turnAway(Object address, String reason) {

@@ -1,6 +1,6 @@
 package dev.skald.node.setup;
 
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Endpoint;
 import dev.skald.node.config.NodeConfig;

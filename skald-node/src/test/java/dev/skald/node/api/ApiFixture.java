@@ -2,9 +2,9 @@ package dev.skald.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.node.TestLoops;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.HttpServer;

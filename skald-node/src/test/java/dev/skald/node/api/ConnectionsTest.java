@@ -4,8 +4,8 @@ import static dev.skald.node.TestLoops.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.http.HttpServer.Limits;
 import dev.skald.node.security.Tls;

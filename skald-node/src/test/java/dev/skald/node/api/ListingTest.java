@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
 import dev.skald.api.Saga;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.node.http.Rejection;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
 import dev.skald.node.http.HttpServer;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -87,12 +87,12 @@ class ScopesTest extends ApiFixture {
   @Test
   void eachRouteIsOpenToExactlyThoseWithItsScope() throws IOException {
     core = request -> ok("{}");
-    List<String> callers = new ArrayList<>(SCOPES.keySet());
-    callers.addAll(List.of("client", "admin"));
+    List<String> openRequests = new ArrayList<>(SCOPES.keySet());
+    openRequests.addAll(List.of("client", "admin"));
     for (String row : ROUTES.lines().toList()) {
       String route = row.substring(0, row.indexOf('|')).strip();
       List<String> allowed = List.of(("admin" + row.substring(row.indexOf('|') + 1)).split(" "));
-      for (String caller : callers) {
+      for (String caller : openRequests) {
         seen.clear();
         int status = ask(route, tokenOf(caller), route.endsWith("batch") ? "[]" : "").status();
         assertThat(status)

@@ -6,10 +6,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.skald.core.routing.Atlas;
-import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.News;
-import dev.skald.core.routing.NodeSpec;
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.MapUpdate;
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.wire.Bytes;
 import dev.skald.node.TestLoops;
 import dev.skald.node.config.NodeConfig;
@@ -78,7 +78,7 @@ class TransportTest {
     assertThat(b.received).allMatch(got -> got.sender == 0 && got.onItsLoop);
     eventually(() -> assertThat(a.received).hasSize(2).allMatch(got -> got.onItsLoop));
     assertThat(a.transport.counters().writes().sum()).isLessThanOrEqualTo(2);
-    for (Port port : b.transport.ports) {
+    for (LoopTransport port : b.transport.ports) {
       int connections = port.loop.submit(() -> port.inbound.size()).get();
       assertThat(connections).isEqualTo(1);
     }
@@ -183,8 +183,8 @@ class TransportTest {
   void aRemovedNodeIsTurnedAway() throws Exception {
     Peer removed = start(0);
     Peer b = start(1);
-    NodeSpec gone = b.atlas.nodes().getFirst().in(NodeSpec.State.REMOVED);
-    b.atlas.learn(new News(List.of(gone), List.of()));
+    NodeSpec gone = b.clusterMap.nodes().getFirst().in(NodeSpec.State.REMOVED);
+    b.clusterMap.learn(new MapUpdate(List.of(gone), List.of()));
 
     removed.send(0, 1, List.of(frame(1, 4)));
 
@@ -217,7 +217,7 @@ class TransportTest {
       tls.keyManager(folder.resolve("node.crt").toFile(), folder.resolve("node.key").toFile());
     }
     try (Socket plain = new Socket(LOOPBACK, base + 21)) {
-      plain.getOutputStream().write(ByteBufUtil.getBytes(Doorway.preface(0)));
+      plain.getOutputStream().write(ByteBufUtil.getBytes(PeerAcceptor.preface(0)));
       var sockets = ((JdkSslContext) tls.build()).context().getSocketFactory();
       Socket secure = sockets.createSocket(plain, "127.0.0.1", base + 21, true);
       Throwable refusal =
@@ -292,12 +292,12 @@ class TransportTest {
     final TestLoops loops = new TestLoops(2);
     final Queue<Received> received = new ConcurrentLinkedQueue<>();
     final Queue<Integer> suspects = new ConcurrentLinkedQueue<>();
-    final Atlas atlas;
+    final ClusterMap clusterMap;
     final Transport transport;
 
     Peer(NodeConfig config) {
-      atlas = config.atlas();
-      transport = new Transport(config, atlas, Tls.peers(config), loops.all, this);
+      clusterMap = config.clusterMap();
+      transport = new Transport(config, clusterMap, Tls.peers(config), loops.all, this);
     }
 
     void send(int loop, int node, List<byte[]> frames) {

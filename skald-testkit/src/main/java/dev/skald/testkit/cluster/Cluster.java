@@ -1,13 +1,13 @@
 package dev.skald.testkit.cluster;
 
 import dev.skald.api.App;
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.host.ShardStatus;
-import dev.skald.core.routing.Atlas;
-import dev.skald.core.routing.NodeSpec;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ShardSpec;
-import dev.skald.core.routing.Topology;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -81,10 +81,10 @@ public final class Cluster {
   }
 
   /** What a node knows before it reads its disk. */
-  Atlas newAtlas() {
-    Atlas atlas = new Atlas(founding, founders);
-    atlas.onChange(() -> learn(atlas.topology()));
-    return atlas;
+  ClusterMap newClusterMap() {
+    ClusterMap clusterMap = new ClusterMap(founding, founders);
+    clusterMap.onChange(() -> learn(clusterMap.topology()));
+    return clusterMap;
   }
 
   private void learn(Topology known) {

@@ -1,8 +1,8 @@
 package dev.skald.testkit.cluster;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Order;
-import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.frame.Frames;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

@@ -2,10 +2,10 @@ package dev.skald.testkit.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.directory.Order;
-import dev.skald.core.routing.Frames;
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.frame.Frames;
 import dev.skald.testkit.storage.SimStorage;
 import java.util.ArrayList;
 import java.util.Collections;

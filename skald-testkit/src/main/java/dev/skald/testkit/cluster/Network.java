@@ -1,6 +1,6 @@
 package dev.skald.testkit.cluster;
 
-import dev.skald.core.routing.Frames;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import java.util.ArrayList;

@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.App;
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.Host;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Storage;
-import dev.skald.core.routing.NodeSpec;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ResultCode;
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import dev.skald.testkit.storage.SimStorage;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -89,12 +89,16 @@ public final class Node {
   public boolean healthy() {
     return saysHealthy()
         && host().steady()
-        && host().atlas().topology().shardsOn(index).equals(cluster.topology().shardsOn(index));
+        && host()
+            .clusterMap()
+            .topology()
+            .shardsOn(index)
+            .equals(cluster.topology().shardsOn(index));
   }
 
   /** Whether it knows that it has been removed from the cluster. */
   public boolean removed() {
-    NodeSpec self = host == null ? null : host.atlas().node(index);
+    NodeSpec self = host == null ? null : host.clusterMap().node(index);
     return self != null && self.state() == NodeSpec.State.REMOVED;
   }
 
@@ -130,7 +134,7 @@ public final class Node {
     host =
         new Host(
             app,
-            cluster.newAtlas(),
+            cluster.newClusterMap(),
             index,
             layout.settings(),
             layout.growth(),

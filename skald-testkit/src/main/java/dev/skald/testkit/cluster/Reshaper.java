@@ -2,13 +2,13 @@ package dev.skald.testkit.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Order;
 import dev.skald.core.directory.Overview;
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.NodeSpec;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -2,12 +2,12 @@ package dev.skald.testkit.cluster;
 
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.CutReader;
 import dev.skald.core.host.Restore;
 import dev.skald.core.json.Json;
-import dev.skald.core.routing.Request;
-import dev.skald.core.routing.Response;
-import dev.skald.core.routing.ShardSpec;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.core.wire.Output;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.skald.testkit.cluster;
 
-import dev.skald.core.routing.Request;
+import dev.skald.core.request.Request;
 import dev.skald.core.wire.Bytes;
 import java.util.Arrays;
 import java.util.Locale;

@@ -1,0 +1,114 @@
+package dev.skald.core.cluster;
+
+import dev.skald.core.deploy.Agreement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The latest that a node knows of its cluster's nodes and shards. Any thread may use it. */
+public final class ClusterMap {
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final Queue<ShardSpec> unsaved = new ConcurrentLinkedQueue<>();
+  private volatile Topology topology;
+  private volatile NavigableMap<Integer, NodeSpec> nodes = Collections.emptyNavigableMap();
+  private volatile Agreement agreement = Agreement.INITIAL;
+
+  /** Starts from the shards that the cluster was founded with, and the nodes known so far. */
+  public ClusterMap(Topology founding, List<NodeSpec> known) {
+    topology = founding;
+    merge(new MapUpdate(known, List.of()));
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  /** In order of id, removed ones included. */
+  public List<NodeSpec> nodes() {
+    return List.copyOf(nodes.values());
+  }
+
+  public @Nullable NodeSpec node(int id) {
+    return nodes.get(id);
+  }
+
+  /** Runs {@code listener} after each change, on whichever thread made it. */
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Takes in shards that their own logs have committed to. */
+  public void learn(ShardSpec... shards) {
+    learn(new MapUpdate(List.of(), List.of(shards)));
+  }
+
+  /** Asks for {@code shard} to be learned, but only once the node's saved map has it. */
+  public void learnOnceSaved(ShardSpec shard) {
+    unsaved.add(shard);
+    listeners.forEach(Runnable::run);
+  }
+
+  /** Hands over the shards that are to be learned once they are saved. */
+  public List<ShardSpec> takeUnsaved() {
+    return Stream.generate(unsaved::poll).takeWhile(Objects::nonNull).toList();
+  }
+
+  /** Keeps whatever is later than what it had. */
+  public void learn(MapUpdate update) {
+    if (merge(update)) {
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  /** Which formats and which of the application's code the cluster may use. */
+  public Agreement agreement() {
+    return agreement;
+  }
+
+  /** Keeps it if it is later. Throws IllegalStateException if this node is too old for it. */
+  public void learn(Agreement offered) {
+    offered.requireSupported();
+    synchronized (this) {
+      if (offered.revision() <= agreement.revision()) {
+        return;
+      }
+      agreement = offered;
+    }
+    listeners.forEach(Runnable::run);
+  }
+
+  /** The shard that holds {@code hash}, and how to reach its replicas. */
+  public MapUpdate about(int hash) {
+    ShardSpec shard = topology.shardOf(hash);
+    List<NodeSpec> holders =
+        shard.nodes().stream().map(nodes::get).filter(Objects::nonNull).toList();
+    return new MapUpdate(holders, List.of(shard));
+  }
+
+  private synchronized boolean merge(MapUpdate update) {
+    List<NodeSpec> later = new ArrayList<>();
+    for (NodeSpec node : update.nodes()) {
+      NodeSpec known = nodes.get(node.id());
+      if (known == null || known.revision() < node.revision()) {
+        later.add(node);
+      }
+    }
+    if (!later.isEmpty()) {
+      NavigableMap<Integer, NodeSpec> next = new TreeMap<>(nodes);
+      later.forEach(node -> next.put(node.id(), node));
+      nodes = next;
+    }
+    Topology before = topology;
+    Topology after = before.with(update.shards());
+    topology = after;
+    return !later.isEmpty() || !after.equals(before);
+  }
+}

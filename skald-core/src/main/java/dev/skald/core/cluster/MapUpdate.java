@@ -1,0 +1,28 @@
+package dev.skald.core.cluster;
+
+import dev.skald.core.frame.Frames;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.List;
+
+/**
+ * Some part of a cluster's map. It may be old, since {@link ClusterMap#learn} keeps only the later.
+ */
+public record MapUpdate(List<NodeSpec> nodes, List<ShardSpec> shards) {
+  public static MapUpdate read(Input in) {
+    return new MapUpdate(in.list(NodeSpec::read), in.list(ShardSpec::read));
+  }
+
+  public Output writeTo(Output out) {
+    out.varint(nodes.size());
+    nodes.forEach(node -> node.writeTo(out));
+    out.varint(shards.size());
+    shards.forEach(shard -> shard.writeTo(out));
+    return out;
+  }
+
+  /** A frame for any node, which answers only if it knows better. */
+  public byte[] toFrame() {
+    return writeTo(Frames.start(Frames.Kind.MAP_UPDATE, 0, 256)).toBytes();
+  }
+}

@@ -1,0 +1,100 @@
+package dev.skald.core.cluster;
+
+import dev.skald.core.model.Address;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+
+/** A cluster's shards, which cover every hash. It never changes. Nodes are numbered from 0. */
+public final class Topology {
+  /** Hashes run from 0 up to this. */
+  public static final int HASHES = Address.HASHES;
+
+  private final List<ShardSpec> shards;
+  private final int[] starts;
+
+  private Topology(List<ShardSpec> shards) {
+    this.shards = List.copyOf(shards);
+    this.starts = shards.stream().mapToInt(ShardSpec::id).toArray();
+  }
+
+  /**
+   * Equal shards, led by the nodes in turn. Each of a node's shards has other peers, where there
+   * are enough, so that its load spreads when it dies.
+   */
+  public static Topology even(int nodes, int shardCount) {
+    if (nodes < 1 || nodes == 2 || shardCount < 1) {
+      throw new IllegalArgumentException(
+          "A cluster has one node, or at least three, and at least one shard");
+    }
+    List<ShardSpec> shards = new ArrayList<>();
+    for (int i = 0; i < shardCount; i++) {
+      int slot = i / nodes;
+      List<Integer> members = new ArrayList<>(List.of(i % nodes));
+      for (int copy = 0; copy < 2 && nodes > 1; copy++) {
+        int stride = 1 + (slot + copy) % (nodes - 1);
+        members.add((i + stride) % nodes);
+      }
+      shards.add(
+          new ShardSpec(boundary(i, shardCount), boundary(i + 1, shardCount), members, slot));
+    }
+    return new Topology(shards);
+  }
+
+  private static int boundary(int shard, int shardCount) {
+    return (int) ((long) HASHES * shard / shardCount);
+  }
+
+  /**
+   * Takes in each account that is later than the one held, and gives this same object if none is. A
+   * boundary never goes away, so one half of a split is enough to tell that the other exists.
+   */
+  public Topology with(List<ShardSpec> accounts) {
+    if (accounts.stream().noneMatch(account -> isLater(account, shardOf(account.id())))) {
+      return this;
+    }
+    TreeMap<Integer, ShardSpec> byId = new TreeMap<>();
+    shards.forEach(shard -> byId.put(shard.id(), shard));
+    for (ShardSpec account : accounts) {
+      ShardSpec held = byId.floorEntry(account.id()).getValue();
+      if (isLater(account, held)) {
+        int end = Math.min(account.end(), held.end());
+        if (held.id() < account.id()) {
+          byId.put(held.id(), held.endingAt(account.id()));
+        }
+        byId.put(account.id(), account.endingAt(end));
+        if (end < held.end()) {
+          byId.put(
+              end,
+              new ShardSpec(end, held.end(), account.nodes(), held.slot(), ShardSpec.GUESS, 0));
+        }
+      }
+    }
+    return new Topology(List.copyOf(byId.values()));
+  }
+
+  private static boolean isLater(ShardSpec account, ShardSpec held) {
+    return held.id() != account.id() || account.epoch() > held.epoch();
+  }
+
+  /** In hash order. */
+  public List<ShardSpec> shards() {
+    return shards;
+  }
+
+  public List<ShardSpec> shardsOn(int node) {
+    return shards.stream().filter(shard -> shard.isOn(node)).toList();
+  }
+
+  /** The shard that holds {@code hash}, which may be a shard's id. */
+  public ShardSpec shardOf(int hash) {
+    return shards.get(ordinalOf(hash));
+  }
+
+  /** The place in {@link #shards} of the shard that holds {@code hash}. */
+  public int ordinalOf(int hash) {
+    int found = Arrays.binarySearch(starts, hash & (HASHES - 1));
+    return found >= 0 ? found : -found - 2;
+  }
+}

@@ -1,0 +1,191 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.context.Environment;
+import dev.skald.core.port.Loop;
+import dev.skald.core.routing.LeaderClient;
+import dev.skald.core.routing.Leaders;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Sends a node's heartbeats to the directory, and takes in the replies. It runs on the loop that
+ * the directory's shard would.
+ */
+public final class Heartbeater {
+  static final long HEARTBEAT_MILLIS = 1000;
+
+  /** Until the directory has vouched for the map, since the node's health waits for that. */
+  private static final long FIRST_HEARTBEAT_MILLIS = 100;
+
+  /** Spreads those out in a large cluster, whose nodes may all start together. */
+  private static final long FIRST_MILLIS_A_NODE = 4;
+
+  private static final int MOST_FIRST_HEARTBEATS = 100;
+
+  /** Nodes that started a moment later are waiting for this one's report. */
+  private static final int FIRST_HEARTBEATS_AFTERWARDS = 3;
+
+  /** What it needs from its node. */
+  public interface Owner {
+    /** The load of each shard that the node leads, and that is not about to regroup, by id. */
+    Map<Integer, Long> loads();
+
+    void carryOut(Order order);
+
+    /** The directory has vouched for the map, which has had a while to be saved. */
+    void informed();
+  }
+
+  /**
+   * How often a report may follow a change of leader before the next is due. All nodes send them.
+   */
+  private static final int MOST_EXTRA_REPORTS = 2;
+
+  private static final long INFORMED_MILLIS = 10_000;
+
+  private final Environment env;
+  private final Loop loop;
+  private final Owner owner;
+  private final Set<Integer> heard = ConcurrentHashMap.newKeySet();
+  private List<Integer> peers = List.of();
+  private long version;
+  private final LeaderClient directory;
+  private int unanswered;
+  private int firstHeartbeats = MOST_FIRST_HEARTBEATS;
+  private long run;
+  private volatile boolean vouched;
+  private boolean polling;
+  private int extraReports;
+  private boolean manifestWanted;
+
+  public Heartbeater(Environment env, Loop loop, Owner owner) {
+    this.env = env;
+    this.loop = loop;
+    this.owner = owner;
+    directory = new LeaderClient(env.leaders());
+  }
+
+  /** A cluster of one node has no use for a directory. */
+  public void start() {
+    if (holders().size() > 1) {
+      run = loop.random().nextLong() | 1;
+      tick();
+    } else {
+      vouched = true;
+    }
+  }
+
+  /** Whether the map has every shard that this node was given before it started. Any thread. */
+  public boolean vouched() {
+    return vouched;
+  }
+
+  /** One of this node's replicas has heard from its peer on {@code node}. Any thread. */
+  public void heard(int node) {
+    heard.add(node);
+  }
+
+  private void tick() {
+    loop.schedule(firstHeartbeats == 0 ? HEARTBEAT_MILLIS : firstHeartbeatMillis(), this::tick);
+    firstHeartbeats = Math.max(0, firstHeartbeats - 1);
+    if (unanswered++ == 0) {
+      directory.begin(Directory.SHARD, loop.millis());
+    }
+    if (!polling) {
+      polling = true;
+      loop.schedule(Leaders.TICK_MILLIS, this::poll);
+    }
+    extraReports = 0;
+    peers = List.copyOf(heard);
+    peers.forEach(heard::remove);
+    heartbeat(directory.node());
+    if (unanswered > 3) {
+      // The directory may have left all the nodes that this one knew it on. Anyone can say where.
+      List<NodeSpec> all =
+          env.clusterMap().nodes().stream()
+              .filter(n -> n.state() != NodeSpec.State.REMOVED)
+              .toList();
+      if (!all.isEmpty()) {
+        heartbeat(all.get(loop.random().nextInt(all.size())).id());
+      }
+    }
+  }
+
+  private void poll() {
+    polling = unanswered > 0;
+    if (polling) {
+      loop.schedule(Leaders.TICK_MILLIS, this::poll);
+      if (directory.poll(loop.millis()) == LeaderClient.Advice.START_OVER
+          && extraReports++ < MOST_EXTRA_REPORTS) {
+        heartbeat(directory.node());
+      }
+    }
+  }
+
+  private long firstHeartbeatMillis() {
+    long spread = FIRST_MILLIS_A_NODE * env.clusterMap().nodes().size();
+    return Math.clamp(spread, FIRST_HEARTBEAT_MILLIS, HEARTBEAT_MILLIS);
+  }
+
+  private void heartbeat(int node) {
+    byte[] manifest = manifestWanted ? env.catalog().manifest().toJson() : Bytes.EMPTY;
+    BuildReport build =
+        new BuildReport(env.catalog().digest(), manifest, env.clusterMap().agreement().revision());
+    Map<Integer, Long> loads = owner.loads();
+    List<ShardSpec> led = loads.keySet().stream().map(env.topology()::shardOf).toList();
+    Heartbeat heartbeat =
+        new Heartbeat(version, vouched ? 0 : run, led, List.copyOf(loads.values()), peers, build);
+    loop.send(node, heartbeat.toFrame());
+  }
+
+  /** Answers a {@link Heartbeat} that came to this node though it does not lead the directory. */
+  public void redirect(int node) {
+    int leader = env.leaders().of(Directory.SHARD);
+    int other = leader == env.node() ? Leaders.NOBODY : leader;
+    loop.send(
+        node,
+        new HeartbeatReply(
+                other,
+                0,
+                0,
+                0,
+                env.clusterMap().about(Directory.SHARD),
+                List.of(),
+                BuildReport.Reply.NOTHING)
+            .toFrame());
+  }
+
+  public void receive(int node, Input frame) {
+    HeartbeatReply heartbeatReply = HeartbeatReply.read(frame);
+    env.clusterMap().learn(heartbeatReply.update());
+    if (heartbeatReply.leader() == node) {
+      env.leaders().answered(Directory.SHARD, node);
+      unanswered = 0;
+      manifestWanted = heartbeatReply.builds().wantsManifest();
+      if (heartbeatReply.builds().agreement() != null) {
+        env.clusterMap().learn(heartbeatReply.builds().agreement());
+      }
+      if (heartbeatReply.after() <= version) {
+        version = Math.max(version, heartbeatReply.upTo());
+      }
+      if (!vouched && heartbeatReply.vouchedRun() == run) {
+        vouched = true;
+        firstHeartbeats = Math.min(firstHeartbeats, FIRST_HEARTBEATS_AFTERWARDS);
+        loop.schedule(INFORMED_MILLIS, owner::informed);
+      }
+      heartbeatReply.orders().forEach(owner::carryOut);
+    } else {
+      env.leaders().doubt(Directory.SHARD, node, heartbeatReply.leader());
+    }
+  }
+
+  private List<Integer> holders() {
+    return env.topology().shardOf(Directory.SHARD).nodes();
+  }
+}

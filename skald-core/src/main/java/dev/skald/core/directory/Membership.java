@@ -1,0 +1,144 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.NodeSpec.State;
+import dev.skald.core.context.Failure;
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.Json;
+import dev.skald.core.request.ResultCode;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/** An operator's changes to the list of nodes. Each may be repeated. */
+final class Membership {
+  /** Removed nodes count, since they keep their ids. */
+  private static final int MAX_NODES = 10_000;
+
+  private static final int COPIES = 3;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,39}");
+  private static final Pattern LABEL = Pattern.compile("[A-Za-z0-9._:\\[\\]-]{1,253}");
+  private static final String HOST_AND_PORT =
+      "([A-Za-z0-9.-]{1,253}|\\[[0-9A-Fa-f:.]{2,45}\\]):"
+          + "([1-9]\\d{0,3}|[1-5]\\d{4}|6[0-4]\\d{3}|65[0-4]\\d{2}|655[0-2]\\d|6553[0-5])";
+  private static final Pattern PEER = Pattern.compile(HOST_AND_PORT);
+  private static final Pattern HTTP = Pattern.compile("https?://" + HOST_AND_PORT);
+
+  private final MetadataStore metadata;
+
+  Membership(MetadataStore metadata) {
+    this.metadata = metadata;
+  }
+
+  void change(String verb, String name, byte[] body) throws Failure {
+    if (metadata.nodes().isEmpty()) {
+      throw new Failure(
+          ResultCode.CONFLICT, "a cluster of one node can't grow; found one with three or more");
+    }
+    switch (verb) {
+      case "list" -> {}
+      case "add" -> add(name, body);
+      case "drain" -> set(name, State.DRAINING);
+      case "remove" -> set(name, State.LEAVING);
+      case "activate" -> set(name, State.ACTIVE);
+      case "lead-nothing" -> setLeadsNothing(name, true);
+      case "lead" -> setLeadsNothing(name, false);
+      default ->
+          throw new Failure(
+              ResultCode.NOT_FOUND,
+              "a node can be told to drain, remove, activate, lead or lead-nothing");
+    }
+  }
+
+  private void add(String name, byte[] body) throws Failure {
+    if (!NAME.matcher(name).matches()) {
+      throw new Failure(
+          ResultCode.INVALID, "a node's name has up to 40 letters, digits, dots, _ and -");
+    }
+    JsonNode json;
+    try {
+      json = Json.tree(body);
+    } catch (BadJsonException e) {
+      throw new Failure(ResultCode.INVALID, "the body is not JSON");
+    }
+    String peer = field(json, "peer", PEER, "HOST:PORT");
+    String http = field(json, "http", HTTP, "http://HOST:PORT or https://HOST:PORT");
+    String machine = field(json, "machine", LABEL, "a name such as a host's");
+    String zone = json.has("zone") ? field(json, "zone", LABEL, "a name such as a host's") : "";
+    NodeSpec same = named(name).orElse(null);
+    int id = same == null ? metadata.nodes().size() : same.id();
+    NodeSpec added = new NodeSpec(id, name, peer, http, machine, zone, State.JOINING, 1);
+    // The node may have joined before a lost answer's repeat arrives.
+    if (same != null
+        && same.state() != State.REMOVED
+        && same.equals(
+            new NodeSpec(
+                id,
+                name,
+                peer,
+                http,
+                machine,
+                zone,
+                same.state(),
+                same.revision(),
+                same.leadsNothing()))) {
+      return;
+    }
+    if (same != null) {
+      throw new Failure(
+          ResultCode.CONFLICT, "the name " + name + " is taken, and names are never used again");
+    }
+    for (NodeSpec other : metadata.nodes()) {
+      if (other.peer().equals(peer)) {
+        throw new Failure(ResultCode.CONFLICT, other.name() + " has or had the address " + peer);
+      }
+    }
+    if (id >= MAX_NODES) {
+      throw new Failure(
+          ResultCode.CONFLICT, "a cluster can have " + MAX_NODES + " nodes in its life");
+    }
+    metadata.put(added);
+  }
+
+  private static String field(JsonNode json, String name, Pattern form, String description)
+      throws Failure {
+    JsonNode value = json.path(name);
+    if (!value.isString() || !form.matcher(value.asString()).matches()) {
+      throw new Failure(ResultCode.INVALID, "\"" + name + "\" must be " + description);
+    }
+    return value.asString();
+  }
+
+  private void setLeadsNothing(String name, boolean nothing) throws Failure {
+    NodeSpec node = require(name);
+    if (node.leadsNothing() != nothing) {
+      metadata.put(node.leadingNothing(nothing));
+    }
+  }
+
+  private NodeSpec require(String name) throws Failure {
+    return named(name)
+        .orElseThrow(() -> new Failure(ResultCode.NOT_FOUND, "no node has that name"));
+  }
+
+  private void set(String name, State state) throws Failure {
+    NodeSpec node = require(name);
+    if (node.state() == state || (node.state() == State.REMOVED && state == State.LEAVING)) {
+      return;
+    }
+    if (node.state() == State.REMOVED) {
+      throw new Failure(
+          ResultCode.CONFLICT, name + " has been removed for good; add a new node instead");
+    }
+    long active = metadata.nodes().stream().filter(each -> each.state() == State.ACTIVE).count();
+    if (node.state() == State.ACTIVE && active <= COPIES) {
+      throw new Failure(
+          ResultCode.CONFLICT, "three copies need three active nodes; add and start another first");
+    }
+    metadata.put(node.in(state));
+  }
+
+  private Optional<NodeSpec> named(String name) {
+    return metadata.nodes().stream().filter(node -> node.name().equals(name)).findFirst();
+  }
+}

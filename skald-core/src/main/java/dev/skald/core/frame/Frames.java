@@ -1,0 +1,113 @@
+package dev.skald.core.frame;
+
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/**
+ * The header of everything that nodes send each other: a byte for the kind, and four for the shard
+ * or the loop that it is for.
+ */
+public final class Frames {
+  /** The most bytes in a frame. */
+  public static final int MAX_BYTES = 32 << 20;
+
+  /** Stored by position: add only at the end. */
+  public enum Kind {
+    /** Between the replicas of a shard. */
+    REPLICATION,
+    /** Messages on a channel. */
+    PARCEL,
+    /** A channel's high-water mark. */
+    RECEIPT,
+    /** Who leads a shard, for a node that guessed wrong. */
+    REDIRECT,
+    /** Clients' requests, for the leader. */
+    REQUEST,
+    /** The answers, for the loop that asked. */
+    RESPONSE,
+    /** Part of the cluster's map, for any node. */
+    MAP_UPDATE,
+    /** A leader asks a node to take a copy of its shard. */
+    INVITATION,
+    /** A node's report to the directory. */
+    HEARTBEAT,
+    /** The directory's answer. */
+    HEARTBEAT_REPLY,
+    /** A leader is about to split its shard, which is quicker after a checkpoint. */
+    SPLIT_NOTICE,
+    /** A replica asks a member of its shard's next group how it stands, or to announce it. */
+    ROLL_CALL,
+    /** The answer. */
+    PRESENT,
+    /** A shard's preferred leader is ready to lead it. */
+    CLAIM,
+    /** A frame of a relayed kind, for a loop to take or to pass on. */
+    RELAY,
+    /** A ping from a node's failure detector, or the answer to one. */
+    PROBE,
+    /** A leader asks for permits to call a service that has limits. */
+    PERMIT_REQUEST,
+    /** The answer. */
+    PERMIT;
+
+    /** Whether it goes from one shard to another's leader, and begins with its source. */
+    public boolean isRedirected() {
+      return this == PARCEL || this == PERMIT_REQUEST;
+    }
+
+    /** Whether any node may have these for any other, so that they may go through a third. */
+    public boolean relayed() {
+      return switch (this) {
+        case REPLICATION, INVITATION, SPLIT_NOTICE, RELAY, PROBE -> false;
+        case ROLL_CALL, PRESENT, CLAIM -> false;
+        default -> true;
+      };
+    }
+
+    /** Whether it goes to a shard's leader, which owes an answer. */
+    public boolean isQuestion() {
+      return isRedirected() || this == REQUEST || this == HEARTBEAT;
+    }
+
+    /** Whether it answers a question, and so shows that frames get to its sender and back. */
+    public boolean isAnswer() {
+      return this == RESPONSE
+          || this == RECEIPT
+          || this == REDIRECT
+          || this == PERMIT
+          || this == HEARTBEAT_REPLY;
+    }
+
+    /** Whether the target is a loop, rather than a shard. */
+    public boolean forLoop() {
+      return this == RESPONSE || this == RELAY || this == PROBE;
+    }
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  private Frames() {}
+
+  public static Output start(Kind kind, int target, int capacity) {
+    return new Output(capacity + 16).u8(kind.ordinal()).i32(target);
+  }
+
+  /** Tells the shard {@code source} who leads {@code shard}, or -1 if that is not known. */
+  public static byte[] redirect(int source, int shard, int leader) {
+    return start(Kind.REDIRECT, source, 8).i32(shard).varint(leader + 1L).toBytes();
+  }
+
+  /** Reads the kind, and leaves {@code frame} at the target. */
+  public static Kind kind(Input frame) {
+    return frame.oneOf(KINDS);
+  }
+
+  /**
+   * Whether the network may deliver this frame twice. A request, as on TCP, arrives at most once,
+   * and a relay frame may hold one.
+   */
+  public static boolean mayRepeat(byte[] frame) {
+    Kind kind = kind(new Input(frame));
+    return kind != Kind.REQUEST && kind != Kind.RELAY;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.skald.core.request;
+
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+
+/**
+ * How far a reader has followed the changes to the hashes from {@code from} up to {@code to}. Both
+ * halves of a split keep their parent's journal and go on with its batch numbers, so a place in the
+ * parent is also a place in each half.
+ *
+ * @param batch the first batch that has not been read, or {@link #NOW}
+ * @param time no unread entry is older than this
+ * @param retentionMillis how long entries were being kept when the cursor was made
+ */
+public record FeedCursor(int from, int to, long batch, long time, long retentionMillis) {
+  /** Stands for whichever batch is being filled. */
+  public static final long NOW = 0;
+
+  public static FeedCursor atNow(ShardSpec shard) {
+    return new FeedCursor(shard.id(), shard.end(), NOW, 0, 0);
+  }
+
+  /** Throws MalformedException unless {@link #encode} could have given this. */
+  public static FeedCursor decode(String text) {
+    Input in = new Input(Cursors.decode(text));
+    FeedCursor cursor =
+        new FeedCursor(in.varint(), in.varint(), in.varlong(), in.varlong(), in.varlong());
+    if (in.remaining() > 0
+        || cursor.from >= cursor.to
+        || cursor.to > Topology.HASHES
+        || (cursor.batch | cursor.time | cursor.retentionMillis) < 0) {
+      throw new MalformedException("not a feed's cursor");
+    }
+    return cursor;
+  }
+
+  public String encode() {
+    Output out = new Output(32).varint(from).varint(to).varint(batch).varint(time);
+    return Cursors.encode(out.varint(retentionMillis).toBytes());
+  }
+
+  /** The same place, for the hashes from {@code hash} on. */
+  public FeedCursor startingAt(int hash) {
+    return new FeedCursor(hash, to, batch, time, retentionMillis);
+  }
+}

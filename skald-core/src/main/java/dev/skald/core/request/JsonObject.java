@@ -1,0 +1,52 @@
+package dev.skald.core.request;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.wire.Output;
+import java.util.Arrays;
+import java.util.List;
+
+/** Builds an answer around values that are already JSON. Empty texts and values are left out. */
+public final class JsonObject {
+  private final Output out = new Output(64).u8('{');
+
+  public JsonObject json(String name, byte[] value) {
+    if (value.length > 0) {
+      field(name).raw(Json.validText(value));
+    }
+    return this;
+  }
+
+  public JsonObject text(String name, String value) {
+    return value.isEmpty() ? this : json(name, Json.write(value));
+  }
+
+  public JsonObject number(String name, long value) {
+    return json(name, Long.toString(value).getBytes(UTF_8));
+  }
+
+  public JsonObject array(String name, List<JsonObject> items) {
+    field(name).u8('[');
+    for (int i = 0; i < items.size(); i++) {
+      (i == 0 ? out : out.u8(',')).raw(items.get(i).toBytes());
+    }
+    out.u8(']');
+    return this;
+  }
+
+  /** Roughly its bytes so far. */
+  public int size() {
+    return out.size();
+  }
+
+  public byte[] toBytes() {
+    byte[] bytes = Arrays.copyOf(out.array(), out.size() + 1);
+    bytes[out.size()] = '}';
+    return bytes;
+  }
+
+  private Output field(String name) {
+    return (out.size() == 1 ? out : out.u8(',')).u8('"').raw(name.getBytes(UTF_8)).u8('"').u8(':');
+  }
+}

@@ -1,0 +1,431 @@
+package dev.skald.core.request;
+
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+
+/**
+ * What a client asks of one object, saga or shard. To add an operation, add a record here: the
+ * compiler then points to {@link RequestCodec} and to the leader's dispatcher.
+ */
+public sealed interface Request {
+  /** The most bytes in a body, a message, a result or an object's state. */
+  int MAX_BODY = Json.MAX_BYTES;
+
+  /** The most characters in a type's, handler's or signal's name, a cursor or a trace context. */
+  int MAX_NAME = 4096;
+
+  /** It goes to the shard that holds this hash. */
+  int hash();
+
+  /** JSON, or empty. */
+  default byte[] body() {
+    return Bytes.EMPTY;
+  }
+
+  /** Whether it can change anything. */
+  default boolean writes() {
+    return true;
+  }
+
+  /** Whether sending it twice does no more than sending it once, and gets as good an answer. */
+  default boolean repeatable() {
+    return true;
+  }
+
+  /**
+   * Whether {@code code}, as the answer to one copy of this request, is also true of any other
+   * copy: one that was handled earlier, or one that is still on its way. An error is so only if it
+   * rests on something stored that never changes. A saga that is missing may yet start, and another
+   * build may know a handler or accept a body that this one does not.
+   */
+  default boolean isSettledBy(ResultCode code) {
+    return !writes() || code.succeeded();
+  }
+
+  /**
+   * Whether it steers work that has already been accepted, or the cluster itself. Such a request is
+   * not refused along with new work when there is too much of that.
+   */
+  default boolean isControl() {
+    return !(this instanceof Call
+        || this instanceof Start
+        || this instanceof Read
+        || this instanceof Inspect
+        || this instanceof Journal);
+  }
+
+  /** How long it may wait for a saga to end. */
+  default int waitMillis() {
+    return 0;
+  }
+
+  /** The same request, with what is left of its wait after {@code millis}. */
+  default Request afterWaiting(long millis) {
+    return this;
+  }
+
+  /** Throws IllegalArgumentException if a part of it other than the body is beyond the limits. */
+  void check();
+
+  /** A request to one object or saga. */
+  sealed interface Addressed extends Request {
+    Address address();
+
+    @Override
+    default int hash() {
+      return address().hash();
+    }
+
+    @Override
+    default void check() {
+      Address.checkKey("The key", address().key());
+      checkName(address().type());
+    }
+  }
+
+  /** A request for up to {@code limit} rows from {@code cursor}, which is empty at first. */
+  sealed interface Paged extends Request {
+    String cursor();
+
+    /** 0 stands for the default. */
+    int limit();
+
+    @Override
+    default boolean writes() {
+      return false;
+    }
+  }
+
+  /** A page of one shard's rows. After its last row, {@code next} leads into the shard above. */
+  sealed interface ShardListing extends Paged {
+    @Override
+    default void check() {
+      checkName(cursor());
+      checkCount(limit());
+    }
+  }
+
+  /**
+   * Runs a handler.
+   *
+   * @param idempotencyKey or empty
+   * @param after empty, or the idempotency key of a call that the object must have handled first
+   * @param trace a W3C traceparent, or empty
+   * @param caller the name of the client's token, or empty
+   */
+  record Call(
+      Address address,
+      String handler,
+      byte[] body,
+      String idempotencyKey,
+      String after,
+      String trace,
+      String caller)
+      implements Addressed {
+    /** The same call, to be handled only after the one with that key. */
+    public Call following(String earlierKey) {
+      return new Call(address, handler, body, idempotencyKey, earlierKey, trace, caller);
+    }
+
+    @Override
+    public boolean repeatable() {
+      return !idempotencyKey.isEmpty();
+    }
+
+    /** A refusal and the first body are stored under the key. */
+    @Override
+    public boolean isSettledBy(ResultCode code) {
+      return code.succeeded() || code == ResultCode.REFUSED || code == ResultCode.CONFLICT;
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      if (!idempotencyKey.isEmpty()) {
+        Address.checkKey("The idempotency key", idempotencyKey);
+      }
+      checkName(handler);
+      checkName(after);
+      checkName(trace);
+    }
+  }
+
+  /** Gives an object's {@code {"state"}}. */
+  record Read(Address address) implements Addressed {
+    @Override
+    public boolean writes() {
+      return false;
+    }
+  }
+
+  /**
+   * Gives {@code {"entries": [{"number", "time", "sender", "message", "key", "body", "outcome",
+   * "result"}], "next"}} for an object or a saga, newest first.
+   */
+  record Journal(Address address, String cursor, int limit) implements Addressed, Paged {
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(cursor);
+      checkCount(limit);
+    }
+  }
+
+  /** Starts a saga, once for each id, and then answers as {@link Inspect} does. */
+  record Start(Address address, byte[] body, int waitMillis, String trace, String caller)
+      implements Addressed {
+    @Override
+    public boolean isSettledBy(ResultCode code) {
+      return code.succeeded() || code == ResultCode.CONFLICT;
+    }
+
+    @Override
+    public Start afterWaiting(long millis) {
+      return new Start(address, body, (int) Math.max(0, waitMillis - millis), trace, caller);
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(trace);
+      checkCount(waitMillis);
+    }
+  }
+
+  /**
+   * Gives a saga's {@code {"status", "result"?, "step"?, "reason"?, "stalled"?}}, once it has ended
+   * or the wait is over.
+   */
+  record Inspect(Address address, int waitMillis) implements Addressed {
+    @Override
+    public boolean writes() {
+      return false;
+    }
+
+    @Override
+    public Inspect afterWaiting(long millis) {
+      return new Inspect(address, (int) Math.max(0, waitMillis - millis));
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkCount(waitMillis);
+    }
+  }
+
+  /** Gives a saga a signal, and answers as {@link Inspect} does. */
+  record Signal(Address address, String name, byte[] body, String caller) implements Addressed {
+    /** The saga has that signal with another body, or is being undone. */
+    @Override
+    public boolean isSettledBy(ResultCode code) {
+      return code.succeeded() || code == ResultCode.CONFLICT;
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(name);
+    }
+  }
+
+  /**
+   * Undoes a saga and answers as {@link Inspect} does, or with a conflict if it will complete.
+   *
+   * @param operator whether the caller may also cancel an internal saga
+   */
+  record Cancel(Address address, String caller, boolean operator) implements Addressed {
+    @Override
+    public boolean isSettledBy(ResultCode code) {
+      return code.succeeded() || code == ResultCode.CONFLICT;
+    }
+  }
+
+  /** Removes an ended saga's input and results, and answers as {@link Inspect} does. */
+  record Purge(Address address, String caller) implements Addressed {}
+
+  /** Tries an object's or a saga's stalled work again now, even a handler that never returned. */
+  record Retry(Address address) implements Addressed {}
+
+  /**
+   * Discards a message that an object or a saga refused, and gives {@code {"dismissed": 0 or 1}}.
+   */
+  record Dismiss(Address address, String id) implements Addressed {
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(id);
+    }
+  }
+
+  /**
+   * Pauses or resumes a handler on one shard, or does neither. Gives {@code {"paused": [{"type",
+   * "handler", "reason", "since"}], "end"}}, where {@code end} is the end of the shard's range.
+   */
+  record Pause(int hash, Verb verb, String type, String handler) implements Request {
+    /** Sent by position: add only at the end. */
+    public enum Verb {
+      LIST,
+      PAUSE,
+      RESUME
+    }
+
+    @Override
+    public boolean writes() {
+      return verb != Verb.LIST;
+    }
+
+    @Override
+    public void check() {
+      checkName(type);
+      checkName(handler);
+    }
+  }
+
+  /**
+   * Settles an object's or a saga's outside call whose outcome is unknown.
+   *
+   * @param callKey the call's idempotency key
+   * @param body {@code {"applied": true, "result"?}} or {@code {"applied": false}}
+   */
+  record Resolve(Address address, String callKey, byte[] body) implements Addressed {
+    /** A second copy finds no such call, which would deny what the first one did. */
+    @Override
+    public boolean repeatable() {
+      return false;
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(callKey);
+    }
+  }
+
+  /**
+   * Gives {@code {"sagas": [{"type", "id", "version", "status", "startedAt", "step"?, "stalled"?}],
+   * "next"}}.
+   */
+  record ListRunning(int hash, String cursor, int limit) implements ShardListing {}
+
+  /**
+   * Gives {@code {"stalled": [{"type", "key", "what", "call"?, "reason", "since", "failures"}],
+   * "next"}}.
+   */
+  record ListStalled(int hash, String cursor, int limit) implements ShardListing {}
+
+  /**
+   * Has the shard that holds {@code hash} reach that cut, and gives {@code {"number", "shard",
+   * "end", "node"}}. With 0, it only asks.
+   */
+  record Cut(int hash, long number) implements Request {
+    @Override
+    public void check() {}
+  }
+
+  /** Lets a restored shard make outside calls, and gives {@code {"released": 0 or 1, "end"}}. */
+  record ReleaseCalls(int hash) implements Request {
+    @Override
+    public void check() {}
+  }
+
+  /** Gives {@code {"needs": [{"part", "count"}], "next"}}: the code that stored work refers to. */
+  record ListNeeds(int hash, String cursor, int limit) implements ShardListing {
+    /** Throws MalformedException unless the cursor is empty or an earlier page's. */
+    public static ListNeeds from(String cursor) {
+      int hash = cursor.isEmpty() ? 0 : new Input(Cursors.decode(cursor)).i32();
+      return new ListNeeds(Math.floorMod(hash, Topology.HASHES), cursor, 1000);
+    }
+  }
+
+  /** A page of a search in the shard that holds {@code hash}. */
+  record Find(int hash, Search search, String cursor, int limit) implements ShardListing {
+    @Override
+    public void check() {
+      ShardListing.super.check();
+      checkName(search.type());
+      search.check();
+    }
+
+    /** A scan is not urgent, so it waits and is refused with clients' calls. */
+    @Override
+    public boolean isControl() {
+      return false;
+    }
+  }
+
+  /**
+   * Asks the directory, which is in the first shard, and gives the cluster's overview.
+   *
+   * @param verb list, add, drain, remove, activate, lead, lead-nothing or split; or builds,
+   *     announce or withdraw, which give a view of the builds instead
+   * @param subject a node's name, or for a split the shard's range as START-END
+   */
+  record Cluster(String verb, String subject, byte[] body) implements Request {
+    @Override
+    public int hash() {
+      return 0;
+    }
+
+    @Override
+    public void check() {
+      checkName(verb);
+      checkName(subject);
+    }
+  }
+
+  static Call call(String type, String key, String handler, byte[] body, String idempotencyKey) {
+    return new Call(new Address(type, key), handler, body, idempotencyKey, "", "", "");
+  }
+
+  static Read read(String type, String key) {
+    return new Read(new Address(type, key));
+  }
+
+  static Journal journal(String type, String key, String cursor, int limit) {
+    return new Journal(new Address(type, key), cursor, limit);
+  }
+
+  static Start start(String type, String id, byte[] body, int waitMillis) {
+    return new Start(new Address(type, id), body, waitMillis, "", "");
+  }
+
+  static Inspect inspect(String type, String id) {
+    return new Inspect(new Address(type, id), 0);
+  }
+
+  static Signal signal(String type, String id, String name, byte[] body) {
+    return new Signal(new Address(type, id), name, body, "");
+  }
+
+  static Cancel cancel(String type, String id) {
+    return new Cancel(new Address(type, id), "", false);
+  }
+
+  static Retry retry(String type, String key) {
+    return new Retry(new Address(type, key));
+  }
+
+  static Resolve resolve(String type, String key, String callKey, byte[] body) {
+    return new Resolve(new Address(type, key), callKey, body);
+  }
+
+  static Cluster cluster(String verb, String subject, byte[] body) {
+    return new Cluster(verb, subject, body);
+  }
+
+  private static void checkName(String name) {
+    if (name.length() > MAX_NAME) {
+      throw new IllegalArgumentException("The type, the handler or the cursor is too long");
+    }
+  }
+
+  private static void checkCount(int count) {
+    if (count < 0) {
+      throw new IllegalArgumentException("A wait or a limit can't be negative");
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.skald.core.request;
+
+import dev.skald.core.model.Address;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/** Writes requests into the frames that a gateway sends to a leader, and reads them back. */
+public final class RequestCodec {
+  /** Sent by position: add only at the end. */
+  private enum Tag {
+    CALL,
+    READ,
+    JOURNAL,
+    START,
+    INSPECT,
+    SIGNAL,
+    CANCEL,
+    PURGE,
+    RETRY,
+    PAUSE,
+    RESOLVE,
+    LIST_RUNNING,
+    LIST_STALLED,
+    CLUSTER,
+    LIST_NEEDS,
+    DISMISS,
+    FIND,
+    CUT,
+    RELEASE_CALLS,
+  }
+
+  private static final Tag[] TAGS = Tag.values();
+
+  private RequestCodec() {}
+
+  public static Output write(Request request, Output out) {
+    return switch (request) {
+      case Request.Start r ->
+          begin(Tag.START, r, out)
+              .bytes(r.body())
+              .varint(r.waitMillis())
+              .string(r.trace())
+              .string(r.caller());
+      case Request.Call r ->
+          begin(Tag.CALL, r, out)
+              .string(r.handler())
+              .bytes(r.body())
+              .string(r.idempotencyKey())
+              .string(r.after())
+              .string(r.trace())
+              .string(r.caller());
+      case Request.Read r -> begin(Tag.READ, r, out);
+      case Request.Journal r -> begin(Tag.JOURNAL, r, out).string(r.cursor()).varint(r.limit());
+      case Request.Inspect r -> begin(Tag.INSPECT, r, out).varint(r.waitMillis());
+      case Request.Signal r ->
+          begin(Tag.SIGNAL, r, out).string(r.name()).bytes(r.body()).string(r.caller());
+      case Request.Cancel r -> begin(Tag.CANCEL, r, out).string(r.caller()).bool(r.operator());
+      case Request.Dismiss r -> begin(Tag.DISMISS, r, out).string(r.id());
+      case Request.Purge r -> begin(Tag.PURGE, r, out).string(r.caller());
+      case Request.Retry r -> begin(Tag.RETRY, r, out);
+      case Request.Pause r ->
+          out.u8(Tag.PAUSE.ordinal())
+              .i32(r.hash())
+              .u8(r.verb().ordinal())
+              .string(r.type())
+              .string(r.handler());
+      case Request.Resolve r -> begin(Tag.RESOLVE, r, out).string(r.callKey()).bytes(r.body());
+      case Request.ListRunning r -> listing(Tag.LIST_RUNNING, r, out);
+      case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);
+      case Request.Cut r -> out.u8(Tag.CUT.ordinal()).i32(r.hash()).varint(r.number());
+      case Request.ReleaseCalls r -> out.u8(Tag.RELEASE_CALLS.ordinal()).i32(r.hash());
+      case Request.ListStalled r -> listing(Tag.LIST_STALLED, r, out);
+      case Request.Find r -> r.search().writeTo(listing(Tag.FIND, r, out));
+      case Request.Cluster r ->
+          out.u8(Tag.CLUSTER.ordinal()).string(r.verb()).string(r.subject()).bytes(r.body());
+    };
+  }
+
+  public static Request read(Input in) {
+    return switch (in.oneOf(TAGS)) {
+      case START ->
+          new Request.Start(Address.read(in), in.bytes(), in.varint(), in.string(), in.string());
+      case CALL ->
+          new Request.Call(
+              Address.read(in),
+              in.string(),
+              in.bytes(),
+              in.string(),
+              in.string(),
+              in.string(),
+              in.string());
+      case READ -> new Request.Read(Address.read(in));
+      case JOURNAL -> new Request.Journal(Address.read(in), in.string(), in.varint());
+      case INSPECT -> new Request.Inspect(Address.read(in), in.varint());
+      case SIGNAL -> new Request.Signal(Address.read(in), in.string(), in.bytes(), in.string());
+      case CANCEL -> new Request.Cancel(Address.read(in), in.string(), in.bool());
+      case DISMISS -> new Request.Dismiss(Address.read(in), in.string());
+      case PURGE -> new Request.Purge(Address.read(in), in.string());
+      case RETRY -> new Request.Retry(Address.read(in));
+      case PAUSE ->
+          new Request.Pause(
+              in.i32(), in.oneOf(Request.Pause.Verb.values()), in.string(), in.string());
+      case RESOLVE -> new Request.Resolve(Address.read(in), in.string(), in.bytes());
+      case LIST_RUNNING -> new Request.ListRunning(in.i32(), in.string(), in.varint());
+      case LIST_NEEDS -> new Request.ListNeeds(in.i32(), in.string(), in.varint());
+      case CUT -> new Request.Cut(in.i32(), in.varlong());
+      case RELEASE_CALLS -> new Request.ReleaseCalls(in.i32());
+      case LIST_STALLED -> new Request.ListStalled(in.i32(), in.string(), in.varint());
+      case FIND -> {
+        int hash = in.i32();
+        String cursor = in.string();
+        int limit = in.varint();
+        yield new Request.Find(hash, Search.read(in), cursor, limit);
+      }
+      case CLUSTER -> new Request.Cluster(in.string(), in.string(), in.bytes());
+    };
+  }
+
+  private static Output begin(Tag tag, Request.Addressed request, Output out) {
+    return request.address().writeTo(out.u8(tag.ordinal()));
+  }
+
+  private static Output listing(Tag tag, Request.ShardListing request, Output out) {
+    return out.u8(tag.ordinal())
+        .i32(request.hash())
+        .string(request.cursor())
+        .varint(request.limit());
+  }
+}

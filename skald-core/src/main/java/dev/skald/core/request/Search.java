@@ -1,0 +1,110 @@
+package dev.skald.core.request;
+
+import dev.skald.core.model.Address;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.util.List;
+
+/** What a {@link Request.Find} looks for in one shard. */
+public sealed interface Search {
+  /** The type of the objects or sagas. */
+  String type();
+
+  Output writeTo(Output out);
+
+  /** Throws IllegalArgumentException if a part of it is beyond the limits. */
+  default void check() {}
+
+  /** Gives {@code {"objects": [{"key", "number", "state"?, "error"?}], "next"}}. */
+  record Objects(String type, String prefix, boolean withState) implements Search {
+    @Override
+    public Output writeTo(Output out) {
+      return out.u8(0).string(type).string(prefix).bool(withState);
+    }
+
+    @Override
+    public void check() {
+      checkPrefix(prefix);
+    }
+  }
+
+  /**
+   * Gives {@code {"sagas": [...], "next"}}, for those that started from {@code from} up to but not
+   * including {@code to}.
+   *
+   * @param status one of {@link #STATUSES}, or empty for any
+   */
+  record Sagas(String type, String prefix, String status, long from, long to) implements Search {
+    public static final List<String> STATUSES =
+        List.of("running", "compensating", "completed", "compensated");
+
+    public boolean onlyUnfinished() {
+      return status.equals("running") || status.equals("compensating");
+    }
+
+    public boolean names(Address saga) {
+      return saga.type().equals(type) && saga.key().startsWith(prefix);
+    }
+
+    /** {@code startedAt} is 0 if it is not known, which matches no bound on the time. */
+    public boolean matches(String actualStatus, long startedAt) {
+      boolean anyTime = from == Long.MIN_VALUE && to == Long.MAX_VALUE;
+      return (status.isEmpty() || status.equals(actualStatus))
+          && (anyTime || (startedAt != 0 && startedAt >= from && startedAt < to));
+    }
+
+    @Override
+    public Output writeTo(Output out) {
+      return out.u8(1).string(type).string(prefix).string(status).i64(from).i64(to);
+    }
+
+    @Override
+    public void check() {
+      checkPrefix(prefix);
+      if (!status.isEmpty() && !STATUSES.contains(status)) {
+        throw new IllegalArgumentException("The status must be one of " + STATUSES);
+      }
+    }
+  }
+
+  /** Gives {@code {"schedules": [...], "next"}} for one object. */
+  record Schedules(String type, String key) implements Search {
+    @Override
+    public Output writeTo(Output out) {
+      return out.u8(2).string(type).string(key);
+    }
+
+    @Override
+    public void check() {
+      Address.checkKey("The key", key);
+    }
+  }
+
+  /**
+   * Gives {@code {"entries": [...], "next": [cursor], "caughtUp"}}, from a {@link FeedCursor}: what
+   * has happened to the type's objects, oldest first.
+   */
+  record Changes(String type) implements Search {
+    @Override
+    public Output writeTo(Output out) {
+      return out.u8(3).string(type);
+    }
+  }
+
+  static Search read(Input in) {
+    return switch (in.u8()) {
+      case 0 -> new Objects(in.string(), in.string(), in.bool());
+      case 1 -> new Sagas(in.string(), in.string(), in.string(), in.i64(), in.i64());
+      case 2 -> new Schedules(in.string(), in.string());
+      case 3 -> new Changes(in.string());
+      default -> throw new MalformedException("unknown kind of search");
+    };
+  }
+
+  private static void checkPrefix(String prefix) {
+    if (!prefix.isEmpty()) {
+      Address.checkKey("The prefix", prefix);
+    }
+  }
+}

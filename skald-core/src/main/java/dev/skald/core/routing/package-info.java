@@ -1,0 +1,2 @@
+/** Finds each shard's leader, and takes clients' requests there. */
+package dev.skald.core.routing;

@@ -1,0 +1,180 @@
+package dev.skald.core.json;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.POJONode;
+import tools.jackson.databind.type.TypeFactory;
+
+/**
+ * JSON whose type is not known in advance; {@link Codec} is for the rest. An empty body reads as
+ * {@code {}}, and every failure is a {@link BadJsonException}.
+ */
+public final class Json {
+  /** The most bytes in a body, a message, a result or an object's state. */
+  public static final int MAX_BYTES = 1 << 20;
+
+  /**
+   * The most bytes in a field's name or a map's key. Jackson remembers thousands of the names that
+   * it has parsed, so longer ones would let clients fill the heap.
+   */
+  public static final int MAX_NAME = 1024;
+
+  private static final byte[] EMPTY_OBJECT = {'{', '}'};
+  private static final byte[] REPLACEMENT = {'F', 'F', 'F', 'D'};
+  private static final ObjectWriter WRITER = Mappers.STORE.writer();
+  private static final ObjectReader TREES = Mappers.TREE.readerFor(JsonNode.class);
+
+  private static final ClassValue<ObjectReader> LENIENT =
+      new ClassValue<>() {
+        @Override
+        protected ObjectReader computeValue(Class<?> type) {
+          return Mappers.LENIENT.readerFor(type);
+        }
+      };
+
+  private Json() {}
+
+  /** The mapper behind {@link #read}, for trees and generic types. It throws as Jackson does. */
+  public static JsonMapper mapper() {
+    return Mappers.LENIENT;
+  }
+
+  public static byte[] write(@Nullable Object value) {
+    return validText(writeExactly(WRITER, value));
+  }
+
+  /**
+   * As {@link #write}, for a value that may be a list, a map or an {@code Optional}. With no
+   * declared type to go by, Jackson would leave out the type tags of what those hold.
+   */
+  public static byte[] writeWithTags(@Nullable Object value) {
+    return write(itemsAsRoots(value));
+  }
+
+  private static @Nullable Object itemsAsRoots(@Nullable Object value) {
+    return switch (value) {
+      case Optional<?> optional -> itemsAsRoots(optional.orElse(null));
+      case Collection<?> items -> items.stream().map(Json::itemsAsRoots).toList();
+      case Map<?, ?> map -> {
+        Map<Object, @Nullable Object> copy = new LinkedHashMap<>();
+        map.forEach((key, item) -> copy.put(key, itemsAsRoots(item)));
+        yield copy;
+      }
+      case null -> null;
+      default -> new POJONode(value);
+    };
+  }
+
+  /**
+   * JSON that every parser accepts. A Java string can hold half of a surrogate pair, which is
+   * stored as an escape so that it comes back the same, and is shown to clients as U+FFFD.
+   */
+  public static byte[] validText(byte[] json) {
+    byte[] valid = null;
+    for (int i = 0; i + 5 < json.length; i++) {
+      if (json[i] == '\\' && json[++i] == 'u' && isSurrogate(json, i)) {
+        boolean paired =
+            json[i + 2] <= 'B'
+                && i + 10 < json.length
+                && json[i + 5] == '\\'
+                && json[i + 6] == 'u'
+                && isSurrogate(json, i + 6)
+                && json[i + 8] >= 'C';
+        if (paired) {
+          i += 6;
+        } else {
+          valid = valid == null ? json.clone() : valid;
+          System.arraycopy(REPLACEMENT, 0, valid, i + 1, REPLACEMENT.length);
+        }
+      }
+    }
+    return valid == null ? json : valid;
+  }
+
+  /** Whether the escape whose {@code u} is at that place is D800 to DFFF, as Jackson writes it. */
+  private static boolean isSurrogate(byte[] json, int at) {
+    return json[at + 1] == 'D' && json[at + 2] >= '8';
+  }
+
+  static byte[] writeExactly(ObjectWriter writer, @Nullable Object value) {
+    try {
+      return ReusedGenerator.write(writer, value);
+    } catch (JacksonException e) {
+      throw Problems.writing(e);
+    }
+  }
+
+  /** Any well-formed JSON without duplicate fields. */
+  public static JsonNode tree(byte[] json) {
+    return read(TREES, json);
+  }
+
+  /** Reads another system's JSON, ignoring fields that {@code type} lacks. */
+  public static <T> T read(byte[] json, Class<T> type) {
+    return read(LENIENT.get(type), json);
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals") // The reader was made for T.
+  static <T> T read(ObjectReader reader, byte[] json) {
+    return reading(() -> reader.readValue(orEmptyObject(json)));
+  }
+
+  /** Reads what Skald wrote, with a reader from {@link ReusedParser#readerFor}. */
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  static <T> T readStored(ObjectReader reader, byte[] json) {
+    return reading(() -> ReusedParser.read(reader, orEmptyObject(json)));
+  }
+
+  private static <T> T reading(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (JacksonException e) {
+      throw Problems.reading(e);
+    } catch (NumberFormatException hugeExponent) {
+      throw new BadJsonException("The JSON has a number that is out of range");
+    }
+  }
+
+  /** What {@code of} passes to {@code genericInterface} at {@code index}; Object if it is raw. */
+  public static JavaType typeArgument(Class<?> of, Class<?> genericInterface, int index) {
+    TypeFactory types = Mappers.STORE.getTypeFactory();
+    JavaType[] arguments = types.findTypeParameters(types.constructType(of), genericInterface);
+    return index < arguments.length ? arguments[index] : types.constructType(Object.class);
+  }
+
+  /**
+   * A hash that tells a repeat of a request from another request. White space, a byte order mark,
+   * escapes and the order of fields don't change it. It is stored, so it must never change.
+   */
+  public static long fingerprint(byte[] json) {
+    try {
+      return Fingerprint.of(orEmptyObject(json));
+    } catch (JacksonException e) {
+      throw Problems.reading(e);
+    }
+  }
+
+  private static byte[] orEmptyObject(byte[] json) {
+    boolean hasMark =
+        json.length >= 3
+            && json[0] == (byte) 0xEF
+            && json[1] == (byte) 0xBB
+            && json[2] == (byte) 0xBF;
+    for (int i = hasMark ? 3 : 0; i < json.length; i++) {
+      if (json[i] != ' ' && json[i] != '\n' && json[i] != '\r' && json[i] != '\t') {
+        return json;
+      }
+    }
+    return EMPTY_OBJECT;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.skald.core.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The name of an object or a saga. */
+public final class Address {
+  /** Hashes run from 0 up to this. */
+  public static final int HASHES = 1 << 30;
+
+  /** The most bytes of UTF-8 in a key, an id or a schedule's name. */
+  public static final int MAX_KEY_BYTES = 512;
+
+  private final byte[] encoded;
+  private final int hash;
+
+  // Decoded on first use, since most addresses are only passed on.
+  private @Nullable String type;
+  private @Nullable String key;
+
+  public Address(String type, String key) {
+    this(new Output(type.length() + key.length() + 2).string(type).string(key).finish());
+    this.type = type;
+    this.key = key;
+  }
+
+  private Address(byte[] encoded) {
+    this.encoded = encoded;
+    Input in = new Input(encoded);
+    in.skip(in.varint());
+    hash = (int) (Bytes.hash(encoded, in.position(), in.remaining()) >>> 34);
+  }
+
+  public static Address read(Input in) {
+    int start = in.position();
+    in.skip(in.varint());
+    in.skip(in.varint());
+    return new Address(in.since(start));
+  }
+
+  /** Throws IllegalArgumentException unless {@code key} can be stored as it is. */
+  public static void checkKey(String what, String key) {
+    if (!key.isEmpty() && key.length() <= MAX_KEY_BYTES / 3 && !hasSurrogates(key)) {
+      return;
+    }
+    byte[] bytes = key.getBytes(UTF_8);
+    if (bytes.length == 0 || bytes.length > MAX_KEY_BYTES) {
+      throw new IllegalArgumentException(what + " must have 1 to " + MAX_KEY_BYTES + " bytes");
+    }
+    // Half a surrogate pair is encoded as "?", which would make two keys one.
+    if (!new String(bytes, UTF_8).equals(key)) {
+      throw new IllegalArgumentException(what + " must be valid Unicode");
+    }
+  }
+
+  private static boolean hasSurrogates(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public Output writeTo(Output out) {
+    return out.raw(encoded);
+  }
+
+  /** The bytes that it takes to store. */
+  public int size() {
+    return encoded.length;
+  }
+
+  public String type() {
+    if (type == null) {
+      type = new Input(encoded).name();
+    }
+    return type;
+  }
+
+  public String key() {
+    if (key == null) {
+      Input in = new Input(encoded);
+      in.skip(in.varint());
+      key = in.string();
+    }
+    return key;
+  }
+
+  /**
+   * From 0 up to {@link #HASHES}. It depends on the key alone, so objects and sagas with one key
+   * share a shard, and messages between them need no commit of their own.
+   */
+  public int hash() {
+    return hash;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Address address && Arrays.equals(encoded, address.encoded);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return type() + "/" + key();
+  }
+
+  /** Unlike {@link #hash}, it tells apart two types with one key. It is stored. */
+  public int checksum() {
+    return (int) Bytes.hash(encoded, 0, encoded.length);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.skald.node.peer;
+
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Operators' questions from one node to another, such as for its status. They travel as frames of
+ * kinds that the core does not use, and are handled on loop {@link #LOOP}.
+ */
+public final class PeerQueries {
+  public static final int LOOP = 0;
+
+  private static final Logger LOG = LoggerFactory.getLogger(PeerQueries.class);
+  private static final int QUESTION = 0xFE;
+  private static final int ANSWER = 0xFF;
+  private static final int PATIENCE_MILLIS = 1000;
+
+  private final LoopTransport port;
+  private final Function<String, CompletableFuture<byte[]>> answers;
+  private final Map<Long, CompletableFuture<Optional<byte[]>>> open = new HashMap<>();
+  private long nextId = ThreadLocalRandom.current().nextLong();
+
+  public PeerQueries(Transport transport, Function<String, CompletableFuture<byte[]>> answers) {
+    port = transport.port(LOOP);
+    this.answers = answers;
+  }
+
+  public static boolean owns(byte[] frame) {
+    return (frame[0] & 0xFF) >= QUESTION;
+  }
+
+  /** Asks a node, this one included, from any thread. Gives nothing if no answer comes in time. */
+  public CompletableFuture<Optional<byte[]>> ask(int node, String question) {
+    CompletableFuture<Optional<byte[]>> answer = new CompletableFuture<>();
+    port.loop.execute(
+        () -> {
+          long id = nextId++;
+          open.put(id, answer);
+          port.send(node, new Output(64).u8(QUESTION).i64(id).string(question).toBytes());
+          port.loop.after(PATIENCE_MILLIS, () -> settle(id, Optional.empty()));
+        });
+    return answer;
+  }
+
+  public void receive(int sender, byte[] frame) {
+    try {
+      take(sender, new Input(frame));
+    } catch (MalformedException malformed) {
+      LOG.error("Dropped a frame from node {}: {}", sender + 1, malformed.getMessage());
+    }
+  }
+
+  private void take(int sender, Input in) {
+    int kind = in.u8();
+    long id = in.i64();
+    if (kind == ANSWER) {
+      settle(id, Optional.of(in.bytes()));
+      return;
+    }
+    answers
+        .apply(in.string())
+        .thenAcceptAsync(
+            answer ->
+                port.send(
+                    sender,
+                    new Output(answer.length + 16).u8(ANSWER).i64(id).bytes(answer).toBytes()),
+            port.loop);
+  }
+
+  private void settle(long id, Optional<byte[]> answer) {
+    CompletableFuture<Optional<byte[]>> waiting = open.remove(id);
+    if (waiting != null) {
+      waiting.complete(answer);
+    }
+  }
+}
