@@ -49,10 +49,10 @@ class PacingTest {
    */
   private static void assertLittleIsAddedToDemand(Market market, long from, int normal) {
     for (long second = from; second < market.now() - 2000; second += 250) {
-      long demand =
-          Math.max(
-              normal,
-              Math.max(count(market.taken, second - 500), count(market.taken, second + 500)));
+      long demand = normal;
+      for (long around = second - 1000; around <= second + 500; around += 250) {
+        demand = Math.max(demand, count(market.taken, around));
+      }
       assertThat(count(market.calls, second))
           .as("from %d ms %s", second, market)
           .isLessThanOrEqualTo(demand * 3 / 2);

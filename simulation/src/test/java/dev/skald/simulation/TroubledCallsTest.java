@@ -67,7 +67,7 @@ class TroubledCallsTest {
     market.refundsFailAfterMillis = 0;
     market.rate = 0;
     market.run(80);
-    assertThat(market.refunds).isGreaterThanOrEqualTo(loans.size());
+    assertThat(market.refunds).as("%s", market).isGreaterThanOrEqualTo(loans.size());
     assertThat(market.stalled()).doesNotContain("undo");
   }
 

@@ -68,7 +68,7 @@ final class Budget {
 
   private int room(double reserve) {
     // Tokens are taken at the mark, but calls leave at its commit, which may bunch them.
-    double inThisSecond = (1 + BURST_SECONDS) * pace - lastSecond.count();
+    double inThisSecond = (1 + BURST_SECONDS / 2) * pace - lastSecond.count();
     return applies
         ? (int) Math.max(0, Math.min(bucket.tokens(), inThisSecond) - reserve)
         : Integer.MAX_VALUE;

@@ -72,8 +72,17 @@ final class Demand {
       beforeBacklog = Math.max(beforeBacklog, normalThen[slot]);
     }
     // No stall can add to a second's demand. If it was so high, the delay is a busy cluster's.
-    double surge = Budget.PACE * normalThen[slot] + 3 * Math.sqrt(normalThen[slot]);
-    return Math.max(arose[slot], arose[slot(second - secondsAgo - 1)]) <= surge;
+    return !surgedIn(second - secondsAgo);
+  }
+
+  /** Whether demand has risen so far that the normal rate has yet to follow. */
+  boolean surging() {
+    return surgedIn(second);
+  }
+
+  private boolean surgedIn(long at) {
+    int normal = normalThen[slot(at)];
+    return Math.max(arose[slot(at)], arose[slot(at - 1)]) > Budget.PACE * normal + 3 * Math.sqrt(normal);
   }
 
   private double usualDelay(Call call, long age, long now) {

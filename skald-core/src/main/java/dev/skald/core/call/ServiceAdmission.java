@@ -66,24 +66,24 @@ final class ServiceAdmission {
               Long.MAX_VALUE - Math.max(0, heldDeadlineMillis));
     }
     if (newSecond) {
-      boolean backlog = waitedMillis() > Throttle.HOLD_MILLIS;
+      
       expectedRate =
-          Math.max(drained, backlog ? DECAY * expectedRate : Math.max(pace, declaredRate));
+          Math.max(drained, hasBacklog() ? DECAY * expectedRate : Math.max(pace, declaredRate));
       answersPerSecond = answers;
       drained = answers = 0;
       secondEnd = now + 1000;
     }
   }
 
-  private long waitedMillis() {
-    return Math.max(calls.waitedMillis(CallQueue.NEW), calls.waitedMillis(CallQueue.HELD_STEPS));
+  boolean hasBacklog() { return Math.max(calls.waitedMillis(CallQueue.NEW), calls.waitedMillis(CallQueue.HELD_STEPS)) > Throttle.HOLD_MILLIS;
   }
 
-  /** {@code wouldBeHeld} says that new calls are being held back, so the saga's would be too. */
-  boolean admits(long deadlineMillis, int inFlight, boolean wouldBeHeld) {
-    if (waitedMillis() <= Throttle.HOLD_MILLIS) {
-      return true;
-    }
+  /**
+   * Held-back steps count only if the saga's call would join them, or take their share of a declared
+   * limit. Where only the budget holds them, a refusal would gain nothing: its client would come back
+   * as a new one.
+   */
+  boolean admits(long deadlineMillis, int inFlight, boolean wouldBeHeld, boolean limited) {
     // New calls go in order, at the whole rate. In a burst, all in flight may be about to end.
     double newWaited = Math.max(1, calls.waitedMillis(CallQueue.NEW));
     double newMillis =
@@ -92,7 +92,7 @@ final class ServiceAdmission {
         calls.size(CallQueue.HELD_STEPS) + Math.max(0, calls.size(CallQueue.RETRIES) - inFlight);
     double heldMillis =
         calls.waitedMillis(CallQueue.HELD_STEPS) + 1000 * held / (LEFT_OVER * expectedRate);
-    long forHeld = wouldBeHeld ? Math.min(deadlineMillis, heldDeadlineMillis) : heldDeadlineMillis;
+    long forHeld = wouldBeHeld ? Math.min(deadlineMillis, heldDeadlineMillis) : limited ? heldDeadlineMillis : Long.MAX_VALUE;
     return newWaited + newMillis <= DEADLINE_SHARE * deadlineMillis
         && heldMillis <= DEADLINE_SHARE * forHeld;
   }

@@ -66,7 +66,7 @@ final class Throttle {
 
   // Times on the loop's clock.
   private long slowStartUntil;
-  private long congestedAt;
+  
   private long heldBackAt;
   private long resumedAt;
 
@@ -92,7 +92,7 @@ final class Throttle {
     budget.advance(now, demand.normalRate());
     admission = new ServiceAdmission(calls, perSecond * context.shard.share(), budget.pace(), now);
     slowStartUntil = now;
-    congestedAt = heldBackAt = resumedAt = now - AFTER_OUTAGE_MILLIS;
+    heldBackAt = resumedAt = now - AFTER_OUTAGE_MILLIS;
     startSlowly(Math.min(calls.slowStartUntil() - context.passed(), AFTER_REFUSALS_MILLIS));
     if (context.idleMillis() > Demand.LATE_MILLIS) {
       // Long enough to make up for the time without a leader.
@@ -153,10 +153,14 @@ final class Throttle {
 
   /** Whether a saga that starts now can expect its call to be made within that deadline. */
   boolean admits(long deadlineMillis) {
-    if (admission.admits(deadlineMillis, inFlight, context.loop.millis() - heldBackAt < 1000)) {
+    if (!admission.hasBacklog()) { return true; }
+    long now = context.loop.millis();
+    boolean congested = actionWindows.values().stream().anyMatch(window -> window.closed() || window.congested(now));
+    boolean wouldBeHeld = congested || inSlowStart(now) || (permits != null && now - heldBackAt < 1000);
+    if (admission.admits(deadlineMillis, inFlight, wouldBeHeld, permits != null)) {
       return true;
     }
-    if (context.loop.millis() - congestedAt < HOLD_MILLIS) {
+    if (congested) {
       startSlowly(AFTER_REFUSALS_MILLIS);
     }
     return false;
@@ -180,8 +184,9 @@ final class Throttle {
       return null;
     }
     boolean mayGo = !inSlowStart(now) || budget.roomForNew() > 0;
-    boolean heldMayGo =
-        fresh == null ? budget.roomForHeld() > 0 || (turnsOwed >= 1 && mayGo) : turnsOwed >= 1;
+    // New calls may be taking the whole budget. Held-back ones then have only the turns owed.
+    boolean owed = turnsOwed >= 1;
+    boolean heldMayGo = (fresh == null || owed) && (budget.roomForHeld() > 0 || (owed && (inSlowStart(now) || demand.surging())));
     // Calls that were marked during a stalled commit would all leave at its end.
     Choice held = mayGo && heldMayGo && !commits.stalled(now) ? firstHeld(now) : null;
     return held != null ? held : mayGo ? fresh : null;
@@ -196,7 +201,7 @@ final class Throttle {
               .computeIfAbsent(call.action(), unused -> new Window(NEW_WINDOW, probeMillis));
       boolean congested = window.congested(now);
       if (congested && call.purpose() != Call.Purpose.UNDO) {
-        congestedAt = now;
+        
         demand.distort(inSlowStart(now) ? 0 : admission.answersPerSecond());
       }
       long due = calls.due(CallQueue.NEW, row);
