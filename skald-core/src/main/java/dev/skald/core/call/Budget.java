@@ -31,7 +31,7 @@ final class Budget {
 
   /**
    * @param share the shard's part of all hashes
-   * @param limited whether the service has a declared rate, which takes the place of a budget
+   * @param limited whether the service has a declared limit, which takes the place of a budget
    */
   Budget(double share, boolean limited, long now) {
     this.limited = limited;

@@ -88,7 +88,7 @@ final class Throttle {
     Arrays.setAll(heldWindows, i -> new Window(HELD_WINDOW, probeMillis));
     long now = context.loop.millis();
     demand = new Demand(calls.normalRate(), now);
-    budget = new Budget(context.shard.share(), perSecond > 0, now);
+    budget = new Budget(context.shard.share(), permits != null, now);
     budget.advance(now, demand.normalRate());
     admission = new ServiceAdmission(calls, perSecond * context.shard.share(), budget.pace(), now);
     slowStartUntil = now;
@@ -250,12 +250,12 @@ final class Throttle {
     }
     long now = context.loop.millis();
     int fresh = firstNew(now) == null ? 0 : Math.min(calls.size(CallQueue.NEW), Tally.MOST_WANTED);
-    fresh = inSlowStart(now) ? Math.min(fresh, budget.roomForNew()) : fresh;
+    
     int held = 0;
     for (int i = 0; i < HELD.length; i++) {
       held += calls.countDue(HELD[i], Math.min(heldWindows[i].room(now), HELD_WINDOW));
     }
-    permits.report(fresh, Math.min(held, budget.roomForHeld()));
+    permits.report(fresh, held);
   }
 
   void began(Flight flight, CallQueue from) {
