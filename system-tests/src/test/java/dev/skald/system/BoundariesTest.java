@@ -89,7 +89,8 @@ class BoundariesTest {
         .doNotBelongToAnyOf(dev.skald.tidewell.Main.class)
         .should()
         .onlyDependOnClassesThat()
-        .resideInAnyPackage("java..", "org.jspecify..", "dev.skald.api", "dev.skald.tidewell")
+        .resideInAnyPackage(
+            "java..", "javax.net.ssl", "org.jspecify..", "dev.skald.api", "dev.skald.tidewell")
         .check(SKALD);
   }
 

@@ -82,7 +82,8 @@ final class Demand {
 
   private boolean surgedIn(long at) {
     int normal = normalThen[slot(at)];
-    return Math.max(arose[slot(at)], arose[slot(at - 1)]) > Budget.PACE * normal + 3 * Math.sqrt(normal);
+    return Math.max(arose[slot(at)], arose[slot(at - 1)])
+        > Budget.PACE * normal + 3 * Math.sqrt(normal);
   }
 
   private double usualDelay(Call call, long age, long now) {

@@ -66,7 +66,7 @@ final class ServiceAdmission {
               Long.MAX_VALUE - Math.max(0, heldDeadlineMillis));
     }
     if (newSecond) {
-      
+
       expectedRate =
           Math.max(drained, hasBacklog() ? DECAY * expectedRate : Math.max(pace, declaredRate));
       answersPerSecond = answers;
@@ -75,13 +75,15 @@ final class ServiceAdmission {
     }
   }
 
-  boolean hasBacklog() { return Math.max(calls.waitedMillis(CallQueue.NEW), calls.waitedMillis(CallQueue.HELD_STEPS)) > Throttle.HOLD_MILLIS;
+  boolean hasBacklog() {
+    return Math.max(calls.waitedMillis(CallQueue.NEW), calls.waitedMillis(CallQueue.HELD_STEPS))
+        > Throttle.HOLD_MILLIS;
   }
 
   /**
-   * Held-back steps count only if the saga's call would join them, or take their share of a declared
-   * limit. Where only the budget holds them, a refusal would gain nothing: its client would come back
-   * as a new one.
+   * Held-back steps count only if the saga's call would join them, or take their share of a
+   * declared limit. Where only the budget holds them, a refusal would gain nothing: its client
+   * would come back as a new one.
    */
   boolean admits(long deadlineMillis, int inFlight, boolean wouldBeHeld, boolean limited) {
     // New calls go in order, at the whole rate. In a burst, all in flight may be about to end.
@@ -92,7 +94,10 @@ final class ServiceAdmission {
         calls.size(CallQueue.HELD_STEPS) + Math.max(0, calls.size(CallQueue.RETRIES) - inFlight);
     double heldMillis =
         calls.waitedMillis(CallQueue.HELD_STEPS) + 1000 * held / (LEFT_OVER * expectedRate);
-    long forHeld = wouldBeHeld ? Math.min(deadlineMillis, heldDeadlineMillis) : limited ? heldDeadlineMillis : Long.MAX_VALUE;
+    long forHeld =
+        wouldBeHeld
+            ? Math.min(deadlineMillis, heldDeadlineMillis)
+            : limited ? heldDeadlineMillis : Long.MAX_VALUE;
     return newWaited + newMillis <= DEADLINE_SHARE * deadlineMillis
         && heldMillis <= DEADLINE_SHARE * forHeld;
   }

@@ -66,7 +66,7 @@ final class Throttle {
 
   // Times on the loop's clock.
   private long slowStartUntil;
-  
+
   private long heldBackAt;
   private long resumedAt;
 
@@ -108,6 +108,11 @@ final class Throttle {
 
   private boolean inSlowStart(long now) {
     return now < slowStartUntil;
+  }
+
+  /** Whether the first new call did. Those that wait at its end must not all go at once. */
+  private boolean cameInSlowStart(long now) {
+    return inSlowStart(now - Math.min(calls.waitedMillis(CallQueue.NEW), 2 * HOLD_MILLIS));
   }
 
   String service() {
@@ -153,10 +158,15 @@ final class Throttle {
 
   /** Whether a saga that starts now can expect its call to be made within that deadline. */
   boolean admits(long deadlineMillis) {
-    if (!admission.hasBacklog()) { return true; }
+    if (!admission.hasBacklog()) {
+      return true;
+    }
     long now = context.loop.millis();
-    boolean congested = actionWindows.values().stream().anyMatch(window -> window.closed() || window.congested(now));
-    boolean wouldBeHeld = congested || inSlowStart(now) || (permits != null && now - heldBackAt < 1000);
+    boolean congested =
+        actionWindows.values().stream()
+            .anyMatch(window -> window.closed() || window.congested(now));
+    boolean wouldBeHeld =
+        congested || inSlowStart(now) || (permits != null && now - heldBackAt < 1000);
     if (admission.admits(deadlineMillis, inFlight, wouldBeHeld, permits != null)) {
       return true;
     }
@@ -183,10 +193,12 @@ final class Throttle {
     if (permits != null && !permits.any()) {
       return null;
     }
-    boolean mayGo = !inSlowStart(now) || budget.roomForNew() > 0;
+    boolean mayGo = !cameInSlowStart(now) || budget.roomForNew() > 0;
     // New calls may be taking the whole budget. Held-back ones then have only the turns owed.
     boolean owed = turnsOwed >= 1;
-    boolean heldMayGo = (fresh == null || owed) && (budget.roomForHeld() > 0 || (owed && (inSlowStart(now) || demand.surging())));
+    boolean heldMayGo =
+        (fresh == null || owed)
+            && (budget.roomForHeld() > 0 || (owed && (inSlowStart(now) || demand.surging())));
     // Calls that were marked during a stalled commit would all leave at its end.
     Choice held = mayGo && heldMayGo && !commits.stalled(now) ? firstHeld(now) : null;
     return held != null ? held : mayGo ? fresh : null;
@@ -201,12 +213,12 @@ final class Throttle {
               .computeIfAbsent(call.action(), unused -> new Window(NEW_WINDOW, probeMillis));
       boolean congested = window.congested(now);
       if (congested && call.purpose() != Call.Purpose.UNDO) {
-        
+
         demand.distort(inSlowStart(now) ? 0 : admission.answersPerSecond());
       }
       long due = calls.due(CallQueue.NEW, row);
       boolean waitedLong =
-          context.passed() - due > HOLD_MILLIS && (permits != null || inSlowStart(now));
+          context.passed() - due > HOLD_MILLIS && (permits != null || cameInSlowStart(now));
       if (!congested && !waitedLong) {
         return window.room(now) > 0 ? new Choice(this, CallQueue.NEW, row, call, window) : null;
       }
@@ -250,7 +262,7 @@ final class Throttle {
     }
     long now = context.loop.millis();
     int fresh = firstNew(now) == null ? 0 : Math.min(calls.size(CallQueue.NEW), Tally.MOST_WANTED);
-    
+
     int held = 0;
     for (int i = 0; i < HELD.length; i++) {
       held += calls.countDue(HELD[i], Math.min(heldWindows[i].room(now), HELD_WINDOW));
