@@ -39,7 +39,7 @@ final class Catalog {
   private long neededFrom;
 
   // Segments up to the first number take no more writes. Those up to the second must go.
-  private volatile long closedUpTo;
+  private long closedUpTo;
   private long erasedUpTo;
 
   Catalog(long retained) {
@@ -135,10 +135,6 @@ final class Catalog {
   /** Has the stores take all that is in the segments up to this one. */
   synchronized void close(long sequence) {
     closedUpTo = sequence;
-  }
-
-  long closedUpTo() {
-    return closedUpTo;
   }
 
   /** Has these segments trimmed once the stores hold their entries, whatever peers may lack. */

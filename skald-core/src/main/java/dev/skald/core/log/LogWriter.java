@@ -99,7 +99,7 @@ final class LogWriter {
     if (batch.isEmpty() && !takeBatch()) {
       return;
     }
-    if (segment != null && !pool.isClosed(segment) && fits(segment)) {
+    if (segment != null && !pool.mustLeave(segment) && fits(segment)) {
       encode(segment, batch);
     } else {
       Segment next = pool.take(nextFrame);
@@ -124,7 +124,7 @@ final class LogWriter {
       batch.add(waiting.removeFirst());
       bytes += batch.getLast().size();
     }
-    boolean closed = segment == null || pool.isClosed(segment);
+    boolean closed = segment == null || pool.mustLeave(segment);
     running = sealDue || !batch.isEmpty();
     // A closed segment's successor may be closed too, so the seal stays due until one is not.
     sealDue &= closed;

@@ -38,7 +38,9 @@ final class SegmentPool {
   private volatile @Nullable String trouble;
   private volatile long closedUpTo;
   private volatile long goneUpTo;
+  private volatile long replacedUpTo;
   private long lastOffered;
+  private @Nullable Runnable leaver;
 
   SegmentPool(
       Disk disk, LogLimits limits, LogThreads threads, RandomGenerator random, Catalog catalog) {
@@ -99,16 +101,18 @@ final class SegmentPool {
   /**
    * Closes the segments so far, and gives the number of the last. A reused file still holds its old
    * frames, so that includes those that are ready or being made ready, and no file of theirs is
-   * used again.
+   * used again. {@code whenReplaced} runs once a new segment is ready.
    */
-  synchronized long closeAll() {
+  synchronized long closeAll(Runnable whenReplaced) {
     closedUpTo = Math.max(closedUpTo, lastOffered + (running ? 1 : 0));
     catalog.close(closedUpTo);
+    leaver = whenReplaced;
     return closedUpTo;
   }
 
-  boolean isClosed(Segment segment) {
-    return segment.sequence <= catalog.closedUpTo();
+  /** Whether the segment is closed, and a later one is ready, so that commits need not wait. */
+  boolean mustLeave(Segment segment) {
+    return segment.sequence <= replacedUpTo;
   }
 
   /** Whether the files of the segments up to this one have been deleted. */
@@ -140,7 +144,7 @@ final class SegmentPool {
     try {
       while (takeRequest()) {
         trim();
-        if (readyCount() < READY) {
+        if (wantsAnother()) {
           offer(prepare());
         }
         trouble = null;
@@ -212,20 +216,29 @@ final class SegmentPool {
 
   private void offer(Segment segment) {
     Runnable waiting;
+    Runnable leaving = null;
     synchronized (this) {
       ready.add(segment);
       lastOffered = segment.sequence;
       again = true;
       waiting = waiter;
       waiter = null;
+      if (leaver != null && segment.sequence > closedUpTo) {
+        replacedUpTo = closedUpTo;
+        leaving = leaver;
+        leaver = null;
+      }
+    }
+    if (leaving != null) {
+      leaving.run();
     }
     if (waiting != null) {
       threads.write(waiting);
     }
   }
 
-  private synchronized int readyCount() {
-    return ready.size();
+  private synchronized boolean wantsAnother() {
+    return ready.size() < READY || leaver != null;
   }
 
   private synchronized boolean starved() {

@@ -88,8 +88,7 @@ public final class WriteAheadLog {
    * a number for {@link #erase}.
    */
   public long closeSegments() {
-    long sequence = shared.pool().closeAll();
-    shared.writer().leaveClosedSegments();
+    long sequence = shared.pool().closeAll(shared.writer()::leaveClosedSegments);
     shared.pool().wake();
     return sequence;
   }

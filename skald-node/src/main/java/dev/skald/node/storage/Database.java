@@ -54,6 +54,9 @@ final class Database implements AutoCloseable {
   final KeyFilters filters;
   private final RocksSettings settings;
 
+  /** Whether an {@link Ingestion} is under way, or the last one failed. */
+  boolean ingesting;
+
   private volatile boolean changed;
 
   /** The latest first. Their spans never overlap. */

@@ -34,14 +34,20 @@ final class Ingestion {
       throws IOException, RocksDBException {
     Path folder = Path.of(database.rocks.getName());
     Path mark = mark(folder); // RocksDB syncs the folder before it names the tables.
+    boolean afterFailure = database.ingesting;
+    database.ingesting = true;
     database.noteChange();
     for (Map.Entry<Family, List<Path>> family : tables.entrySet()) {
       List<String> names = family.getValue().stream().map(Path::toString).toList();
       database.rocks.ingestExternalFile(family.getKey().handle, names, settings.ingestion);
     }
-    if (mark != null) {
+    // Listing the folder takes long, since it may hold a day's journal files.
+    if (afterFailure) {
+      clearMarks(folder);
+    } else if (mark != null) {
       Files.delete(mark);
     }
+    database.ingesting = false;
   }
 
   /** Deletes the marks of earlier failures, which an open database has got over. */

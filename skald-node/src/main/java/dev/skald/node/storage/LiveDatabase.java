@@ -92,6 +92,10 @@ final class LiveDatabase {
     return database;
   }
 
+  boolean isEmpty() {
+    return empty;
+  }
+
   boolean writable() {
     return writable;
   }

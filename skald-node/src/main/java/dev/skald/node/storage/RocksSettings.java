@@ -58,7 +58,7 @@ final class RocksSettings implements AutoCloseable {
 
   RocksSettings(StorageLimits limits) {
     this.limits = limits;
-    windowMillis = Math.max(1, limits.retention().toMillis() / WINDOWS_A_RETENTION);
+    windowMillis = Math.max(1000, limits.retention().toMillis() / WINDOWS_A_RETENTION);
     long filterBytes = limits.memoryBytes() / 4;
     filterMemory = new FilterMemory(filterBytes);
     long cacheBytes = Math.max(limits.memoryBytes() - filterBytes, 8 << 20);

@@ -240,7 +240,10 @@ final class RocksStore implements Store {
   /** Takes every replaced or deleted row out of its files, on this thread. Says if it could. */
   boolean erase() {
     Database database = live.current();
-    if (database == null || !live.writable() || !compactor.dropDeadRows(database)) {
+    if (database == null) {
+      return live.isEmpty();
+    }
+    if (!live.writable() || !compactor.dropDeadRows(database)) {
       return false;
     }
     CompletableFuture<Boolean> renewed = new CompletableFuture<>();

@@ -26,6 +26,13 @@ class LogRecoveryTest {
     new Run(seed, true).go();
   }
 
+  @Property(tries = 500)
+  void erasureTakesOnlyWhatWasReleased(@ForAll long seed, @ForAll boolean damage) {
+    Run run = new Run(seed, damage);
+    run.erasing = true;
+    run.go();
+  }
+
   private static final class Struck extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -80,6 +87,7 @@ class LogRecoveryTest {
     final Random random;
     final SimStorage disk;
     final boolean damage;
+    boolean erasing;
     final List<Model> models = new ArrayList<>();
 
     Run(long seed, boolean damage) {
@@ -150,6 +158,8 @@ class LogRecoveryTest {
         disk.setFull(random.nextInt(4) == 0);
       } else if (choice < 79) {
         readAndCompare(model);
+      } else if (choice < 80 && erasing) {
+        disk.eraseLog();
       } else {
         time.run(random.nextInt(10) == 0 ? 600_000 : random.nextInt(2000));
       }
