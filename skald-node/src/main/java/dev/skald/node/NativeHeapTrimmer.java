@@ -16,12 +16,14 @@ import org.slf4j.LoggerFactory;
 final class NativeHeapTrimmer implements Runnable {
   static final long PERIOD_MILLIS = 200;
 
+  private static final int TURNS_SKIPPED_WITH_ROOM = 4;
   private static final Path STATUS = Path.of("/proc/self/status");
 
   private final long limit;
   private final LongSupplier resident;
   private final Runnable trim;
   private long afterLastTrim;
+  private int turnsToSkip;
 
   NativeHeapTrimmer(long limit) {
     this(limit, NativeHeapTrimmer::residentBytes, NativeHeapTrimmer::mallocTrim);
@@ -36,7 +38,11 @@ final class NativeHeapTrimmer implements Runnable {
   /** Call it every {@link #PERIOD_MILLIS}. Trimming takes time, so it waits for some growth. */
   @Override
   public void run() {
+    if (turnsToSkip-- > 0) {
+      return;
+    }
     long now = resident.getAsLong();
+    turnsToSkip = now < limit - limit / 4 ? TURNS_SKIPPED_WITH_ROOM : 0;
     afterLastTrim = Math.min(afterLastTrim, now);
     if (now > limit - limit / 8 && now > afterLastTrim + limit / 64) {
       trim.run();

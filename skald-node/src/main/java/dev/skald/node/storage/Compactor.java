@@ -1,5 +1,6 @@
 package dev.skald.node.storage;
 
+import dev.skald.core.port.Store;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -44,16 +45,22 @@ final class Compactor {
 
   /**
    * Merges each window that takes no more new rows into one compressed run. Every new key is looked
-   * for in it until it expires, and one run has one filter to ask.
+   * for in it until it expires, and one run has one filter to ask. Gives the time when the next is
+   * full.
    */
-  void mergeFullWindows(Database database, long time) {
-    long filledUpTo = time + settings.limits.retention().toMillis() - settings.windowMillis / 2;
+  long mergeFullWindows(Database database, long time) {
+    long fullBeforeEnd = settings.limits.retention().toMillis() - settings.windowMillis / 2;
     for (Window window : database.windows().reversed()) {
-      if (window.span().end() > mergedUpTo && window.span().end() <= filledUpTo) {
+      long fullAt = window.span().end() - fullBeforeEnd;
+      if (fullAt > time) {
+        return fullAt;
+      }
+      if (window.span().end() > mergedUpTo) {
         mergedUpTo = window.span().end();
         windowThread.execute(() -> run(window.family(), window.family()::compact));
       }
     }
+    return Store.NEVER;
   }
 
   /** The bytes that {@link #dropDeadRows} would rewrite. */

@@ -31,6 +31,11 @@ final class Expiry {
     return database.nextWindowEnd() <= time;
   }
 
+  /** Nothing more expires until then. */
+  long next(Database database) {
+    return Math.min(nextJournalExpiry, database.nextWindowEnd());
+  }
+
   void run(Database database, long time) throws RocksDBException {
     database.dropWindows(time, awaitReads);
     if (time > nextJournalExpiry) {

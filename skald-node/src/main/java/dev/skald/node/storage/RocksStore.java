@@ -48,6 +48,9 @@ final class RocksStore implements Store {
   /** The latest time that has certainly passed. Only the loop sets it. */
   private volatile long time;
 
+  /** Until then there is no upkeep to do, unless the contents change. */
+  private volatile long quietUntil;
+
   private long upkeepTime;
   private Position saved;
   private volatile Position reported;
@@ -130,7 +133,8 @@ final class RocksStore implements Store {
   @Override
   public void expire(long passed) {
     time = Math.max(time, passed);
-    if (time - upkeepTime >= UPKEEP_MILLIS && upkeepQueued.compareAndSet(false, true)) {
+    if (time >= Math.max(upkeepTime + UPKEEP_MILLIS, quietUntil)
+        && upkeepQueued.compareAndSet(false, true)) {
       upkeepTime = time;
       worker.execute(
           () -> {
@@ -319,7 +323,10 @@ final class RocksStore implements Store {
           } else if (expiry.spentNotes().size() > MOST_SPENT_NOTES) {
             writer.save(database, visitor -> {}, saved, time);
           }
-          compactor.mergeFullWindows(database, time);
+          long nextMerge = compactor.mergeFullWindows(database, time);
+          if (database.filters.settled() && database.format() == Database.FORMAT) {
+            quietUntil = Math.min(nextMerge, expiry.next(database));
+          }
         });
   }
 
@@ -407,6 +414,7 @@ final class RocksStore implements Store {
 
   private void report(Runnable done) {
     Position reached = saved;
+    quietUntil = 0;
     loop.execute(
         () -> {
           reads.invalidate();
