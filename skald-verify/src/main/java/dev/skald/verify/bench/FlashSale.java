@@ -56,7 +56,7 @@ public final class FlashSale extends Scenario {
     engine.atRate(scaled(BYSTANDERS), standardMix().label("bystanders"));
     engine.atRate(rate, buying(item).impatient(overloaded ? 1 : 0));
     trial.awaitSecond(from + SECONDS);
-    boolean named = Insight.metricsName(trial, key);
+    boolean named = Insight.namedAsHot(trial, key);
     trial.drain();
     Span span = new Span(from, from + SECONDS);
     afterAudit(
@@ -79,7 +79,7 @@ public final class FlashSale extends Scenario {
           } else {
             card.atMost("bystanders' wait, p99", others.waitMillis(span, 99), "ms", P99_MILLIS);
           }
-          card.atLeast("hot objects that the metrics name", named ? 1 : 0, "", 1);
+          card.atLeast("hot objects that the nodes name", named ? 1 : 0, "", 1);
         });
   }
 

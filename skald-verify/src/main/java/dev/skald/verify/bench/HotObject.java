@@ -17,13 +17,13 @@ public final class HotObject extends Scenario {
     warmUp(trial, 50_000 * scale / BATCH, Jobs.events("turns", Keys.only(0), BATCH, 0));
     mark(trial, "measuring");
     Span span = trial.hold(20);
-    boolean named = Insight.metricsName(trial, trial.engine().names().viewer(0));
+    boolean named = Insight.namedAsHot(trial, trial.engine().names().viewer(0));
     afterAudit(
         card -> {
           card.heading("One object");
           scoreSteady(card, trial.timeline().series("turns"), span, P99_MILLIS);
           scoreCost(card, trial, trial.timeline().series("turns"), span);
-          card.atLeast("hot objects that the metrics name", named ? 1 : 0, "", 1);
+          card.atLeast("hot objects that the nodes name", named ? 1 : 0, "", 1);
         });
   }
 

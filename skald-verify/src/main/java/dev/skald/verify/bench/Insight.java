@@ -25,8 +25,18 @@ final class Insight {
         .toList();
   }
 
-  static boolean metricsName(Trial trial, String key) {
-    return metrics(trial).stream().anyMatch(text -> text.contains(key + '"'));
+  /** Whether any node lists that key among its busiest objects. Metrics give only their types. */
+  static boolean namedAsHot(Trial trial, String key) {
+    return hotObjects(trial).contains(key + '"');
+  }
+
+  static String hotObjects(Trial trial) {
+    StringBuilder all = new StringBuilder();
+    for (int node = 0; node < trial.cluster().size(); node++) {
+      Answer view = trial.cluster().admin().send(node, Call.get("/v1/admin/node"));
+      view.json().path("shards").forEach(shard -> all.append(shard.path("hot")));
+    }
+    return all.toString();
   }
 
   /** The sagas that a node has started, less those that it has ended. */

@@ -113,7 +113,7 @@ public final class Trouble extends Scenario {
           for (Kind kind : kinds) {
             if (!kind.culprit.isEmpty()) {
               int named = evidence.indexOf(kind.culprit) < 0 ? 0 : 1;
-              card.atLeast("metrics or stalled work name " + kind, named, "", 1);
+              card.atLeast("the nodes name the cause of  " + kind, named, "", 1);
             }
           }
           ownScores.forEach(score -> score.accept(card));
@@ -234,16 +234,12 @@ public final class Trouble extends Scenario {
 
   private static String evidence(Trial trial) {
     return String.join("", Insight.metrics(trial).stream().map(Trouble::namingLines).toList())
+        + Insight.hotObjects(trial)
         + insist(trial, Call.get("/v1/admin/stalled")).text();
   }
 
   private static String namingLines(String metrics) {
-    return String.join(
-        "",
-        metrics
-            .lines()
-            .filter(line -> line.contains("restrained") || line.contains("hot_turns"))
-            .toList());
+    return String.join("", metrics.lines().filter(line -> line.contains("restrained")).toList());
   }
 
   private static Call call(String key, String handler, String body) {
