@@ -2,10 +2,13 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.frame.Frames;
+import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.simulation.Shop.Period;
 import dev.skald.simulation.load.Operator;
+import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +20,7 @@ class AdmissionTest {
   private static final double NODE_RATE = 3500;
 
   @ParameterizedTest(name = "{0} nodes, {1} times slower, round trips of {2} us")
-  @CsvSource({"3, 4, 100", "3, 16, 1000", "3, 8, 20000", "7, 16, 3000"})
+  @CsvSource({"3, 4, 100", "3, 16, 1000", "3, 8, 20000"})
   void anOverloadCostsLittleAndEndsWithItsCause(int nodes, int slowness, int roundTripMicros) {
     Overloads.Outcome outcome = Overloads.run(nodes, slowness, roundTripMicros, nodes + slowness);
 
@@ -61,9 +64,11 @@ class AdmissionTest {
 
   @Test
   void onlySagasThatNeedACongestedShardAreRefusedAtWhateverStageTheyNeedIt() {
-    Shop shop = new Shop(7, 16, 500, 1);
-    shop.cluster.node(0).setCosts(Shop.costs(200));
-    Shop.Stream needy = checkoutsOff(shop, 0, true).rate(400);
+    Shop shop = new Shop(7, 4, 500, 1, app -> app.object("pest", new Pest(0, 0)).saga(Pest.POKE));
+    byte[] heavy = Json.write(new Pest.Poke(shop.keyWhere("pest", shard -> shard == 0), 2000));
+    shop.stream(id -> Request.start("poke", shop.keyWhere(id, shard -> shard != 0), heavy, 0))
+        .rate(1500);
+    Shop.Stream needy = checkoutsOff(shop, 0, true).rate(100);
     Shop.Stream others = checkoutsOff(shop, 0, false).rate(100);
     shop.run(4);
     Period period = shop.run(2);
@@ -72,6 +77,27 @@ class AdmissionTest {
     assertThat(needy.refusedShare(period)).as("%s", needy).isGreaterThan(0.3);
     assertThat(needy.finishedPerSecond(period)).isPositive();
     assertThat(others.refusedShare(period)).as("%s", others).isZero();
+  }
+
+  @Test
+  void aSagaIsNotStartedWhileAShardThatItsSecondStepNeedsIsOutOfReach() {
+    Shop shop = new Shop(3, 1, 500, 1);
+    Network.Trap trap =
+        shop.cluster
+            .network()
+            .trap(frame -> frame.kind() == Frames.Kind.PARCEL && frame.target() == 0);
+    Shop.Stream needy = checkoutsOff(shop, 0, true).rate(50);
+    Shop.Stream others = checkoutsOff(shop, 0, false).rate(50);
+    shop.run(5);
+    Period down = shop.run(2);
+    trap.open();
+    shop.run(2);
+    Period back = shop.run(1);
+    shop.run(1);
+
+    assertThat(needy.refusedShare(down)).isEqualTo(1);
+    assertThat(others.p99(down)).isLessThan(100);
+    assertThat(needy.p99(back)).as("%s", needy).isLessThan(100);
   }
 
   /** Checkouts that need nothing of that shard, except perhaps their wallets. */

@@ -2,6 +2,7 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.Service;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.ShardStatus;
 import dev.skald.core.json.Json;
@@ -25,7 +26,15 @@ import tools.jackson.databind.JsonNode;
 /** Whatever one handler does, checkouts that have nothing to do with it go on as usual. */
 class BadNeighboursTest {
   private final Shop shop =
-      new Shop(3, 2, 300, 1, app -> app.object("pest", new Pest(0, 0)).saga(Pest.POKE));
+      new Shop(
+          3,
+          2,
+          300,
+          1,
+          app ->
+              app.object("pest", new Pest(0, 0))
+                  .saga(Pest.POKE)
+                  .service(Service.of("sluggard", Pest.Sluggard.class, new Pest.Sluggard())));
   private final Shop.Stream checkouts = shop.checkouts(shop::anyKey, shop::anyKey, 0).rate(500);
 
   @Test
@@ -152,6 +161,32 @@ class BadNeighboursTest {
 
     assertThat(flood.refusedShare(period)).isGreaterThan(0.5);
     assertThat(others.p99(period)).as("%s", others).isLessThan(50);
+  }
+
+  @Test
+  void actionsThatBlockBeforeTheyReturn() {
+    ask(call("one", new Pest.Delegate(200), "k1"));
+    shop.run(1);
+    ask(call("one", new Pest.Delegate(200), "k2"));
+    assertCheckoutsGoOn(2);
+
+    assertThat(state("one").turns()).isEqualTo(400);
+  }
+
+  @Test
+  void aHandlerThatHangsForEveryKeyIsPausedAfterAFewThreads() {
+    shop.run(5); // After a stall, calls are paced by the rate before it.
+    Pest.HANGS.get()[0] = 0;
+    Shop.Stream hanging = shop.stream(id -> call(id, new Pest.Hangs(), id)).rate(30);
+    Shop.Stream sound = shop.stream(id -> call(id, new Pest.Quick(1), id)).rate(30);
+    shop.run(10);
+    int hangs = Pest.HANGS.get()[0];
+    Period period = assertCheckoutsGoOn(3);
+
+    assertThat(hangs).isBetween(1, 30).isEqualTo(Pest.HANGS.get()[0]);
+    assertThat(hanging.sentIn(period)).allMatch(visit -> visit.answer.contains("is paused"));
+    assertThat(sound.p99(period)).isLessThan(50);
+    assertThat(restrained()).containsOnly(Map.entry("pest/hangs", "paused"));
   }
 
   @Test

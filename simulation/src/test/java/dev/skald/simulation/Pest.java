@@ -1,9 +1,13 @@
 package dev.skald.simulation;
 
+import dev.skald.api.Action;
+import dev.skald.api.Attempt;
+import dev.skald.api.Callback;
 import dev.skald.api.Command;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Keyed;
+import dev.skald.api.Outcome;
 import dev.skald.api.Recurrence;
 import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
@@ -16,6 +20,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 
 /** An object whose handlers misbehave. {@code digest} depends on the order of its turns. */
 public record Pest(long turns, long digest) {
@@ -94,6 +100,35 @@ public record Pest(long turns, long digest) {
         turn.schedule("r" + i, Instant.ofEpochMilli(at), new Quick(0));
       }
       return pest;
+    }
+  }
+
+  /** A service whose action takes 100 ms to return its stage. */
+  public static final class Sluggard {
+    public record Dawdle() implements Action<Sluggard, Long> {
+      @Override
+      public CompletionStage<Long> run(Sluggard service, Attempt attempt) {
+        Delay.thisTurn(100_000);
+        return CompletableFuture.completedFuture(1L);
+      }
+    }
+  }
+
+  @Exposed
+  public record Delegate(int count) implements Event<Pest> {
+    @Override
+    public Pest apply(Pest pest, Turn<Pest> turn) {
+      for (int i = 0; i < count; i++) {
+        turn.call(new Sluggard.Dawdle(), new Delegated());
+      }
+      return pest;
+    }
+  }
+
+  public record Delegated() implements Callback<Pest, Long> {
+    @Override
+    public Pest apply(Pest pest, Outcome<Long> outcome, Turn<Pest> turn) {
+      return outcome instanceof Outcome.Done<Long> ? pest.plus(0) : pest;
     }
   }
 

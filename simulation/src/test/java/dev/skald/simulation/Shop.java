@@ -11,6 +11,7 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.simulation.load.Provider;
+import dev.skald.testkit.FakeRequest;
 import dev.skald.testkit.FakeResponse;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Costs;
@@ -186,7 +187,7 @@ final class Shop {
     @Override
     public String toString() {
       StringBuilder text = new StringBuilder("second: sent/refused/p99 of the rest ");
-      for (long from = 0; from < now(); from += 1000) {
+      for (long from = visits.getFirst().at / 1000 * 1000; from < now(); from += 1000) {
         Period second = new Period(from, from + 1000);
         List<Visit> sent = visits.stream().filter(visit -> second.holds(visit.at)).toList();
         long refused = sent.stream().filter(visit -> visit.refused()).count();
@@ -219,15 +220,14 @@ final class Shop {
     time = cluster.time();
     random = cluster.newRandom();
     cluster.network().setRoundTripMicros(roundTripMicros);
+    cluster.network().keepOrder();
     cluster.outside().serve(Provider.ADDRESS.getHost(), this::charge);
     while (!cluster.healthy()) {
       time.runFor(10);
     }
-    cluster.nodes().forEach(node -> node.setCosts(costs(slowness)));
-  }
-
-  static Costs costs(double slowness) {
-    return Costs.TYPICAL.times(slowness);
+    time.runFor(
+        10_000); // Calls to services start slowly for a while after a shard first has a leader.
+    cluster.nodes().forEach(node -> node.setCosts(Costs.TYPICAL.times(slowness)));
   }
 
   static long p99(List<Long> waits) {
@@ -310,7 +310,9 @@ final class Shop {
         PROVIDER_MILLIS,
         () -> {
           boolean declined = false;
-          if (request.body() instanceof Payments.Charge charge) {
+          FakeRequest sent = new FakeRequest(request);
+          if (Provider.isCharge(sent)) {
+            Payments.Charge charge = sent.json(Payments.Charge.class);
             declined = charge.card().equals("declined");
             Visit visit = open.get(charge.reference());
             if (visit != null) {

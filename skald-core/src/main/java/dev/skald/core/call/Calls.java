@@ -140,6 +140,16 @@ public final class Calls {
     return throttle == null || throttle.admits(deadlineMillis);
   }
 
+  /** Whether every service that this shard has called {@link #admits} such a saga. */
+  public boolean allAdmit(long deadlineMillis) {
+    for (Throttle throttle : services.values()) {
+      if (!throttle.admits(deadlineMillis)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Takes another shard's request for permits to call a service whose keeper is here. */
   public void receivePermitRequest(int node, Input frame) {
     int shard = frame.i32();

@@ -10,10 +10,13 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
 import dev.skald.api.RetryLater;
 import dev.skald.api.Service;
+import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.SlowCode;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.model.ActionModel;
+import dev.skald.core.model.Address;
 import dev.skald.core.model.ServiceModel;
 import dev.skald.core.port.NotSentException;
 import dev.skald.core.request.ResultCode;
@@ -172,7 +175,7 @@ final class Flight {
     certainlyUnsent = false;
     attempt.open();
     try {
-      CompletionStage<?> stage = context.user.run(call.owner(), this::begin);
+      CompletionStage<?> stage = beginWhereFit();
       attempt.returned(stage);
       stage.whenComplete(this::endFromAnyThread);
     } catch (Refusal | Failure failure) {
@@ -187,6 +190,28 @@ final class Flight {
 
   private static NotSentException heldUp() {
     return new NotSentException("the node was held up before it could make the call", null);
+  }
+
+  /** An action that has been slow to return its stage is begun off the loop. */
+  private CompletionStage<?> beginWhereFit() throws Refusal, Failure {
+    Address owner = call.owner();
+    CodeName name = new CodeName(throttle.service(), call.action());
+    SlowCode slowCode = context.env.slowCode();
+    if (request != null || !slowCode.isSlow(name, owner)) {
+      return context.user.run(owner, name, this::begin);
+    }
+    context.user.check(owner, name);
+    context.counters.ranAside(name);
+    Callable<CompletionStage<?>> timed =
+        () -> {
+          long began = context.loop.nanos();
+          try {
+            return begin();
+          } finally {
+            slowCode.ran(name, owner, context.loop.nanos() - began);
+          }
+        };
+    return block(timed).thenCompose(stage -> stage);
   }
 
   private CompletionStage<?> begin() throws Failure {

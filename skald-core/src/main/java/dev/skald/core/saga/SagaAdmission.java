@@ -6,8 +6,6 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.ResultCode;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +24,6 @@ final class SagaAdmission {
   private final Outbox outbox;
   private final Calls calls;
   private final IdentityHashMap<SagaModel, Habit[]> habits = new IdentityHashMap<>();
-  private final Set<String> services = new LinkedHashSet<>();
 
   SagaAdmission(Planner planner, Outbox outbox, Calls calls) {
     this.planner = planner;
@@ -39,11 +36,7 @@ final class SagaAdmission {
       throw new Failure(ResultCode.BUSY, "the shard has too many messages still to deliver");
     }
     long deadline = model.terms().deadlineMillis();
-    boolean anyBehind = outbox.anyBehind();
-    for (String service : services) {
-      anyBehind |= !calls.admits(service, deadline);
-    }
-    if (!anyBehind) {
+    if (!outbox.anyBehind() && calls.allAdmit(deadline)) {
       return;
     }
     for (Branch need : planner.forecast(saga, model, input, step -> usual(model, step))) {
@@ -65,9 +58,6 @@ final class SagaAdmission {
     Habit habit = habitOf(model, branch.step);
     habit.repeated = habit.last != null && habit.last.target.equals(branch.target);
     habit.last = branch;
-    if (branch.kind == Branch.Kind.CALL && !habit.repeated) {
-      services.add(branch.target.type());
-    }
   }
 
   private @Nullable Branch usual(SagaModel model, int step) {

@@ -140,7 +140,7 @@ final class SimLoop implements Loop {
 
   @Override
   public long nanos() {
-    return originNanos + (time.micros() + leadMicros()) * 1000;
+    return originNanos + (time.micros() + leadMicros() + Delay.pendingMicros()) * 1000;
   }
 
   /** Keeps the loop busy for that long. */
@@ -260,7 +260,7 @@ final class SimLoop implements Loop {
           if (worker != null) {
             try {
               T result = work.call();
-              execute(() -> answer.complete(result));
+              time.afterMicros(Delay.takeMicros(), () -> take(() -> answer.complete(result)));
             } catch (Exception e) {
               execute(() -> answer.completeExceptionally(e));
             }
