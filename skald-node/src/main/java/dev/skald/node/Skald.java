@@ -142,7 +142,7 @@ public final class Skald implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    exit(0);
+    Runtime.getRuntime().halt(0); // A framework's shutdown hook might wait for this very thread.
   }
 
   /** Where it serves the HTTP API. */

@@ -88,6 +88,9 @@ class NewProjectTest {
           Files.createDirectories(temp.resolve("bad/com/example")).resolve("Main.class"), "junk");
       Cli upgrade = Cli.run("upgrade", "--dir", cluster.dir(), "--classpath", temp.resolve("bad"));
       assertThat(upgrade.err()).contains("no node was touched", "ClassFormatError");
+      Cli forced =
+          Cli.run("upgrade", "--dir", cluster.dir(), "--classpath", temp.resolve("bad"), "--force");
+      assertThat(forced.err()).contains("n1 exited", "ClassFormatError");
       assertThat(Json.tree(Files.readAllBytes(cluster.dir().resolve("cluster.json"))))
           .isEqualTo(cluster.description());
 

@@ -87,6 +87,15 @@ final class Preflight implements UpgradeCheck.Cluster {
     }
   }
 
+  /** Lets the nodes go back to using all that they have, since the upgrade has failed. */
+  void withdrawAfter(IOException failure) {
+    try {
+      directory.withdraw();
+    } catch (IOException another) {
+      failure.addSuppressed(another);
+    }
+  }
+
   @Override
   public JsonNode needs(String cursor) {
     try {

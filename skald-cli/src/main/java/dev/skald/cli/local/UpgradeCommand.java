@@ -62,21 +62,17 @@ public final class UpgradeCommand extends FolderCommand {
 
   private void deploy(LocalCluster local, ClusterFile after)
       throws IOException, InterruptedException {
-    ClusterFile before = local.file();
-    Manifest build =
-        Preflight.manifestOf(after.nodes().getFirst(), Path.of(before.dir()), patience.timeout());
-    try (DirectoryClient directory = new DirectoryClient(before, plainHttp)) {
+    try (DirectoryClient directory = new DirectoryClient(local.file(), plainHttp)) {
       Preflight preflight = new Preflight(directory);
-      check(new UpgradeCheck(preflight, build));
-      ClusterFile soFar = before;
-      for (int i = 0; i < after.nodes().size(); i++) {
-        if (local.startedByUp(before.nodes().get(i))) {
-          replace(local, before.nodes().get(i), after.nodes().get(i));
-          soFar = soFar.withNode(after.nodes().get(i));
-          soFar.write(); // If a later node fails, this one must not restart on the old code.
-        }
+      check(preflight, after);
+      boolean everywhere;
+      try {
+        everywhere = replaceAll(local, after);
+      } catch (IOException failure) {
+        preflight.withdrawAfter(failure);
+        throw failure;
       }
-      if (soFar.equals(after)) {
+      if (everywhere) {
         preflight.awaitAgreement(patience.timeout());
       } else {
         say("The cluster is ready for the new code. Restart the nodes that up did not start.");
@@ -84,7 +80,20 @@ public final class UpgradeCommand extends FolderCommand {
     }
   }
 
-  private void check(UpgradeCheck check) throws IOException {
+  private void check(Preflight preflight, ClusterFile after)
+      throws IOException, InterruptedException {
+    Manifest build;
+    try {
+      build =
+          Preflight.manifestOf(after.nodes().getFirst(), Path.of(after.dir()), patience.timeout());
+    } catch (IOException doesNotStart) {
+      if (!force) {
+        throw doesNotStart;
+      }
+      say("The new code can't be checked, because it does not start beside the running nodes.");
+      return;
+    }
+    UpgradeCheck check = new UpgradeCheck(preflight, build);
     try {
       if (force) {
         check.force();
@@ -94,12 +103,27 @@ public final class UpgradeCommand extends FolderCommand {
         check.run(millis, Math.min(millis, FIRM_PATIENCE_MILLIS));
       }
     } catch (UpgradeCheck.Refused refused) {
+      String remedy =
+          " With --force, such work waits for a build that can do it, and is listed as stalled.";
       throw new IOException(
-          "The new code was not deployed. "
-              + refused.getMessage()
-              + " With --force, such work waits for a build that can do it, and is listed as stalled.",
+          "The new code was not deployed. " + refused.getMessage() + (force ? "" : remedy),
           refused);
     }
+  }
+
+  /** Says whether that was every node. */
+  private boolean replaceAll(LocalCluster local, ClusterFile after)
+      throws IOException, InterruptedException {
+    ClusterFile before = local.file();
+    ClusterFile soFar = before;
+    for (int i = 0; i < after.nodes().size(); i++) {
+      if (local.startedByUp(before.nodes().get(i))) {
+        replace(local, before.nodes().get(i), after.nodes().get(i));
+        soFar = soFar.withNode(after.nodes().get(i));
+        soFar.write(); // If a later node fails, this one must not restart on the old code.
+      }
+    }
+    return soFar.nodes().equals(after.nodes());
   }
 
   /** Takes one node away only while all others serve, so that every shard keeps its quorum. */
