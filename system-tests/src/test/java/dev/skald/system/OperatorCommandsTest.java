@@ -164,6 +164,16 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void aNodeCanBeToldToLeadNothingAndThenToLeadAgain() throws InterruptedException {
+    assertThat(succeed("lead-nothing", "n2")).containsPattern("n2 .*barred");
+    while (!succeed("nodes").contains(" 0 (barred)")) {
+      Thread.sleep(200);
+    }
+    assertThat(succeed("lead-nothing", "n2", "--undo")).doesNotContain("barred");
+    assertThat(run("lead-nothing", "n9").exit()).isEqualTo(1);
+  }
+
+  @Test
   void aDeadNodeShowsAndOnlyADeadNodeCanBeAssumedLost(@TempDir Path other) throws IOException {
     try (RealCluster cluster = RealCluster.up(other)) {
       assertThat(Cli.succeed("status", "--dir", other).out()).contains("3 of 3 nodes healthy");
