@@ -130,7 +130,7 @@ class MovingTest {
                   frame ->
                       frame.kind() == Frames.Kind.MAP_UPDATE
                           || frame.kind() == Frames.Kind.HEARTBEAT_REPLY
-                          || (frame.kind() == Frames.Kind.PRESENT && frame.to() != 0));
+                          || (frame.kind() == Frames.Kind.MOVE_STATUS && frame.to() != 0));
           order(stage, List.of(0, 1, 3));
           stage.await(() -> shard(stage).generation() == 1);
           Runnable mend = stage.network.isolate(List.of(0));
@@ -253,7 +253,7 @@ class MovingTest {
         stage -> {
           // Node 1 stays, but never hears of the next group, in which node 3 is never heard.
           Set<Frames.Kind> telling =
-              Set.of(Frames.Kind.MAP_UPDATE, Frames.Kind.HEARTBEAT_REPLY, Frames.Kind.PRESENT);
+              Set.of(Frames.Kind.MAP_UPDATE, Frames.Kind.HEARTBEAT_REPLY, Frames.Kind.MOVE_STATUS);
           Network.Trap news =
               stage.network.trap(
                   frame ->
@@ -325,7 +325,7 @@ class MovingTest {
   private static Runnable foundWithoutNode1(Stage stage) {
     stage.append("t", 1, 3);
     Network.Trap answers =
-        stage.network.trap(frame -> frame.kind() == Frames.Kind.PRESENT && frame.to() != 0);
+        stage.network.trap(frame -> frame.kind() == Frames.Kind.MOVE_STATUS && frame.to() != 0);
     Network.Trap lastBatch = keepLastBatchFrom(stage, 1);
     order(stage, List.of(0, 1, 3));
     stage.await(() -> !lastBatch.caught().isEmpty());

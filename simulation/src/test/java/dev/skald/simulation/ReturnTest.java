@@ -2,9 +2,9 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.host.ShardStatus;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.core.shard.ShardStatus;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.testkit.cluster.Layout;

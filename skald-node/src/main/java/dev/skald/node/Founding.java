@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.host.ShardStatus;
+import dev.skald.core.shard.ShardStatus;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.http.Answer;
 import dev.skald.node.loop.OffLoop;

@@ -3,8 +3,8 @@ package dev.skald.simulation.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.host.ShardStatus;
 import dev.skald.core.port.Store;
+import dev.skald.core.shard.ShardStatus;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.testkit.cluster.Cluster;

@@ -1,9 +1,9 @@
 package dev.skald.cli.local;
 
 import dev.skald.core.backup.ShardCut;
-import dev.skald.core.host.CutKeeper;
 import dev.skald.core.host.CutReader;
 import dev.skald.core.port.Store;
+import dev.skald.core.shard.CutKeeper;
 import dev.skald.core.wire.Output;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -16,7 +16,7 @@ public record Environment(
     Settings settings,
     Growth growth,
     Leaders leaders,
-    Readiness readiness,
+    RejoinPacer rejoinPacer,
     SlowCode slowCode,
     Observer observer) {
 

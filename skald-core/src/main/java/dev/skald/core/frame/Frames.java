@@ -28,7 +28,7 @@ public final class Frames {
     /** Part of the cluster's map, for any node. */
     MAP_UPDATE,
     /** A leader asks a node to take a copy of its shard. */
-    INVITATION,
+    ADD_LEARNER,
     /** A node's report to the directory. */
     HEARTBEAT,
     /** The directory's answer. */
@@ -36,9 +36,9 @@ public final class Frames {
     /** A leader is about to split its shard, which is quicker after a checkpoint. */
     SPLIT_NOTICE,
     /** A replica asks a member of its shard's next group how it stands, or to announce it. */
-    ROLL_CALL,
+    MOVE_POLL,
     /** The answer. */
-    PRESENT,
+    MOVE_STATUS,
     /** A shard's preferred leader is ready to lead it. */
     CLAIM,
     /** A frame of a relayed kind, for a loop to take or to pass on. */
@@ -58,8 +58,8 @@ public final class Frames {
     /** Whether any node may have these for any other, so that they may go through a third. */
     public boolean relayed() {
       return switch (this) {
-        case REPLICATION, INVITATION, SPLIT_NOTICE, RELAY, PROBE -> false;
-        case ROLL_CALL, PRESENT, CLAIM -> false;
+        case REPLICATION, ADD_LEARNER, SPLIT_NOTICE, RELAY, PROBE -> false;
+        case MOVE_POLL, MOVE_STATUS, CLAIM -> false;
         default -> true;
       };
     }

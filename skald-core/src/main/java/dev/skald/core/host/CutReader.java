@@ -1,6 +1,7 @@
 package dev.skald.core.host;
 
 import dev.skald.core.backup.ShardCut;
+import dev.skald.core.shard.CutKeeper;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -66,10 +67,7 @@ public final class CutReader {
         workers.get(host.clusterMap().topology().shardOf(shard).slot() % workers.size());
     worker.execute(
         () -> {
-          ShardSlot slot = worker.replicas().get(shard);
-          if (slot != null && slot.test(replica -> replica.cutKeeper().has(number))) {
-            slot.with(replica -> question.accept(replica.cutKeeper(), answer));
-          } else {
+          if (!worker.shards().withCut(shard, number, kept -> question.accept(kept, answer))) {
             answer.completeExceptionally(
                 new IOException("This node does not have cut " + number + " of shard " + shard));
           }

@@ -3,7 +3,7 @@ package dev.skald.core.host;
 import dev.skald.api.App;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.context.Environment;
-import dev.skald.core.context.Readiness;
+import dev.skald.core.context.RejoinPacer;
 import dev.skald.core.context.SlowCode;
 import dev.skald.core.directory.Heartbeater;
 import dev.skald.core.directory.Order;
@@ -16,10 +16,13 @@ import dev.skald.core.port.Observer;
 import dev.skald.core.port.Settings;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
+import dev.skald.core.reconfiguration.SplitChild;
 import dev.skald.core.relay.FailureDetector;
 import dev.skald.core.relay.FrameRouter;
 import dev.skald.core.relay.RoutedLoop;
 import dev.skald.core.routing.Leaders;
+import dev.skald.core.shard.ShardRunner;
+import dev.skald.core.shard.ShardStatus;
 import dev.skald.core.wire.Input;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -58,7 +61,7 @@ public final class Host {
             settings,
             growth,
             new Leaders(clusterMap),
-            new Readiness(),
+            new RejoinPacer(),
             new SlowCode(),
             observer);
     MapKeeper map =
@@ -66,7 +69,7 @@ public final class Host {
             clusterMap,
             storage,
             loops.getFirst(),
-            () -> onEachLoop(worker -> worker.replicas().follow()));
+            () -> onEachLoop(worker -> worker.shards().followMap()));
     detector = new FailureDetector(node, clusterMap, env.leaders());
     List<RoutedLoop> routedLoops = new ArrayList<>();
     for (int i = 0; i < loops.size(); i++) {
@@ -79,10 +82,10 @@ public final class Host {
     for (int i = 0; i < loops.size(); i++) {
       int loop = i;
       RoutedLoop routed = routedLoops.get(i);
-      Replicas replicas =
-          new Replicas(
+      ShardRunner shards =
+          new ShardRunner(
               env, routed, storage, slot -> slot % loops.size() == loop, map::saved, this::deliver);
-      workers.add(new Worker(env, routed, i, routed.router(), replicas, health, heartbeater));
+      workers.add(new Worker(env, routed, i, routed.router(), shards, health, heartbeater));
     }
   }
 
@@ -134,7 +137,7 @@ public final class Host {
 
   /** An operator's word that {@code node} will never return. */
   public void assumeLost(int node) {
-    onEachLoop(worker -> worker.assumeLost(node));
+    onEachLoop(worker -> worker.shards().assumeLost(node));
   }
 
   /** Starts handing every shard's leadership to other nodes, before a stop. */
@@ -145,12 +148,12 @@ public final class Host {
   /** Acts on an order, if this node leads its shard. */
   public void carryOut(Order order) {
     Worker worker = workers.get(env.topology().shardOf(order.shard()).slot() % workers.size());
-    worker.execute(() -> worker.carryOut(order));
+    worker.execute(() -> worker.shards().carryOut(order));
   }
 
   /** How many shards this node leads. */
   public int leading() {
-    return workers.stream().mapToInt(Worker::leading).sum();
+    return workers.stream().mapToInt(worker -> worker.shards().leading()).sum();
   }
 
   /** This node's replicas, in hash order. */
@@ -159,7 +162,7 @@ public final class Host {
     for (Worker worker : workers) {
       all =
           all.thenCombine(
-              CompletableFuture.supplyAsync(worker::status, worker::execute),
+              CompletableFuture.supplyAsync(worker.shards()::status, worker::execute),
               (some, more) ->
                   Stream.concat(some.stream(), more.stream())
                       .sorted(Comparator.comparingInt(ShardStatus::shard))
@@ -168,9 +171,9 @@ public final class Host {
     return all;
   }
 
-  private void deliver(Birth birth, Store.@Nullable Export copy) {
-    Worker worker = workers.get(birth.child.slot() % workers.size());
-    worker.execute(() -> worker.replicas().newborns().take(birth, copy));
+  private void deliver(SplitChild splitChild, Store.@Nullable Export copy) {
+    Worker worker = workers.get(splitChild.child.slot() % workers.size());
+    worker.execute(() -> worker.shards().adopt(splitChild, copy));
   }
 
   private void onEachLoop(Consumer<Worker> task) {
@@ -204,7 +207,7 @@ public final class Host {
     @Override
     public Map<Integer, Long> loads() {
       Map<Integer, Long> loads = new TreeMap<>();
-      workers.forEach(worker -> loads.putAll(worker.loads()));
+      workers.forEach(worker -> loads.putAll(worker.shards().loads()));
       return loads;
     }
 
@@ -215,7 +218,7 @@ public final class Host {
 
     @Override
     public void informed() {
-      onEachLoop(worker -> worker.replicas().trustMap());
+      onEachLoop(worker -> worker.shards().trustMap());
     }
   }
 }

@@ -4,12 +4,9 @@ import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Environment;
-import dev.skald.core.directory.Directory;
 import dev.skald.core.directory.Heartbeater;
-import dev.skald.core.directory.Order;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.health.NodeHealth;
-import dev.skald.core.health.ReplicaHealth;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Loop;
 import dev.skald.core.relay.FrameRouter;
@@ -18,18 +15,14 @@ import dev.skald.core.request.Response;
 import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.Liveness;
-import dev.skald.core.routing.RequestFrames;
-import dev.skald.core.scheduler.Scheduler;
+import dev.skald.core.shard.ShardRunner;
+import dev.skald.core.shard.Willingness;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,35 +30,30 @@ import org.slf4j.LoggerFactory;
 /** One loop's part of the core: its shards, and its clients' requests. Use it only on that loop. */
 public final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
-  private static final int TICKS_PER_SECOND = 1000 / Leaders.TICK_MILLIS;
-  private static final long PARDON_GAP_MILLIS = 600_000;
+
+  private static final long RETRY_GAP_MILLIS = 600_000;
 
   private final Environment env;
   private final Loop loop;
   private final int index;
   private final FrameRouter router;
-  private final Replicas replicas;
-  private final Scheduler scheduler;
+  private final ShardRunner shards;
   private final NodeHealth health;
-  private final Map<Address, Long> pardonedAt = new HashMap<>();
+  private final Map<Address, Long> retriedAt = new HashMap<>();
 
   /** It runs on the first loop, and the directory's frames come there. */
   private final Heartbeater heartbeater;
 
   private @Nullable Gateway gateway;
-  private long ticks;
-  private boolean retiring;
 
-  // For other threads, as of the last tick.
-  private volatile int leading;
-  private volatile Map<Integer, Long> loads = Map.of();
+  private boolean retiring;
 
   Worker(
       Environment env,
       Loop loop,
       int index,
       FrameRouter router,
-      Replicas replicas,
+      ShardRunner shards,
       NodeHealth health,
       Heartbeater heartbeater) {
     this.heartbeater = heartbeater;
@@ -73,14 +61,13 @@ public final class Worker {
     this.loop = loop;
     this.index = index;
     this.router = router;
-    this.replicas = replicas;
-    scheduler = new Scheduler(loop::nanos);
+    this.shards = shards;
     this.health = health;
   }
 
   /** Opens and starts this loop's replicas. Call it before anything else. */
   public void start() {
-    replicas.follow();
+    shards.followMap();
     if (index == 0) {
       heartbeater.start();
     }
@@ -89,7 +76,7 @@ public final class Worker {
 
   /** Takes a frame. It runs none of the application's code. */
   public void receive(int node, byte[] frame) {
-    replicas.heard(node);
+    shards.heard(node);
     try {
       Input in = new Input(frame);
       Frames.Kind kind = Frames.kind(in);
@@ -101,28 +88,15 @@ public final class Worker {
         case PROBE -> router.receiveProbe(node, Liveness.DIRECT, in);
         case HEARTBEAT, HEARTBEAT_REPLY -> forDirectory(node, kind, in);
         case MAP_UPDATE -> hear(node, MapUpdate.read(in));
-        case INVITATION -> {
+        case ADD_LEARNER -> {
           MapUpdate update = MapUpdate.read(in);
           if (hear(node, update)) {
-            update.shards().forEach(replicas::invited);
+            update.shards().forEach(shards::addLearner);
           }
         }
         default -> {
-          ShardSlot slot = replicas.get(target);
-          boolean forAnyReplica = kind == Frames.Kind.REPLICATION || kind == Frames.Kind.ROLL_CALL;
-          if (slot == null || (!forAnyReplica && !slot.spec().isOn(env.node()))) {
-            turnAway(node, kind, target, in);
-          } else {
-            slot.heard(node);
-            if (kind == Frames.Kind.REPLICATION) {
-              heartbeater.heard(node);
-            }
-            boolean forLeader = kind == Frames.Kind.REQUEST || kind.isRedirected();
-            if (forLeader && slot.spec().generation() > 0 && !slot.test(Shard::leads)) {
-              // The sender may not know that the leader is a member at all.
-              loop.send(node, env.clusterMap().about(target).toFrame());
-            }
-            slot.with(shard -> shard.receive(node, kind, in));
+          if (shards.receive(node, kind, target, in) && kind == Frames.Kind.REPLICATION) {
+            heartbeater.heard(node);
           }
         }
       }
@@ -132,12 +106,12 @@ public final class Worker {
   }
 
   private void forDirectory(int node, Frames.Kind kind, Input frame) {
-    ShardSlot slot = replicas.get(Directory.SHARD);
+
     if (index != 0) {
       throw new MalformedException("the directory is not in that shard");
     } else if (kind == Frames.Kind.HEARTBEAT_REPLY) {
       heartbeater.receive(node, frame);
-    } else if (slot == null || !slot.test(shard -> shard.receiveHeartbeat(node, frame))) {
+    } else if (!shards.receiveHeartbeat(node, frame)) {
       heartbeater.redirect(node);
     }
   }
@@ -153,18 +127,6 @@ public final class Worker {
       }
     }
     return current;
-  }
-
-  /** Answers a frame for a shard that is not here, with where it is thought to be. */
-  private void turnAway(int node, Frames.Kind kind, int shard, Input frame) {
-    loop.send(node, env.clusterMap().about(shard).toFrame());
-    int leader = env.leaders().of(shard);
-    int other = leader == env.node() ? Leaders.NOBODY : leader;
-    if (kind == Frames.Kind.REQUEST) {
-      RequestFrames.Caller.read(node, frame).notLeader(loop, other, "");
-    } else if (kind.isRedirected()) {
-      loop.send(node, Frames.redirect(frame.i32(), shard, other));
-    }
   }
 
   /** Takes requests, in order for each object, and answers them all, within 5 s beyond any wait. */
@@ -185,7 +147,7 @@ public final class Worker {
    * Calls to services begin here, so it runs the application's code too.
    */
   public void release() {
-    replicas.all().forEach(slot -> slot.with(Shard::release));
+    shards.release();
   }
 
   /**
@@ -194,16 +156,8 @@ public final class Worker {
    * waiting for an event.
    */
   public boolean work() {
-    scheduler.beginRound();
-    Consumer<Shard> begin = shard -> shard.beginRound(scheduler);
-    for (ShardSlot slot : replicas.all()) {
-      slot.with(begin);
-    }
-    boolean more = scheduler.run();
-    Predicate<Shard> end = shard -> shard.endRound(scheduler.roundNanos());
-    for (ShardSlot slot : replicas.all()) {
-      more |= slot.test(end);
-    }
+    boolean more = shards.work();
+
     router.flush();
     return more;
   }
@@ -213,20 +167,20 @@ public final class Worker {
    * what to run on this loop if that code turns out to have been merely slow.
    */
   public Runnable abandonTurn() {
-    List<Address> culprits = new ArrayList<>();
-    for (ShardSlot slot : replicas.all()) {
-      slot.with(shard -> Optional.ofNullable(shard.abandonTurn()).ifPresent(culprits::add));
-    }
-    return () -> culprits.forEach(this::pardon);
+    List<Address> culprits = shards.abandonTurn();
+    return () -> culprits.forEach(this::liftQuarantine);
   }
 
-  /** Does as an operator would, but not twice running, since each try costs a thread. */
-  private void pardon(Address owner) {
+  /**
+   * Retries code that was slow rather than hung. If it is slow again soon, it stays quarantined,
+   * since each try costs a thread.
+   */
+  private void liftQuarantine(Address owner) {
     long now = loop.millis();
-    pardonedAt.values().removeIf(at -> now - at > PARDON_GAP_MILLIS);
-    if (pardonedAt.putIfAbsent(owner, now) == null) {
+    retriedAt.values().removeIf(at -> now - at > RETRY_GAP_MILLIS);
+    if (retriedAt.putIfAbsent(owner, now) == null) {
       LOG.warn("The code for an instance of {} returned late, and is tried again.", owner.type());
-      replicas.all().forEach(slot -> slot.with(shard -> shard.forgetHang(owner)));
+      shards.forgetHang(owner);
       submit(List.of(Request.retry(owner.type(), owner.key())), answers -> {});
     }
   }
@@ -238,31 +192,7 @@ public final class Worker {
     if (health.stranded()) {
       gateway().stranded();
     }
-    replicas.newborns().tick();
-    boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
-    Willingness willingness = willingness();
-    int led = 0;
-    List<ReplicaHealth> members = new ArrayList<>();
-    Map<Integer, Long> taking = new TreeMap<>();
-    for (ShardSlot slot : replicas.all()) {
-      slot.tick(willingness);
-      led += slot.test(Shard::leads) ? 1 : 0;
-      if (slot.spec().isOn(env.node())) {
-        members.add(slot.health());
-      }
-      if (slot.test(Shard::takesOrders)) {
-        taking.put(slot.spec().id(), slot.load());
-      }
-      if (secondEnds) {
-        slot.endSecond();
-      }
-    }
-    if (secondEnds) {
-      replicas.tidy();
-    }
-    health.report(index, members, loop.millis(), gateway());
-    leading = led;
-    loads = taking;
+    health.report(index, shards.tick(willingness()), loop.millis(), gateway());
   }
 
   private Willingness willingness() {
@@ -271,32 +201,14 @@ public final class Worker {
     }
     NodeSpec self = env.clusterMap().node(env.node());
     if (health.slow() || (self != null && self.leadsNothing())) {
-      env.readiness().startOver();
+      env.rejoinPacer().startOver();
       return Willingness.RELUCTANT;
     }
     return Willingness.WILLING;
   }
 
-  int leading() {
-    return leading;
-  }
-
-  /** The load of each shard that it leads and whose group is not about to end, by id. */
-  Map<Integer, Long> loads() {
-    return loads;
-  }
-
-  void carryOut(Order order) {
-    ShardSlot slot = replicas.get(order.shard());
-    if (slot != null && order.splits()) {
-      slot.with(shard -> shard.split(order.epoch()));
-    } else if (slot != null) {
-      slot.with(shard -> shard.move(order.epoch(), order.nodes()));
-    }
-  }
-
-  Replicas replicas() {
-    return replicas;
+  ShardRunner shards() {
+    return shards;
   }
 
   void execute(Runnable task) {
@@ -307,18 +219,10 @@ public final class Worker {
     if (requestsLost) {
       gateway().suspect(node);
     }
-    replicas.all().forEach(slot -> slot.with(shard -> shard.replica().suspect(node)));
-  }
-
-  void assumeLost(int node) {
-    replicas.assumeLost(node);
+    shards.suspect(node);
   }
 
   void retire() {
     retiring = true;
-  }
-
-  List<ShardStatus> status() {
-    return replicas.all().stream().map(ShardSlot::status).toList();
   }
 }

@@ -1,2 +1,2 @@
-/** The core of one node, put together: workers, their shards, and the frames between them. */
+/** Puts one node's core together, and passes each frame and request to the part that takes it. */
 package dev.skald.core.host;

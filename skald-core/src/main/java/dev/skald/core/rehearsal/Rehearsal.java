@@ -6,7 +6,7 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
-import dev.skald.core.context.Readiness;
+import dev.skald.core.context.RejoinPacer;
 import dev.skald.core.context.ShardClock;
 import dev.skald.core.context.SlowCode;
 import dev.skald.core.frame.Frames;
@@ -57,7 +57,7 @@ public final class Rehearsal {
             Settings.DEFAULT,
             new Growth(0, Growth.DEFAULT_REBUILD_AFTER),
             new Leaders(clusterMap),
-            new Readiness(),
+            new RejoinPacer(),
             new SlowCode(),
             Observer.NONE);
     gateway = new Gateway(loop, 0, clusterMap, env.leaders());

@@ -46,7 +46,7 @@ public final class RaftReplica implements Replica {
   private long laggingUntil = Long.MIN_VALUE;
 
   /** Whether its group has just been made by a split or a move, and has had no leader yet. */
-  private boolean newborn;
+  private boolean newGroup;
 
   public RaftReplica(
       int node, ShardSpec spec, Loop loop, Log log, Store store, Replica.Owner owner) {
@@ -67,7 +67,7 @@ public final class RaftReplica implements Replica {
   @Override
   public void waiveGuard(int floor) {
     guard.waive(floor);
-    newborn = true;
+    newGroup = true;
   }
 
   @Override
@@ -124,7 +124,7 @@ public final class RaftReplica implements Replica {
     if (message instanceof Probe probe) {
       startup.answer(node, probe, raft);
       suspect(node); // A leader that probes has restarted.
-      if (newborn && raft != null && raft.leader() == NOBODY) {
+      if (newGroup && raft != null && raft.leader() == NOBODY) {
         raft.campaignSoon(); // The peer has only now started, and missed any earlier request.
       }
     } else if (message instanceof Report report) {
@@ -217,7 +217,7 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
-  public boolean canHandOverTo(int node) {
+  public boolean canTransferTo(int node) {
     LeaderState leading = leaderState();
     return leading != null && leading.canTransferTo(node);
   }
@@ -240,7 +240,7 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
-  public void teach(int node) {
+  public void setLearner(int node) {
     LeaderState leading = leaderState();
     if (leading != null) {
       leading.setLearner(node);
@@ -259,7 +259,7 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
-  public void handOver(int node) {
+  public void transferTo(int node) {
     LeaderState leading = leaderState();
     if (leading == null) {
       return;
@@ -410,7 +410,7 @@ public final class RaftReplica implements Replica {
     raft = new Raft(context, guard, log, this::campaignIfDue);
     raft.advance();
     raft.tick();
-    if (!newborn && guard.reportedLess(context.spec.nodes().getFirst(), log.last())) {
+    if (!newGroup && guard.reportedLess(context.spec.nodes().getFirst(), log.last())) {
       raft.campaignSoon(); // The preferred leader has a head start that it can't use.
     }
   }
@@ -451,7 +451,7 @@ public final class RaftReplica implements Replica {
     if (joined.term() != toldTerm || joined.leader() != toldLeader) {
       toldTerm = joined.term();
       toldLeader = joined.leader();
-      newborn &= toldLeader == NOBODY;
+      newGroup &= toldLeader == NOBODY;
       owner.leaderChanged(toldTerm, toldLeader);
     } else if (applied < joined.log.committed() && !joined.frozen()) {
       Log.Entry entry = joined.log.cache.get(++applied);

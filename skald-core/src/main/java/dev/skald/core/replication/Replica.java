@@ -79,14 +79,14 @@ public interface Replica {
   /** Whether the entry at {@code position} was certainly not committed when this replica began. */
   boolean predates(Position position);
 
-  /** Whether {@code node} is a peer, or is being taught. */
+  /** Whether {@code node} is a peer, or this leader's learner. */
   boolean hears(int node);
 
   /**
    * For the rest of this leadership, also sends the log to {@code node}, which is no member and
    * counts for nothing. {@link #NOBODY} stops that.
    */
-  void teach(int node);
+  void setLearner(int node);
 
   /** Whether this replica leads, and {@code node} has just answered and is close behind. */
   boolean inStep(int node);
@@ -139,7 +139,7 @@ public interface Replica {
   Lag lag();
 
   /** Whether this replica leads, and {@code node} is in touch, caught up and close behind. */
-  boolean canHandOverTo(int node);
+  boolean canTransferTo(int node);
 
   /** Says whether this node would rather not lead. It then campaigns last, and tells its leader. */
   void setReluctant(boolean reluctant);
@@ -148,7 +148,7 @@ public interface Replica {
   boolean reluctant(int node);
 
   /** Asks {@code node} to take over. Call it with nothing in flight, and propose nothing after. */
-  void handOver(int node);
+  void transferTo(int node);
 
   /** Ends this replica's leadership, if any. */
   void stepDown();

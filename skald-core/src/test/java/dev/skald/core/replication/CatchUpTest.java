@@ -51,7 +51,7 @@ class CatchUpTest {
                     && reply.index() > 0)
         .forEach(group::deliver);
 
-    assertThat(group.run(0).replica.canHandOverTo(2)).isFalse();
+    assertThat(group.run(0).replica.canTransferTo(2)).isFalse();
     group.run(2).backlogged = false;
     group.await(300, group::level);
   }
@@ -62,7 +62,7 @@ class CatchUpTest {
     IntStream.range(0, 200).forEach(i -> group.run(0).propose(8));
     group.await(2000, () -> group.run(1).leads());
     group.commit(500, 8);
-    group.run(1).replica.handOver(2);
+    group.run(1).replica.transferTo(2);
     group.await(100, () -> group.run(2).leads());
     group.heal();
     List<Group.Packet> sent = group.watch();

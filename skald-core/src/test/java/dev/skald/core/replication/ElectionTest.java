@@ -76,9 +76,9 @@ class ElectionTest {
   void handsOverAtOnce() {
     Group group = Group.started(1);
     group.commit(5, 8);
-    assertThat(group.run(0).replica.canHandOverTo(2)).isTrue();
+    assertThat(group.run(0).replica.canTransferTo(2)).isTrue();
 
-    group.run(0).replica.handOver(2);
+    group.run(0).replica.transferTo(2);
 
     assertThat(group.run(0).propose(8)).isFalse();
     group.await(5, () -> group.run(2).leads() && !group.run(0).leads());
@@ -88,10 +88,10 @@ class ElectionTest {
   void aFailedHandOverEndsTheTerm() {
     Group group = Group.started(1);
     group.kill(2);
-    group.run(0).replica.handOver(2);
+    group.run(0).replica.transferTo(2);
     group.await(Timing.TRANSFER + 1, () -> !group.run(0).leads());
     group.await(100, () -> group.run(1).leads());
-    assertThat(group.run(1).replica.canHandOverTo(2)).isFalse();
+    assertThat(group.run(1).replica.canTransferTo(2)).isFalse();
   }
 
   @Test

@@ -85,7 +85,7 @@ final class Storm {
       case 6 -> group.cut[node][other] = true;
       case 7 ->
           backups[node] = random.nextInt(3) == 0 ? Machine.Backup.empty() : run.machine.backUp();
-      case 8 -> run.run(() -> run.replica.handOver(other));
+      case 8 -> run.run(() -> run.replica.transferTo(other));
       case 9 ->
           run.run(random.nextBoolean() ? run.replica::stepDown : () -> run.replica.suspect(other));
       case 10 -> run.pausedUntil = group.micros() + random.nextInt(2_000_000);

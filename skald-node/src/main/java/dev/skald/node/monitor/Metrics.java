@@ -1,7 +1,7 @@
 package dev.skald.node.monitor;
 
-import dev.skald.core.host.ShardStatus;
 import dev.skald.core.port.Observer;
+import dev.skald.core.shard.ShardStatus;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;

@@ -143,7 +143,7 @@ public final class Nemesis {
   /** A move's last batch comes between two roll calls, and any party to them may be lost. */
   private void ambushMove(Network.Frame frame) {
     int ownRound = round;
-    if (frame.kind() == Frames.Kind.PRESENT && time.micros() >= nextAmbushMicros) {
+    if (frame.kind() == Frames.Kind.MOVE_STATUS && time.micros() >= nextAmbushMicros) {
       nextAmbushMicros = time.micros() + AMBUSH_GAP_MICROS;
       if (random.nextBoolean()) {
         Node party = cluster.node(random.nextBoolean() ? frame.from() : frame.to());

@@ -1,6 +1,6 @@
 package dev.skald.testkit.cluster;
 
-import dev.skald.core.host.ShardStatus;
+import dev.skald.core.shard.ShardStatus;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

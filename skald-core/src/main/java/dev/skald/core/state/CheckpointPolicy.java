@@ -1,12 +1,11 @@
-package dev.skald.core.host;
+package dev.skald.core.state;
 
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
-import dev.skald.core.state.CommittedState;
 import java.util.function.LongConsumer;
 
 /** Decides when a replica's recent batches go to its store, and when it must wait for that. */
-final class Checkpointer {
+public final class CheckpointPolicy {
   private static final long IDLE_MILLIS = 5000;
   private static final long OLDEST_MILLIS = 60_000;
 
@@ -29,7 +28,7 @@ final class Checkpointer {
   private boolean held;
   private long hurriedTo;
 
-  Checkpointer(Loop loop, Log log, CommittedState state, int limit, LongConsumer done) {
+  public CheckpointPolicy(Loop loop, Log log, CommittedState state, int limit, LongConsumer done) {
     this.loop = loop;
     this.log = log;
     this.state = state;
@@ -46,13 +45,13 @@ final class Checkpointer {
     return size - loop.random().nextLong(size / 4 + 1);
   }
 
-  void applied() {
+  public void applied() {
     if (state.unsavedBytes() >= threshold) {
       start();
     }
   }
 
-  void tick() {
+  public void tick() {
     long now = loop.millis();
     if (lastApplied != state.applied()) {
       lastApplied = state.applied();
@@ -70,29 +69,29 @@ final class Checkpointer {
   }
 
   /** Has all that is applied so far saved soon. */
-  void hurry() {
+  public void hurry() {
     hurriedTo = state.applied();
   }
 
-  boolean hurrying() {
+  public boolean hurrying() {
     return state.checkpointed() < hurriedTo;
   }
 
   /** Saves all that is applied, and then nothing more until {@link #release}. */
-  void saveAndHold() {
+  public void saveAndHold() {
     state.checkpointNow(done);
     held = true;
   }
 
   /** Starts saving all that is applied, unless the store must stay as it is. Says which. */
-  boolean saveNow() {
+  public boolean saveNow() {
     if (!held) {
       state.checkpointNow(done);
     }
     return !held;
   }
 
-  void release() {
+  public void release() {
     held = false;
   }
 
@@ -104,7 +103,7 @@ final class Checkpointer {
   }
 
   /** Whether the store has fallen so far behind that memory would pass its bound. */
-  boolean backlogged() {
+  public boolean backlogged() {
     return state.unsavedBytes() > 2L * limit;
   }
 }

@@ -1,10 +1,11 @@
-package dev.skald.core.host;
+package dev.skald.core.shard;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Environment;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
+import dev.skald.core.reconfiguration.SplitChild;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +16,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the upper halves of splits, on one loop, their first contents. */
-final class Newborns {
+final class ChildBootstrap {
   /**
    * News of a split usually outruns the local replica of the parent. After this long, the child
    * starts empty and asks its peers, though it still takes the parent's copy if that comes first.
@@ -26,14 +27,14 @@ final class Newborns {
   private final Loop loop;
   private final Storage storage;
   private final Replicas replicas;
-  private final List<Birth> births = new ArrayList<>();
+  private final List<SplitChild> children = new ArrayList<>();
   private final Map<Integer, Long> expectedSince = new TreeMap<>();
   private final Set<Integer> adopting = new HashSet<>();
 
   /** Stores that are ready to open, and whether their replicas can have made no promise yet. */
   private final Map<Integer, Boolean> adopted = new HashMap<>();
 
-  Newborns(Environment env, Loop loop, Storage storage, Replicas replicas) {
+  ChildBootstrap(Environment env, Loop loop, Storage storage, Replicas replicas) {
     this.env = env;
     this.loop = loop;
     this.storage = storage;
@@ -41,16 +42,16 @@ final class Newborns {
   }
 
   /** Makes {@code copy} the child's store, unless that has something already. */
-  void take(Birth birth, Store.@Nullable Export copy) {
-    if (!births.contains(birth)) {
-      births.add(birth);
+  void take(SplitChild splitChild, Store.@Nullable Export copy) {
+    if (!children.contains(splitChild)) {
+      children.add(splitChild);
     }
     if (copy == null) {
       return;
     }
-    int id = birth.child.id();
-    if (!copy.position().equals(birth.base)
-        || birth.over(env.clusterMap())
+    int id = splitChild.child.id();
+    if (!copy.position().equals(splitChild.base)
+        || splitChild.over(env.clusterMap())
         || adopting.contains(id)
         || adopted.containsKey(id)
         || !replicas.vacate(id)) {
@@ -65,7 +66,7 @@ final class Newborns {
             taken -> {
               adopting.remove(id);
               adopted.put(
-                  id, taken && birth.unprecedented && storage.openLog(id, loop).term() == 0);
+                  id, taken && splitChild.firstRun && storage.openLog(id, loop).term() == 0);
               replicas.follow();
             });
   }
@@ -102,8 +103,8 @@ final class Newborns {
   }
 
   void tick() {
-    if (!births.isEmpty()) {
-      births.removeIf(this::isOver);
+    if (!children.isEmpty()) {
+      children.removeIf(this::isOver);
     }
     if (!expectedSince.isEmpty()) {
       List<Integer> overdue =
@@ -117,11 +118,11 @@ final class Newborns {
     }
   }
 
-  private boolean isOver(Birth birth) {
-    ShardSlot slot = replicas.get(birth.child.id());
-    if (slot != null && slot.test(child -> child.applied() > birth.base.index())) {
-      birth.establish();
+  private boolean isOver(SplitChild splitChild) {
+    ShardSupervisor supervisor = replicas.get(splitChild.child.id());
+    if (supervisor != null && supervisor.test(child -> child.applied() > splitChild.base.index())) {
+      splitChild.establish();
     }
-    return birth.over(env.clusterMap());
+    return splitChild.over(env.clusterMap());
   }
 }

@@ -1,4 +1,4 @@
-package dev.skald.core.host;
+package dev.skald.core.shard;
 
 import dev.skald.core.model.Address;
 import dev.skald.core.state.CommittedState;
@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Whose code hung on one replica, remembered until any leader has committed its quarantine. */
-final class Hangs {
+final class HungCode {
   /** Code that no other leader has found to hang in this time is given another chance here. */
   private static final long MEMORY_MILLIS = 60_000;
 

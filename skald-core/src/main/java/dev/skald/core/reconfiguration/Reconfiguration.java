@@ -1,4 +1,4 @@
-package dev.skald.core.host;
+package dev.skald.core.reconfiguration;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Environment;
@@ -21,11 +21,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's part in the passing of its shard from one Raft group to the next. Once the last batch
- * has committed, it calls the roll of the next group, and announces that group when two of its
- * members hold the batch. The argument is in journal/moving-replicas.md.
+ * A replica's part in passing its shard from one Raft group to the next. Once the last batch has
+ * committed, it polls the members of the next group, and announces that group when two of its
+ * members hold the batch. The argument is in docs/replication.md.
  */
-final class Succession {
+public final class Reconfiguration {
   /** Starts the last batch's entry, where a plain batch has the version of its format. */
   private static final byte MARK = (byte) 0x82;
 
@@ -40,13 +40,15 @@ final class Succession {
   private final ShardSpec group;
   private final Replica replica;
 
-  /** Names this run of the replica, which has forgotten nothing since it began. */
-  private final long run;
+  /**
+   * Random. It names this replica since it was last opened, in which time it has forgotten nothing.
+   */
+  private final long incarnation;
 
-  private final Map<Integer, Long> runs = new HashMap<>();
+  private final Map<Integer, Long> incarnations = new HashMap<>();
   private final Set<Integer> holders = new HashSet<>();
 
-  /** Who has called the roll, and is answered once the log is synced. */
+  /** Who has polled this replica, and is answered once the log is synced. */
   private final Set<Integer> openRequests = new HashSet<>();
 
   private @Nullable Placement next;
@@ -54,32 +56,33 @@ final class Succession {
   private long invitedAt;
   private boolean announced;
 
-  Succession(Environment env, Loop loop, Log log, ShardSpec group, Replica replica, long run) {
+  public Reconfiguration(
+      Environment env, Loop loop, Log log, ShardSpec group, Replica replica, long incarnation) {
     this.env = env;
     this.loop = loop;
     this.log = log;
     this.group = group;
     this.replica = replica;
-    this.run = run;
+    this.incarnation = incarnation;
     invitedAt = loop.millis() - INVITATION_MILLIS;
   }
 
   /** Lets every replica know the last batch without looking into each. */
-  static byte[] mark(byte[] batch) {
+  public static byte[] mark(byte[] batch) {
     return new Output(batch.length + 1).u8(MARK).raw(batch).toBytes();
   }
 
-  static boolean isMarked(byte[] payload) {
+  public static boolean isMarked(byte[] payload) {
     return payload.length > 0 && payload[0] == MARK;
   }
 
   /** Leaves a plain batch as it is. */
-  static byte[] unmark(byte[] payload) {
+  public static byte[] unmark(byte[] payload) {
     return isMarked(payload) ? Arrays.copyOfRange(payload, 1, payload.length) : payload;
   }
 
   /** Ends the group if {@code state} holds its last batch. */
-  void inspect(CommittedState state) {
+  public void inspect(CommittedState state) {
     Placement row = Placement.after(group, state);
     if (row != null) {
       next = row;
@@ -92,57 +95,58 @@ final class Succession {
   }
 
   /** Whether the last batch has committed, so that nothing more may be proposed. */
-  boolean ended() {
+  public boolean ended() {
     return next != null;
   }
 
   /** Goes on in a later group, whose {@code successor} has yet to start. */
-  Succession into(ShardSpec later, Replica successor) {
+  public Reconfiguration into(ShardSpec later, Replica successor) {
     if (next != null
         && next.spec().generation() == later.generation()
-        && next.founders().contains(run)) {
+        && next.founders().contains(incarnation)) {
       successor.waiveGuard(next.floor());
     }
-    return new Succession(env, loop, log, later, successor, run);
+    return new Reconfiguration(env, loop, log, later, successor, incarnation);
   }
 
   /** Whether others may be counting on this learner's copy. */
-  boolean pledged() {
+  public boolean pledged() {
     return announced;
   }
 
   /** Has the leader send its log to whichever of {@code nodes} is no member, and says which. */
-  int teach(List<Integer> nodes) {
+  int setLearner(List<Integer> nodes) {
     int newcomer =
         nodes.stream().filter(node -> !group.isOn(node)).findFirst().orElse(Replica.NOBODY);
-    replica.teach(newcomer);
+    replica.setLearner(newcomer);
     if (newcomer != Replica.NOBODY && loop.millis() - invitedAt >= INVITATION_MILLIS) {
       invitedAt = loop.millis();
-      Output frame = Frames.start(Frames.Kind.INVITATION, group.id(), 256);
+      Output frame = Frames.start(Frames.Kind.ADD_LEARNER, group.id(), 256);
       loop.send(newcomer, env.clusterMap().about(group.id()).writeTo(frame).toBytes());
     }
     return newcomer;
   }
 
-  /** Asks each of {@code nodes} for its run, and whether it holds the last batch. */
-  void callRoll(List<Integer> nodes) {
-    byte[] frame = start(Frames.Kind.ROLL_CALL).bool(false).toBytes();
+  /** Asks each of {@code nodes} for its incarnation, and whether it holds the last batch. */
+  void poll(List<Integer> nodes) {
+    byte[] frame = start(Frames.Kind.MOVE_POLL).bool(false).toBytes();
     others(nodes).forEach(node -> loop.send(node, frame));
   }
 
-  /** The runs of those of {@code nodes} that have answered since this was last asked. */
-  List<Long> takeRuns(List<Integer> nodes) {
-    runs.put(env.node(), run);
-    List<Long> taken = nodes.stream().filter(runs::containsKey).map(runs::get).toList();
-    runs.clear();
+  /** The incarnations of those of {@code nodes} that have answered since this was last asked. */
+  List<Long> takeIncarnations(List<Integer> nodes) {
+    incarnations.put(env.node(), incarnation);
+    List<Long> taken =
+        nodes.stream().filter(incarnations::containsKey).map(incarnations::get).toList();
+    incarnations.clear();
     return taken;
   }
 
-  void receive(int node, Frames.Kind kind, Input frame) {
+  public void receive(int node, Frames.Kind kind, Input frame) {
     if (frame.varint() != group.generation()) {
       loop.send(node, env.clusterMap().about(group.id()).toFrame());
-    } else if (kind == Frames.Kind.PRESENT) {
-      runs.put(node, frame.i64());
+    } else if (kind == Frames.Kind.MOVE_STATUS) {
+      incarnations.put(node, frame.i64());
       if (frame.bool()) {
         holders.add(node);
       }
@@ -156,9 +160,9 @@ final class Succession {
   }
 
   /** Called in each round of the loop. */
-  void work() {
+  public void work() {
     if (!openRequests.isEmpty() && (next == null || synced())) {
-      byte[] frame = start(Frames.Kind.PRESENT).i64(run).bool(next != null).toBytes();
+      byte[] frame = start(Frames.Kind.MOVE_STATUS).i64(incarnation).bool(next != null).toBytes();
       openRequests.forEach(node -> loop.send(node, frame));
       openRequests.clear();
     }
@@ -172,15 +176,15 @@ final class Succession {
     }
   }
 
-  void tick() {
+  public void tick() {
     if (next == null || announced || !group.isOn(env.node())) {
       return;
     }
     ShardSpec moved = next.spec();
     if (replica.leader() == env.node()) {
-      teach(moved.nodes());
+      setLearner(moved.nodes());
     }
-    callRoll(moved.nodes());
+    poll(moved.nodes());
     List<Integer> held = moved.nodes().stream().filter(holders::contains).toList();
     boolean enough = held.size() >= 2 && loop.millis() - endedAt >= PATIENCE_MILLIS;
     // A term this high shows that this node was in the next group, and has lost its map.
@@ -188,7 +192,7 @@ final class Succession {
         || (enough && held.stream().filter(group::isOn).count() == 2)) {
       announce(moved);
     } else if (enough) {
-      byte[] goAhead = start(Frames.Kind.ROLL_CALL).bool(true).toBytes();
+      byte[] goAhead = start(Frames.Kind.MOVE_POLL).bool(true).toBytes();
       held.stream().filter(node -> !group.isOn(node)).forEach(node -> loop.send(node, goAhead));
     }
   }

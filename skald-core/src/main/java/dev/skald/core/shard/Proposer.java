@@ -1,11 +1,15 @@
-package dev.skald.core.host;
+package dev.skald.core.shard;
 
 import dev.skald.core.leader.Leader;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Store;
+import dev.skald.core.reconfiguration.Mover;
+import dev.skald.core.reconfiguration.Reconfiguration;
+import dev.skald.core.reconfiguration.Splitter;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.routing.OpenRequests;
 import dev.skald.core.scheduler.Task;
+import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -13,16 +17,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One term in which a replica leads. It proposes its {@link Leader}'s batches one at a time, and
- * makes way between two of them for a split, a move or a hand-over.
+ * Proposes a {@link Leader}'s batches to Raft, one at a time, for one term in which a replica
+ * leads. It makes way between two of them for a split, a move or a hand-over.
  */
-final class Tenure {
+final class Proposer {
   /**
    * All that runs ahead of the commit, and is made afresh after a split or a hung turn.
    *
    * @param rangeEnd where the shard's hashes end
    */
-  record Office(
+  record Speculation(
       Leader leader, OpenRequests openRequests, Mover mover, Splitter splitter, int rangeEnd) {
     /** Whether the leader has filled its last batch. */
     boolean closing() {
@@ -36,11 +40,11 @@ final class Tenure {
   private final Replica replica;
   private final Store store;
   private final CommittedState state;
-  private final Checkpointer checkpointer;
-  private final Supplier<Office> offices;
+  private final CheckpointPolicy checkpoints;
+  private final Supplier<Speculation> speculations;
 
-  /** Null once the tenure is over, and while an entry of the last office is still to commit. */
-  private @Nullable Office office;
+  /** Null once the term is over, and while an entry of the last speculation is still to commit. */
+  private @Nullable Speculation speculation;
 
   /** Whether its leader's tasks are in the present round. */
   private boolean inRound;
@@ -49,42 +53,42 @@ final class Tenure {
   private long proposedAt;
   private int successor = Replica.NOBODY;
 
-  Tenure(
+  Proposer(
       int node,
       int term,
       Loop loop,
       Replica replica,
       Store store,
       CommittedState state,
-      Checkpointer checkpointer,
-      Supplier<Office> offices) {
+      CheckpointPolicy checkpoints,
+      Supplier<Speculation> speculations) {
     this.node = node;
     this.term = term;
     this.loop = loop;
     this.replica = replica;
     this.store = store;
     this.state = state;
-    this.checkpointer = checkpointer;
-    this.offices = offices;
+    this.checkpoints = checkpoints;
+    this.speculations = speculations;
   }
 
   int term() {
     return term;
   }
 
-  @Nullable Office office() {
-    return office;
+  @Nullable Speculation speculation() {
+    return speculation;
   }
 
   /** Starts from the committed state, which must hold every entry proposed so far. */
-  void openOffice() {
-    office = offices.get();
+  void beginSpeculation() {
+    speculation = speculations.get();
   }
 
   /** Lets out what the last committed batch had held back. */
   void release() {
-    if (office != null) {
-      office.leader().release();
+    if (speculation != null) {
+      speculation.leader().release();
     }
   }
 
@@ -94,19 +98,19 @@ final class Tenure {
    */
   List<Task> beginRound(boolean ended) {
     release();
-    Office current = office;
+    Speculation current = speculation;
     inRound =
         current != null
             && !ended
             && !current.closing()
             && successor == Replica.NOBODY
-            && !checkpointer.backlogged();
+            && !checkpoints.backlogged();
     return inRound && current != null ? current.leader().beginRound() : List.of();
   }
 
   /** Ends a round of that length, and returns whether there is more to do at once. */
   boolean endRound(boolean ended, long roundNanos) {
-    Office current = office;
+    Speculation current = speculation;
     if (current == null || ended) {
       return false;
     }
@@ -126,18 +130,18 @@ final class Tenure {
     }
     if (due) {
       byte[] batch = leader.seal();
-      propose(current.mover().closing() ? Succession.mark(batch) : batch);
+      propose(current.mover().closing() ? Reconfiguration.mark(batch) : batch);
       // The new batch has room for whatever the last one had to leave.
       return true;
     }
     if (current.splitter().closing()) {
       byte[] entry = current.splitter().entry(state);
-      // The lower half gets an office of its own when the entry is applied.
-      closeOffice(node);
+      // The lower half gets a speculation of its own when the entry is applied.
+      dropSpeculation(node);
       propose(entry);
     } else if (successor != Replica.NOBODY) {
       end(successor);
-      replica.handOver(successor);
+      replica.transferTo(successor);
     }
     return more;
   }
@@ -167,18 +171,18 @@ final class Tenure {
   /** The entry that it proposed has been applied. */
   void committed() {
     proposing = false;
-    if (office != null) {
-      office.leader().committed();
+    if (speculation != null) {
+      speculation.leader().committed();
     } else {
-      openOffice();
+      beginSpeculation();
     }
   }
 
   /** Drops the open batch and starts over, once any entry on its way has committed. */
   void startOver() {
-    closeOffice(node);
+    dropSpeculation(node);
     if (!proposing) {
-      openOffice();
+      beginSpeculation();
     }
   }
 
@@ -187,12 +191,12 @@ final class Tenure {
    * gives the node to hand over to, or nobody.
    */
   void tick(boolean free, IntSupplier successors) {
-    Office current = office;
+    Speculation current = speculation;
     if (current == null) {
       return;
     }
     current.leader().tick();
-    if (free && unchanging(current) && !checkpointer.backlogged()) {
+    if (free && unchanging(current) && !checkpoints.backlogged()) {
       current.splitter().tick();
     }
     current.mover().tick(free && unchanging(current));
@@ -201,20 +205,20 @@ final class Tenure {
     }
   }
 
-  private boolean unchanging(Office current) {
+  private boolean unchanging(Speculation current) {
     return successor == Replica.NOBODY && !current.closing();
   }
 
   /** Drops all that has not committed, and sends callers to {@code nextLeader}. */
   void end(int nextLeader) {
-    closeOffice(nextLeader);
+    dropSpeculation(nextLeader);
     proposing = false;
   }
 
-  private void closeOffice(int nextLeader) {
-    if (office != null) {
-      office.leader().close(nextLeader);
-      office = null;
+  private void dropSpeculation(int nextLeader) {
+    if (speculation != null) {
+      speculation.leader().close(nextLeader);
+      speculation = null;
     }
   }
 }

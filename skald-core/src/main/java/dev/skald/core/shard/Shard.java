@@ -1,4 +1,4 @@
-package dev.skald.core.host;
+package dev.skald.core.shard;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Context;
@@ -8,7 +8,6 @@ import dev.skald.core.context.ShardClock;
 import dev.skald.core.context.Workload;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.health.ReplicaHealth;
-import dev.skald.core.host.Tenure.Office;
 import dev.skald.core.leader.Leader;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.DamagedException;
@@ -16,12 +15,19 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
+import dev.skald.core.reconfiguration.Mover;
+import dev.skald.core.reconfiguration.Reconfiguration;
+import dev.skald.core.reconfiguration.SplitChild;
+import dev.skald.core.reconfiguration.SplitEntry;
+import dev.skald.core.reconfiguration.Splitter;
 import dev.skald.core.replication.RaftReplica;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.OpenRequests;
 import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.scheduler.Scheduler;
+import dev.skald.core.shard.Proposer.Speculation;
+import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
@@ -36,7 +42,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One replica of one shard: its state, its place in the Raft group and, while it leads, its {@link
- * Tenure}.
+ * Proposer}.
  */
 final class Shard implements Replica.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
@@ -46,20 +52,20 @@ final class Shard implements Replica.Owner {
   private final Log log;
   private final Store store;
   private final Counters counters;
-  private final Birth.Nursery nursery;
+  private final SplitChild.Receiver childReceiver;
   private final Consumer<DamagedException> onDamage;
   private final LeaderPlacement placement;
   private final ExpiryClock expiry;
   private final CutKeeper cutKeeper;
-  private final Hangs hangs = new Hangs();
+  private final HungCode hungCode = new HungCode();
   private ShardSpec spec;
   private ShardClock clock;
   private Replica replica;
-  private Succession succession;
+  private Reconfiguration reconfiguration;
   private CommittedState state;
-  private Checkpointer checkpointer;
-  private @Nullable Tenure tenure;
-  private @Nullable Birth birth;
+  private CheckpointPolicy checkpoints;
+  private @Nullable Proposer proposer;
+  private @Nullable SplitChild splitChild;
   private int term;
   private boolean rejoined;
   private boolean closed;
@@ -71,7 +77,7 @@ final class Shard implements Replica.Owner {
       Log log,
       Store store,
       Counters counters,
-      Birth.Nursery nursery,
+      SplitChild.Receiver childReceiver,
       Consumer<DamagedException> onDamage) {
     this.onDamage = onDamage;
     this.env = env;
@@ -80,20 +86,20 @@ final class Shard implements Replica.Owner {
     this.log = log;
     this.store = store;
     this.counters = counters;
-    this.nursery = nursery;
+    this.childReceiver = childReceiver;
     placement = new LeaderPlacement(env, loop);
     cutKeeper = new CutKeeper(env.node(), loop, store);
     clock = new ShardClock(loop, spec, env.node());
     expiry = new ExpiryClock(env.node(), loop, log, store);
     state = new CommittedState(store);
-    checkpointer = newCheckpointer(state);
+    checkpoints = newCheckpointPolicy(state);
     replica = new RaftReplica(env.node(), spec, loop, log, store, this);
-    succession = new Succession(env, loop, log, spec, replica, loop.random().nextLong());
-    succession.inspect(state);
+    reconfiguration = new Reconfiguration(env, loop, log, spec, replica, loop.random().nextLong());
+    reconfiguration.inspect(state);
   }
 
-  private Checkpointer newCheckpointer(CommittedState of) {
-    return new Checkpointer(
+  private CheckpointPolicy newCheckpointPolicy(CommittedState of) {
+    return new CheckpointPolicy(
         loop, log, of, env.settings().checkpointBytes(), index -> checkpointed(of, index));
   }
 
@@ -111,8 +117,8 @@ final class Shard implements Replica.Owner {
     return cutKeeper;
   }
 
-  Succession succession() {
-    return succession;
+  Reconfiguration reconfiguration() {
+    return reconfiguration;
   }
 
   /** Takes on a later epoch. A later generation is a new Raft group, which goes on with the log. */
@@ -127,44 +133,44 @@ final class Shard implements Replica.Owner {
       env.leaders().observe(spec.id(), Leaders.NOBODY);
       clock = new ShardClock(loop, spec, env.node());
       replica = new RaftReplica(env.node(), spec, loop, log, store, this);
-      succession = succession.into(spec, replica);
-      succession.inspect(state);
+      reconfiguration = reconfiguration.into(spec, replica);
+      reconfiguration.inspect(state);
       replica.resume(state.position());
     }
   }
 
-  private @Nullable Office office() {
-    return tenure == null ? null : tenure.office();
+  private @Nullable Speculation speculation() {
+    return proposer == null ? null : proposer.speculation();
   }
 
   /** Runs {@code action} if this replica leads, and says whether it does. */
-  private boolean inOffice(Consumer<Office> action) {
-    Office office = office();
-    if (office != null) {
-      action.accept(office);
+  private boolean ifLeading(Consumer<Speculation> action) {
+    Speculation speculation = speculation();
+    if (speculation != null) {
+      action.accept(speculation);
     }
-    return office != null;
+    return speculation != null;
   }
 
   /** Gives the directory a node's report, and returns false if this replica does not run it. */
   boolean receiveHeartbeat(int node, Input frame) {
-    return inOffice(office -> office.leader().receiveHeartbeat(node, frame));
+    return ifLeading(speculation -> speculation.leader().receiveHeartbeat(node, frame));
   }
 
   /** Whether it leads, and its group is not about to end. */
   boolean takesOrders() {
-    Office office = office();
-    return office != null && !office.mover().closing();
+    Speculation speculation = speculation();
+    return speculation != null && !speculation.mover().closing();
   }
 
   /** Asks, if this replica leads, for the shard to go from {@code epoch} to {@code nodes}. */
   void move(int epoch, List<Integer> nodes) {
-    inOffice(office -> office.mover().order(epoch, nodes));
+    ifLeading(speculation -> speculation.mover().order(epoch, nodes));
   }
 
   /** Asks, if this replica leads, for the shard to be halved, if it is still in {@code epoch}. */
   void split(int epoch) {
-    inOffice(office -> office.splitter().order(epoch));
+    ifLeading(speculation -> speculation.splitter().order(epoch));
   }
 
   long applied() {
@@ -185,25 +191,25 @@ final class Shard implements Replica.Owner {
       }
       case REQUEST -> receiveRequests(node, frame);
       case PARCEL, PERMIT_REQUEST -> {
-        Office office = office();
-        if (office == null) {
+        Speculation speculation = speculation();
+        if (speculation == null) {
           loop.send(node, Frames.redirect(frame.i32(), spec.id(), replica.referral()));
         } else if (kind == Frames.Kind.PARCEL) {
-          office.leader().receiveParcel(node, frame);
+          speculation.leader().receiveParcel(node, frame);
         } else {
-          office.leader().receivePermitRequest(node, frame);
+          speculation.leader().receivePermitRequest(node, frame);
         }
       }
-      case PERMIT -> inOffice(office -> office.leader().receivePermit(frame));
-      case RECEIPT -> inOffice(office -> office.leader().receiveReceipt(node, frame));
+      case PERMIT -> ifLeading(speculation -> speculation.leader().receivePermit(frame));
+      case RECEIPT -> ifLeading(speculation -> speculation.leader().receiveReceipt(node, frame));
       case REDIRECT -> {
         int shard = frame.i32();
         env.leaders().doubt(shard, node, frame.varint() - 1);
-        inOffice(office -> office.leader().redirected(shard, node));
+        ifLeading(speculation -> speculation.leader().redirected(shard, node));
       }
-      case ROLL_CALL, PRESENT -> succession.receive(node, kind, frame);
+      case MOVE_POLL, MOVE_STATUS -> reconfiguration.receive(node, kind, frame);
       case CLAIM -> placement.claimedBy(node);
-      case SPLIT_NOTICE -> checkpointer.hurry();
+      case SPLIT_NOTICE -> checkpoints.hurry();
       default -> throw new MalformedException("a frame of kind " + kind + " is not for a shard");
     }
   }
@@ -211,16 +217,16 @@ final class Shard implements Replica.Owner {
   private void receiveRequests(int node, Input frame) {
     RequestFrames.Caller caller = RequestFrames.Caller.read(node, frame);
     int end = frame.i32();
-    Office office = office();
-    if (office != null && end == RequestFrames.INQUIRY) {
-      office.openRequests().answerInquiry(loop, caller, frame);
+    Speculation speculation = speculation();
+    if (speculation != null && end == RequestFrames.INQUIRY) {
+      speculation.openRequests().answerInquiry(loop, caller, frame);
       return;
     }
-    if (office != null && end <= office.rangeEnd()) {
-      office.leader().receiveRequests(office.openRequests().hold(caller), frame);
+    if (speculation != null && end <= speculation.rangeEnd()) {
+      speculation.leader().receiveRequests(speculation.openRequests().hold(caller), frame);
       return;
     }
-    if (office != null) {
+    if (speculation != null) {
       // The gateway has not heard of a split.
       loop.send(node, env.clusterMap().about(spec.id()).toFrame());
     }
@@ -228,23 +234,23 @@ final class Shard implements Replica.Owner {
   }
 
   void release() {
-    if (tenure != null) {
-      tenure.release();
+    if (proposer != null) {
+      proposer.release();
     }
     replica.flush();
   }
 
   void beginRound(Scheduler scheduler) {
-    if (tenure != null) {
-      scheduler.offer(tenure.beginRound(succession.ended()), onDamage);
+    if (proposer != null) {
+      scheduler.offer(proposer.beginRound(reconfiguration.ended()), onDamage);
     }
   }
 
   /** Returns whether there is more to do at once. */
   boolean endRound(long roundNanos) {
-    boolean more = tenure != null && tenure.endRound(succession.ended(), roundNanos);
+    boolean more = proposer != null && proposer.endRound(reconfiguration.ended(), roundNanos);
     replica.flush();
-    succession.work();
+    reconfiguration.work();
     return more;
   }
 
@@ -265,9 +271,9 @@ final class Shard implements Replica.Owner {
 
   @Override
   public void confirmed() {
-    if (tenure != null && tenure.proposing()) {
+    if (proposer != null && proposer.proposing()) {
       counters.add(Counters.Count.READ_BATCHES, 1);
-      tenure.committed();
+      proposer.committed();
     }
   }
 
@@ -287,61 +293,63 @@ final class Shard implements Replica.Owner {
   }
 
   private void applyEntry(Position position, byte[] payload) {
-    if (Succession.isMarked(payload)) {
-      state.apply(position, Succession.unmark(payload));
-      succession.inspect(state);
+    if (Reconfiguration.isMarked(payload)) {
+      state.apply(position, Reconfiguration.unmark(payload));
+      reconfiguration.inspect(state);
     } else {
-      state.apply(position, Split.isIn(payload) ? divide(position, Split.read(payload)) : payload);
+      state.apply(
+          position,
+          SplitEntry.isIn(payload) ? divide(position, SplitEntry.read(payload)) : payload);
     }
-    checkpointer.applied();
-    hangs.forgetQuarantined(state);
-    if (tenure != null && tenure.proposing() && payload.length > 0) {
+    checkpoints.applied();
+    hungCode.forgetQuarantined(state);
+    if (proposer != null && proposer.proposing() && payload.length > 0) {
       counters.add(Counters.Count.BATCHES, 1);
       counters.add(Counters.Count.BATCH_BYTES, payload.length);
-      env.observer().committed(spec.id(), payload.length, tenure.nanosSinceProposal());
-      tenure.committed();
+      env.observer().committed(spec.id(), payload.length, proposer.nanosSinceProposal());
+      proposer.committed();
     }
   }
 
   /** Starts the upper half from the state as it is, and gives the lower half's batch. */
-  private byte[] divide(Position position, Split split) {
+  private byte[] divide(Position position, SplitEntry split) {
     env.clusterMap().learn(split.lower(), split.upper());
     // A later split proves that the one before it is over.
-    endBirth();
-    Birth begun = new Birth(split.upper(), state.position(), replica.predates(position));
+    releaseChild();
+    SplitChild begun = new SplitChild(split.upper(), state.position(), replica.predates(position));
     if (split.upper().isOn(env.node()) && !begun.over(env.clusterMap())) {
       LOG.info("Shard {} splits, and its upper half is shard {}.", spec.id(), split.upper().id());
-      birth = begun;
-      checkpointer.saveAndHold();
-      begun.offer(store, nursery, loop.millis());
+      splitChild = begun;
+      checkpoints.saveAndHold();
+      begun.offer(store, childReceiver, loop.millis());
     }
     return split.batch();
   }
 
-  private void endBirth() {
-    birth = null;
-    checkpointer.release();
+  private void releaseChild() {
+    splitChild = null;
+    checkpoints.release();
   }
 
   @Override
   public void leading(int term) {
     stopLeading(env.node());
-    tenure =
-        new Tenure(
-            env.node(), term, loop, replica, store, state, checkpointer, () -> newOffice(term));
-    reportingDamage(tenure::openOffice);
+    proposer =
+        new Proposer(
+            env.node(), term, loop, replica, store, state, checkpoints, () -> newSpeculation(term));
+    reportingDamage(proposer::beginSpeculation);
   }
 
-  private Office newOffice(int leadingTerm) {
+  private Speculation newSpeculation(int leadingTerm) {
     Context context = new Context(env, spec, loop, state, clock, counters);
-    context.cuts.onCommit(cut -> cutKeeper.take(cut, context.shard, state, checkpointer));
+    context.cuts.onCommit(cut -> cutKeeper.take(cut, context.shard, state, checkpoints));
     Leader leader = new Leader(context);
-    hangs.forEach(leader::quarantine);
-    return new Office(
+    hungCode.forEach(leader::quarantine);
+    return new Speculation(
         leader,
         new OpenRequests(),
-        new Mover(context, replica, succession, spec, leadingTerm),
-        new Splitter(context, replica, checkpointer),
+        new Mover(context, replica, reconfiguration, spec, leadingTerm),
+        new Splitter(context, replica, checkpoints),
         context.shard.end());
   }
 
@@ -350,15 +358,15 @@ final class Shard implements Replica.Owner {
     this.term = term;
     placement.leaderChanged();
     env.leaders().observe(spec.id(), node);
-    if (tenure != null && (term != tenure.term() || node != env.node())) {
+    if (proposer != null && (term != proposer.term() || node != env.node())) {
       stopLeading(node);
     }
   }
 
   private void stopLeading(int next) {
-    if (tenure != null) {
-      tenure.end(next);
-      tenure = null;
+    if (proposer != null) {
+      proposer.end(next);
+      proposer = null;
     }
   }
 
@@ -367,17 +375,17 @@ final class Shard implements Replica.Owner {
    * culprit, which it returns.
    */
   @Nullable Address abandonTurn() {
-    Office office = office();
-    Address culprit = office == null ? null : office.leader().running();
-    if (tenure != null && culprit != null) {
-      hangs.add(culprit, loop.millis());
-      tenure.startOver();
+    Speculation speculation = speculation();
+    Address culprit = speculation == null ? null : speculation.leader().running();
+    if (proposer != null && culprit != null) {
+      hungCode.add(culprit, loop.millis());
+      proposer.startOver();
     }
     return culprit;
   }
 
   void forgetHang(Address owner) {
-    hangs.forget(owner);
+    hungCode.forget(owner);
   }
 
   @Override
@@ -389,59 +397,62 @@ final class Shard implements Replica.Owner {
   @Override
   public void check(byte[] payload) {
     CommittedState.check(
-        Split.isIn(payload) ? Split.read(payload).batch() : Succession.unmark(payload));
+        SplitEntry.isIn(payload)
+            ? SplitEntry.read(payload).batch()
+            : Reconfiguration.unmark(payload));
   }
 
   @Override
   public boolean backlogged() {
-    return checkpointer.backlogged();
+    return checkpoints.backlogged();
   }
 
   @Override
   public boolean mayFetch() {
-    return env.readiness().mayFetch(spec.id(), loop.millis());
+    return env.rejoinPacer().mayFetch(spec.id(), loop.millis());
   }
 
   @Override
   public void restored() {
     LOG.info("Shard {} was rebuilt from a peer's snapshot.", spec.id());
-    endBirth();
+    releaseChild();
     stopLeading(Replica.NOBODY);
     reportingDamage(
         () -> {
           state = new CommittedState(store);
-          checkpointer = newCheckpointer(state);
-          succession.inspect(state);
+          checkpoints = newCheckpointPolicy(state);
+          reconfiguration.inspect(state);
         });
   }
 
   void tick(Willingness willingness) {
-    if (birth != null && birth.over(env.clusterMap())) {
-      endBirth();
-    } else if (birth != null) {
-      birth.offer(store, nursery, loop.millis());
+    if (splitChild != null && splitChild.over(env.clusterMap())) {
+      releaseChild();
+    } else if (splitChild != null) {
+      splitChild.offer(store, childReceiver, loop.millis());
     }
-    checkpointer.tick();
+    checkpoints.tick();
     expiry.tick(spec, clock, this);
     cutKeeper.tick();
-    succession.tick();
+    reconfiguration.tick();
     if (replica.fetching()) {
-      env.readiness().mayFetch(spec.id(), loop.millis());
+      env.rejoinPacer().mayFetch(spec.id(), loop.millis());
     }
     replica.setReluctant(willingness != Willingness.WILLING);
     if (willingness == Willingness.WILLING && trouble().isEmpty()) {
-      placement.tick(spec, replica, checkpointer);
+      placement.tick(spec, replica, checkpoints);
     }
-    hangs.forgetOld(loop.millis());
-    if (tenure != null) {
+    hungCode.forgetOld(loop.millis());
+    if (proposer != null) {
       // A split is not over until its upper half has committed an entry.
-      tenure.tick(
-          birth == null && willingness != Willingness.LEAVING, () -> chooseSuccessor(willingness));
+      proposer.tick(
+          splitChild == null && willingness != Willingness.LEAVING,
+          () -> chooseSuccessor(willingness));
     }
   }
 
   private int chooseSuccessor(Willingness willingness) {
-    boolean failing = checkpointer.backlogged() && store.trouble() != null;
+    boolean failing = checkpoints.backlogged() && store.trouble() != null;
     return placement.successor(spec, replica, failing ? Willingness.LEAVING : willingness);
   }
 
@@ -454,7 +465,7 @@ final class Shard implements Replica.Owner {
     boolean comparable = level && led && !leads() && !replica.behind();
     return new ReplicaHealth(
         spec,
-        rejoined && replica.caughtUp() && log.trouble() == null && !succession.ended(),
+        rejoined && replica.caughtUp() && log.trouble() == null && !reconfiguration.ended(),
         led && !replica.excluded(),
         replica.allInSync(),
         comparable ? replica.lag() : null);
@@ -470,7 +481,7 @@ final class Shard implements Replica.Owner {
   }
 
   ShardStatus status() {
-    Office office = office();
+    Speculation speculation = speculation();
     return new ShardStatus(
         spec.id(),
         spec.nodes(),
@@ -482,10 +493,10 @@ final class Shard implements Replica.Owner {
         replica.describe(),
         trouble(),
         counters.totals(),
-        office == null ? Map.of() : office.leader().gauges(),
+        speculation == null ? Map.of() : speculation.leader().gauges(),
         counters.hot(),
         counters.restrained(),
-        office == null ? Workload.NONE : office.leader().workload());
+        speculation == null ? Workload.NONE : speculation.leader().workload());
   }
 
   void close() {

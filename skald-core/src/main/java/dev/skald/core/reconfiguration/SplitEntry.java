@@ -1,4 +1,4 @@
-package dev.skald.core.host;
+package dev.skald.core.reconfiguration;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.wire.Input;
@@ -9,17 +9,17 @@ import dev.skald.core.wire.Output;
  *
  * @param batch what it changes in the lower half
  */
-record Split(ShardSpec lower, ShardSpec upper, byte[] batch) {
+public record SplitEntry(ShardSpec lower, ShardSpec upper, byte[] batch) {
   /** Starts the entry, where a plain batch has the version of its format. */
   private static final byte MARK = (byte) 0x81;
 
-  static boolean isIn(byte[] payload) {
+  public static boolean isIn(byte[] payload) {
     return payload.length > 0 && payload[0] == MARK;
   }
 
-  static Split read(byte[] payload) {
+  public static SplitEntry read(byte[] payload) {
     Input in = new Input(payload, 1, payload.length);
-    return new Split(ShardSpec.read(in), ShardSpec.read(in), in.bytes());
+    return new SplitEntry(ShardSpec.read(in), ShardSpec.read(in), in.bytes());
   }
 
   byte[] toPayload() {

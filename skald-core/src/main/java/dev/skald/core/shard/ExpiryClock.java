@@ -1,4 +1,4 @@
-package dev.skald.core.host;
+package dev.skald.core.shard;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.ShardClock;

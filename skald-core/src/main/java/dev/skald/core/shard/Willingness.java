@@ -1,7 +1,7 @@
-package dev.skald.core.host;
+package dev.skald.core.shard;
 
 /** Whether a node wants to lead. One that does not still leads a shard that nobody else can. */
-enum Willingness {
+public enum Willingness {
   WILLING,
   /** It is slow, or an operator has told it to lead nothing. It yields to any willing peer. */
   RELUCTANT,

@@ -1,10 +1,11 @@
-package dev.skald.core.host;
+package dev.skald.core.shard;
 
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
+import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -33,9 +34,9 @@ public final class CutKeeper {
   }
 
   /** {@code state} must be exactly that of the cut. */
-  void take(long cut, ShardSpec shard, CommittedState state, Checkpointer checkpointer) {
+  void take(long cut, ShardSpec shard, CommittedState state, CheckpointPolicy checkpoints) {
     release();
-    if (!checkpointer.saveNow()) {
+    if (!checkpoints.saveNow()) {
       return;
     }
     number = cut;
@@ -67,12 +68,12 @@ public final class CutKeeper {
   }
 
   /** The kept cut, once it has been saved. */
-  Optional<ShardCut> description() {
+  public Optional<ShardCut> description() {
     return Optional.ofNullable(description);
   }
 
   /** Gives bytes of one of the cut's files, or null if they can't be had. */
-  void read(int part, long offset, int length, Consumer<byte @Nullable []> done) {
+  public void read(int part, long offset, int length, Consumer<byte @Nullable []> done) {
     if (files != null) {
       files.read(part, offset, length, done);
     } else {
@@ -80,7 +81,7 @@ public final class CutKeeper {
     }
   }
 
-  void release() {
+  public void release() {
     if (files != null) {
       files.close();
     }

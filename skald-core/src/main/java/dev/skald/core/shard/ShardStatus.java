@@ -1,4 +1,4 @@
-package dev.skald.core.host;
+package dev.skald.core.shard;
 
 import dev.skald.core.context.Workload;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.skald.core.host;
+package dev.skald.core.reconfiguration;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Context;
@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's part in moving one of its shard's replicas. It copies the shard to the new node, and
- * commits a last batch that names the next group. The {@link Succession} does the rest.
+ * commits a last batch that names the next group. The {@link Reconfiguration} does the rest.
  */
-final class Mover {
+public final class Mover {
   /** An order lapses unless the directory repeats it within this time. */
   private static final long ORDER_MILLIS = 5000;
 
@@ -20,7 +20,7 @@ final class Mover {
 
   private final Context context;
   private final Replica replica;
-  private final Succession succession;
+  private final Reconfiguration reconfiguration;
   private final ShardSpec group;
   private final int term;
   private @Nullable List<Integer> target;
@@ -29,20 +29,25 @@ final class Mover {
   private boolean closing;
 
   /** {@code group} is the Raft group that the leader was elected in, for {@code term}. */
-  Mover(Context context, Replica replica, Succession succession, ShardSpec group, int term) {
+  public Mover(
+      Context context,
+      Replica replica,
+      Reconfiguration reconfiguration,
+      ShardSpec group,
+      int term) {
     this.context = context;
     this.replica = replica;
-    this.succession = succession;
+    this.reconfiguration = reconfiguration;
     this.group = group;
     this.term = term;
-    closing = succession.ended();
+    closing = reconfiguration.ended();
     if (!closing) {
       context.env.clusterMap().learn(recorded());
     }
   }
 
   /** Asks for the shard to be on {@code nodes}, if it is still in {@code epoch}. */
-  void order(int epoch, List<Integer> nodes) {
+  public void order(int epoch, List<Integer> nodes) {
     if (nodes.size() == group.nodes().size()
         && nodes.stream().distinct().count() == nodes.size()
         && nodes.stream().filter(node -> !group.nodes().contains(node)).count() <= 1) {
@@ -53,12 +58,12 @@ final class Mover {
   }
 
   /** Whether the group's last batch has been filled, so that no more turns may run. */
-  boolean closing() {
+  public boolean closing() {
     return closing;
   }
 
   /** {@code mayChange} is false while the leader is busy with another change. */
-  void tick(boolean mayChange) {
+  public void tick(boolean mayChange) {
     List<Integer> nodes = target;
     if (closing || nodes == null) {
       return;
@@ -66,19 +71,19 @@ final class Mover {
     ShardSpec current = recorded();
     if (context.loop.millis() - orderedAt > ORDER_MILLIS || current.epoch() != orderedEpoch) {
       target = null;
-      replica.teach(Replica.NOBODY);
+      replica.setLearner(Replica.NOBODY);
       return;
     }
     ShardSpec moved = current.movedTo(nodes);
-    if (succession.teach(nodes) == Replica.NOBODY) {
+    if (reconfiguration.setLearner(nodes) == Replica.NOBODY) {
       if (mayChange) {
         target = null;
         Placement.put(context.rows, moved);
-        context.afterCommit(() -> succession.publish(moved));
+        context.afterCommit(() -> reconfiguration.publish(moved));
       }
       return;
     }
-    List<Long> founders = succession.takeRuns(nodes);
+    List<Long> founders = reconfiguration.takeIncarnations(nodes);
     // A move that begins with a member down would leave no room for a death during it.
     if (mayChange
         && founders.size() == nodes.size()
@@ -86,7 +91,7 @@ final class Mover {
       closing = true;
       context.rows.put(Placement.KEY, new Placement(moved, term + OLD_GROUP_TERMS, founders));
     } else {
-      succession.callRoll(nodes);
+      reconfiguration.poll(nodes);
     }
   }
 

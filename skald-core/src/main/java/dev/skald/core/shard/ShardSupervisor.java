@@ -1,4 +1,4 @@
-package dev.skald.core.host;
+package dev.skald.core.shard;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Counters;
@@ -11,6 +11,7 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
+import dev.skald.core.reconfiguration.SplitChild;
 import dev.skald.core.replication.Replica;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +27,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps one replica running. If its store proves damaged, sets that aside and rebuilds from peers.
  */
-final class ShardSlot {
-  private static final Logger LOG = LoggerFactory.getLogger(ShardSlot.class);
+final class ShardSupervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardSupervisor.class);
 
   /** A learner's copy is kept this long after the leader last asked for it. */
   private static final long INVITATION_MILLIS = 15_000;
@@ -36,7 +37,7 @@ final class ShardSlot {
   private final Loop loop;
   private final Log log;
   private final Store store;
-  private final Birth.Nursery nursery;
+  private final SplitChild.Receiver childReceiver;
   private final Counters counters = new Counters();
   private final Set<Integer> assumedLost = new TreeSet<>();
 
@@ -49,8 +50,13 @@ final class ShardSlot {
   private long invitedAt;
   private boolean closed;
 
-  ShardSlot(Environment env, ShardSpec spec, Loop loop, Storage storage, Birth.Nursery nursery) {
-    this.nursery = nursery;
+  ShardSupervisor(
+      Environment env,
+      ShardSpec spec,
+      Loop loop,
+      Storage storage,
+      SplitChild.Receiver childReceiver) {
+    this.childReceiver = childReceiver;
     this.env = env;
     this.spec = spec;
     this.loop = loop;
@@ -90,7 +96,7 @@ final class ShardSlot {
   boolean uninvited() {
     return !spec().isOn(env.node())
         && loop.millis() - invitedAt > INVITATION_MILLIS
-        && !test(open -> open.succession().pledged());
+        && !test(open -> open.reconfiguration().pledged());
   }
 
   void close() {
@@ -105,7 +111,7 @@ final class ShardSlot {
       return;
     }
     try {
-      Shard opened = new Shard(env, spec, loop, log, store, counters, nursery, this::rebuild);
+      Shard opened = new Shard(env, spec, loop, log, store, counters, childReceiver, this::rebuild);
       shard = opened;
       if (first) {
         opened.replica().waiveGuard(0);

@@ -1,10 +1,11 @@
-package dev.skald.core.host;
+package dev.skald.core.shard;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Environment;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
+import dev.skald.core.reconfiguration.SplitChild;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +30,12 @@ final class Replicas {
   private final Storage storage;
   private final IntPredicate ownsSlot;
   private final Supplier<Topology> saved;
-  private final Birth.Nursery nursery;
-  private final Newborns newborns;
-  private final Map<Integer, ShardSlot> byId = new TreeMap<>();
+  private final SplitChild.Receiver childReceiver;
+  private final ChildBootstrap childBootstrap;
+  private final Map<Integer, ShardSupervisor> byId = new TreeMap<>();
   private final Set<Integer> dropping = new HashSet<>();
   private final Map<Integer, Long> assumedLostAt = new TreeMap<>();
-  private List<ShardSlot> all = List.of();
+  private List<ShardSupervisor> all = List.of();
 
   /** The shards that were on the disk at the start, and have been neither opened nor dropped. */
   private final Set<Integer> unclaimed;
@@ -47,23 +48,23 @@ final class Replicas {
       Storage storage,
       IntPredicate ownsSlot,
       Supplier<Topology> saved,
-      Birth.Nursery nursery) {
-    this.nursery = nursery;
+      SplitChild.Receiver childReceiver) {
+    this.childReceiver = childReceiver;
     this.env = env;
     this.loop = loop;
     this.storage = storage;
     this.ownsSlot = ownsSlot;
     this.saved = saved;
-    newborns = new Newborns(env, loop, storage, this);
+    childBootstrap = new ChildBootstrap(env, loop, storage, this);
     unclaimed = new TreeSet<>(storage.found());
   }
 
-  @Nullable ShardSlot get(int shard) {
+  @Nullable ShardSupervisor get(int shard) {
     return byId.get(shard);
   }
 
   /** A list that later changes leave as it is. */
-  List<ShardSlot> all() {
+  List<ShardSupervisor> all() {
     return all;
   }
 
@@ -72,34 +73,34 @@ final class Replicas {
     for (ShardSpec spec : saved.get().shards()) {
       if (spec.epoch() != ShardSpec.GUESS
           && ownsSlot.test(spec.slot())
-          && !newborns.busy(spec.id())) {
+          && !childBootstrap.busy(spec.id())) {
         follow(spec);
       }
     }
   }
 
   private void follow(ShardSpec spec) {
-    ShardSlot slot = byId.get(spec.id());
-    if (slot == null) {
-      if (spec.isOn(env.node()) && !dropping.contains(spec.id()) && !newborns.expects(spec)) {
+    ShardSupervisor supervisor = byId.get(spec.id());
+    if (supervisor == null) {
+      if (spec.isOn(env.node()) && !dropping.contains(spec.id()) && !childBootstrap.expects(spec)) {
         open(spec);
-      } else if (!spec.isOn(env.node()) && newborns.ready(spec.id())) {
+      } else if (!spec.isOn(env.node()) && childBootstrap.ready(spec.id())) {
         drop(spec.id());
       }
-    } else if (spec.generation() > slot.spec().generation() && !spec.isOn(env.node())) {
+    } else if (spec.generation() > supervisor.spec().generation() && !spec.isOn(env.node())) {
       drop(spec.id());
-    } else if (spec.epoch() > slot.spec().epoch()) {
-      slot.follow(spec);
+    } else if (spec.epoch() > supervisor.spec().epoch()) {
+      supervisor.follow(spec);
     }
   }
 
   /** The shard's leader wants to copy it here, with a view to a move. */
   void invited(ShardSpec spec) {
-    ShardSlot slot = byId.get(spec.id());
-    if (slot != null) {
-      slot.invited();
+    ShardSupervisor supervisor = byId.get(spec.id());
+    if (supervisor != null) {
+      supervisor.invited();
     } else if (ownsSlot.test(spec.slot())
-        && !newborns.busy(spec.id())
+        && !childBootstrap.busy(spec.id())
         && !dropping.contains(spec.id())
         && !env.topology().shardOf(spec.id()).isOn(env.node())
         && !saved.get().shardOf(spec.id()).isOn(env.node())) {
@@ -123,9 +124,9 @@ final class Replicas {
     if (mapTrusted) {
       List.copyOf(unclaimed).forEach(this::dropIfElsewhere);
     }
-    for (ShardSlot slot : all) {
-      int shard = slot.spec().id();
-      if (slot.uninvited() && !env.topology().shardOf(shard).isOn(env.node())) {
+    for (ShardSupervisor supervisor : all) {
+      int shard = supervisor.spec().id();
+      if (supervisor.uninvited() && !env.topology().shardOf(shard).isOn(env.node())) {
         drop(shard);
       }
     }
@@ -133,7 +134,7 @@ final class Replicas {
 
   private void dropIfElsewhere(int shard) {
     ShardSpec spec = saved.get().shardOf(shard);
-    if (spec.id() != shard || spec.epoch() == ShardSpec.GUESS || newborns.busy(shard)) {
+    if (spec.id() != shard || spec.epoch() == ShardSpec.GUESS || childBootstrap.busy(shard)) {
       return;
     }
     if (!ownsSlot.test(spec.slot())) {
@@ -145,17 +146,17 @@ final class Replicas {
 
   private void open(ShardSpec spec) {
     unclaimed.remove(spec.id());
-    ShardSlot slot = new ShardSlot(env, spec, loop, storage, nursery);
-    byId.put(spec.id(), slot);
+    ShardSupervisor supervisor = new ShardSupervisor(env, spec, loop, storage, childReceiver);
+    byId.put(spec.id(), supervisor);
     all = List.copyOf(byId.values());
     assumedLostAt.values().removeIf(at -> loop.millis() - at > WORD_MILLIS);
-    assumedLostAt.keySet().forEach(slot::assumeLost);
-    slot.open(newborns.opening(spec.id()));
+    assumedLostAt.keySet().forEach(supervisor::assumeLost);
+    supervisor.open(childBootstrap.opening(spec.id()));
   }
 
   void assumeLost(int node) {
     assumedLostAt.put(node, loop.millis());
-    all.forEach(slot -> slot.assumeLost(node));
+    all.forEach(supervisor -> supervisor.assumeLost(node));
   }
 
   /** A node that speaks was not lost after all. */
@@ -165,17 +166,17 @@ final class Replicas {
     }
   }
 
-  Newborns newborns() {
-    return newborns;
+  ChildBootstrap childBootstrap() {
+    return childBootstrap;
   }
 
   /** Closes the shard's replica, if any, provided that it has nothing and is not getting it. */
   boolean vacate(int shard) {
-    ShardSlot slot = byId.get(shard);
+    ShardSupervisor supervisor = byId.get(shard);
     boolean empty =
         !dropping.contains(shard)
             && storage.openStore(shard, loop).position().index() == 0
-            && (slot == null || slot.test(open -> !open.replica().installing()));
+            && (supervisor == null || supervisor.test(open -> !open.replica().installing()));
     if (empty) {
       close(shard);
     }
@@ -183,17 +184,17 @@ final class Replicas {
   }
 
   private void close(int shard) {
-    ShardSlot slot = byId.remove(shard);
-    if (slot != null) {
+    ShardSupervisor supervisor = byId.remove(shard);
+    if (supervisor != null) {
       all = List.copyOf(byId.values());
-      slot.close();
+      supervisor.close();
     }
   }
 
   private void drop(int shard) {
     LOG.info("Shard {} has no replica here any more, so its data is deleted.", shard);
     close(shard);
-    newborns.forget(shard);
+    childBootstrap.forget(shard);
     unclaimed.remove(shard);
     dropping.add(shard);
     storage.openLog(shard, loop).clear();

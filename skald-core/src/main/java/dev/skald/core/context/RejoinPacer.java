@@ -4,7 +4,7 @@ package dev.skald.core.context;
  * Paces a node's return to full work: its replicas take snapshots one at a time, and only once all
  * are level do they claim their leaderships, slowly at first. Any thread may use it.
  */
-public final class Readiness {
+public final class RejoinPacer {
   /** A transfer that stalls gives up its turn after this long. */
   private static final long FETCH_LEASE_MILLIS = 100;
 

@@ -1,10 +1,11 @@
-package dev.skald.core.host;
+package dev.skald.core.shard;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Environment;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Loop;
 import dev.skald.core.replication.Replica;
+import dev.skald.core.state.CheckpointPolicy;
 import java.util.List;
 
 /**
@@ -38,26 +39,26 @@ final class LeaderPlacement {
   }
 
   /** On a replica that is fit to lead, claims the shard when its time has come. */
-  void tick(ShardSpec spec, Replica replica, Checkpointer checkpointer) {
+  void tick(ShardSpec spec, Replica replica, CheckpointPolicy checkpoints) {
     long now = loop.millis();
     int leader = replica.leader();
     if (!spec.isOn(env.node()) || leader == env.node() || leader == Replica.NOBODY) {
       return;
     }
     if (replica.behind()) {
-      env.readiness().behind(now);
+      env.rejoinPacer().behind(now);
     } else if (preparing) {
-      if (!checkpointer.hurrying()) {
+      if (!checkpoints.hurrying()) {
         preparing = false;
         restUntil = now + REST_MILLIS;
         loop.send(leader, Frames.start(Frames.Kind.CLAIM, spec.id(), 0).toBytes());
       }
     } else if (spec.nodes().getFirst() == env.node()
         && now >= restUntil
-        && env.readiness().mayClaim(now)) {
+        && env.rejoinPacer().mayClaim(now)) {
       // A new leader must first unpack, on its loop, every batch since its last checkpoint.
       preparing = true;
-      checkpointer.hurry();
+      checkpoints.hurry();
     }
   }
 
@@ -72,7 +73,7 @@ final class LeaderPlacement {
   }
 
   private static int relief(ShardSpec spec, Replica replica, Willingness own) {
-    List<Integer> able = spec.nodes().stream().filter(replica::canHandOverTo).toList();
+    List<Integer> able = spec.nodes().stream().filter(replica::canTransferTo).toList();
     int lastResort =
         own == Willingness.LEAVING && !able.isEmpty() ? able.getFirst() : Replica.NOBODY;
     return able.stream().filter(node -> !replica.reluctant(node)).findFirst().orElse(lastResort);
@@ -81,7 +82,7 @@ final class LeaderPlacement {
   private int claimant(ShardSpec spec, Replica replica) {
     return claimant == spec.nodes().getFirst()
             && loop.millis() < claimedUntil
-            && replica.canHandOverTo(claimant)
+            && replica.canTransferTo(claimant)
         ? claimant
         : Replica.NOBODY;
   }

@@ -1,0 +1,229 @@
+package dev.skald.core.shard;
+
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.context.Environment;
+import dev.skald.core.directory.Directory;
+import dev.skald.core.directory.Order;
+import dev.skald.core.frame.Frames;
+import dev.skald.core.health.ReplicaHealth;
+import dev.skald.core.model.Address;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.Storage;
+import dev.skald.core.port.Store;
+import dev.skald.core.reconfiguration.SplitChild;
+import dev.skald.core.routing.Leaders;
+import dev.skald.core.routing.RequestFrames;
+import dev.skald.core.scheduler.Scheduler;
+import dev.skald.core.wire.Input;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the replicas on one loop their frames, their rounds and their ticks. Use it only there. */
+public final class ShardRunner {
+  private static final int TICKS_PER_SECOND = 1000 / Leaders.TICK_MILLIS;
+
+  private final Environment env;
+  private final Loop loop;
+  private final Replicas replicas;
+  private final Scheduler scheduler;
+  private long ticks;
+
+  // For other threads, as of the last tick.
+  private volatile int leading;
+  private volatile Map<Integer, Long> loads = Map.of();
+
+  /** It runs the shards that the {@code saved} map puts on this node, in a slot that it owns. */
+  public ShardRunner(
+      Environment env,
+      Loop loop,
+      Storage storage,
+      IntPredicate ownsSlot,
+      Supplier<Topology> saved,
+      SplitChild.Receiver childReceiver) {
+    this.env = env;
+    this.loop = loop;
+    replicas = new Replicas(env, loop, storage, ownsSlot, saved, childReceiver);
+    scheduler = new Scheduler(loop::nanos);
+  }
+
+  /** Opens, regroups and drops replicas to match the saved map. */
+  public void followMap() {
+    replicas.follow();
+  }
+
+  /** The directory has brought the map up to date, so data that it does not claim can go. */
+  public void trustMap() {
+    replicas.trustMap();
+  }
+
+  /** The shard's leader wants to copy it here, with a view to a move. */
+  public void addLearner(ShardSpec shard) {
+    replicas.invited(shard);
+  }
+
+  /** Takes the upper half of a split, with a copy of its parent's store if one could be made. */
+  public void adopt(SplitChild child, Store.@Nullable Export copy) {
+    replicas.childBootstrap().take(child, copy);
+  }
+
+  /** Some frame has come from {@code node}. */
+  public void heard(int node) {
+    replicas.heard(node);
+  }
+
+  /** Takes a frame for the shard {@code target}, and returns whether a replica here took it. */
+  public boolean receive(int node, Frames.Kind kind, int target, Input frame) {
+    ShardSupervisor supervisor = replicas.get(target);
+    boolean forAnyReplica = kind == Frames.Kind.REPLICATION || kind == Frames.Kind.MOVE_POLL;
+    if (supervisor == null || (!forAnyReplica && !supervisor.spec().isOn(env.node()))) {
+      turnAway(node, kind, target, frame);
+      return false;
+    }
+    supervisor.heard(node);
+    boolean forLeader = kind == Frames.Kind.REQUEST || kind.isRedirected();
+    if (forLeader && supervisor.spec().generation() > 0 && !supervisor.test(Shard::leads)) {
+      // The sender may not know that the leader is a member at all.
+      loop.send(node, env.clusterMap().about(target).toFrame());
+    }
+    supervisor.with(shard -> shard.receive(node, kind, frame));
+    return true;
+  }
+
+  /** Gives the directory a node's heartbeat, and returns false if it does not run here. */
+  public boolean receiveHeartbeat(int node, Input frame) {
+    ShardSupervisor supervisor = replicas.get(Directory.SHARD);
+    return supervisor != null && supervisor.test(shard -> shard.receiveHeartbeat(node, frame));
+  }
+
+  /** Answers a frame for a shard that is not here, with where it is thought to be. */
+  private void turnAway(int node, Frames.Kind kind, int shard, Input frame) {
+    loop.send(node, env.clusterMap().about(shard).toFrame());
+    int leader = env.leaders().of(shard);
+    int other = leader == env.node() ? Leaders.NOBODY : leader;
+    if (kind == Frames.Kind.REQUEST) {
+      RequestFrames.Caller.read(node, frame).notLeader(loop, other, "");
+    } else if (kind.isRedirected()) {
+      loop.send(node, Frames.redirect(frame.i32(), shard, other));
+    }
+  }
+
+  /** Lets out what commits and syncs have made ready. */
+  public void release() {
+    forEach(Shard::release);
+  }
+
+  /** Runs turns and proposes batches. Returns whether there is more to do at once. */
+  public boolean work() {
+    scheduler.beginRound();
+    Consumer<Shard> begin = shard -> shard.beginRound(scheduler);
+    for (ShardSupervisor supervisor : replicas.all()) {
+      supervisor.with(begin);
+    }
+    boolean more = scheduler.run();
+    Predicate<Shard> end = shard -> shard.endRound(scheduler.roundNanos());
+    for (ShardSupervisor supervisor : replicas.all()) {
+      more |= supervisor.test(end);
+    }
+    return more;
+  }
+
+  /** Starts over in any shard whose code the loop's thread was abandoned in, and says whose. */
+  public List<Address> abandonTurn() {
+    List<Address> culprits = new ArrayList<>();
+    forEach(shard -> Optional.ofNullable(shard.abandonTurn()).ifPresent(culprits::add));
+    return culprits;
+  }
+
+  /** Later leaders here will not quarantine {@code owner} for a hang that is over. */
+  public void forgetHang(Address owner) {
+    forEach(shard -> shard.forgetHang(owner));
+  }
+
+  /** Returns the health of each voting replica. */
+  public List<ReplicaHealth> tick(Willingness willingness) {
+    replicas.childBootstrap().tick();
+    boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
+    int led = 0;
+    List<ReplicaHealth> members = new ArrayList<>();
+    Map<Integer, Long> taking = new TreeMap<>();
+    for (ShardSupervisor supervisor : replicas.all()) {
+      supervisor.tick(willingness);
+      led += supervisor.test(Shard::leads) ? 1 : 0;
+      if (supervisor.spec().isOn(env.node())) {
+        members.add(supervisor.health());
+      }
+      if (supervisor.test(Shard::takesOrders)) {
+        taking.put(supervisor.spec().id(), supervisor.load());
+      }
+      if (secondEnds) {
+        supervisor.endSecond();
+      }
+    }
+    if (secondEnds) {
+      replicas.tidy();
+    }
+    leading = led;
+    loads = taking;
+    return members;
+  }
+
+  /** How many shards it leads. Any thread may ask. */
+  public int leading() {
+    return leading;
+  }
+
+  /** The load of each shard that it leads and that is not about to regroup. Any thread may ask. */
+  public Map<Integer, Long> loads() {
+    return loads;
+  }
+
+  /** Acts on the directory's order, if it leads that shard. */
+  public void carryOut(Order order) {
+    ShardSupervisor supervisor = replicas.get(order.shard());
+    if (supervisor != null && order.splits()) {
+      supervisor.with(shard -> shard.split(order.epoch()));
+    } else if (supervisor != null) {
+      supervisor.with(shard -> shard.move(order.epoch(), order.nodes()));
+    }
+  }
+
+  /** A connection to {@code node} broke or was refused. */
+  public void suspect(int node) {
+    forEach(shard -> shard.replica().suspect(node));
+  }
+
+  /** An operator's word that {@code node} will never return. */
+  public void assumeLost(int node) {
+    replicas.assumeLost(node);
+  }
+
+  /** Runs {@code action} if the shard's replica keeps that cut, and says whether it does. */
+  public boolean withCut(int shard, long number, Consumer<CutKeeper> action) {
+    ShardSupervisor supervisor = replicas.get(shard);
+    boolean kept =
+        supervisor != null && supervisor.test(replica -> replica.cutKeeper().has(number));
+    if (supervisor != null && kept) {
+      supervisor.with(replica -> action.accept(replica.cutKeeper()));
+    }
+    return kept;
+  }
+
+  public List<ShardStatus> status() {
+    return replicas.all().stream().map(ShardSupervisor::status).toList();
+  }
+
+  private void forEach(Consumer<Shard> action) {
+    for (ShardSupervisor supervisor : replicas.all()) {
+      supervisor.with(action);
+    }
+  }
+}
