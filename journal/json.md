@@ -49,7 +49,8 @@ three more of the kind, all caught by the one rule: a subclass without a tag, a 
 that share a `@JsonValue`. A `Set` also lost its order, and is now read as a `LinkedHashSet`.
 
 Plain types (records of scalars and lists) still skip the read-back, so the checkout pays nothing. The hole that leaves is a plain record whose
-constructor or accessor alters its value, which reflection can't see. Only the initial state is checked for that.
+constructor or accessor alters its value, which reflection can't see. So every codec reads back its first hundred writes, and all of them once one has differed.
+Comparing made a map's write half as slow again (546 to 816 ns), so sets and maps with string keys are now only looked through for comparators and odd keys.
 
 | choice | other options |
 | --- | --- |
@@ -66,6 +67,8 @@ Best of ten rounds of 200,000 in a plain loop, best of three runs, on a busy sha
 | Stock, read; write | 152; 113 | 151; 117 |
 | The cart, read; write | 638; 401 | 638; 390 |
 | A map of five numbers, write | 546 | 816 |
+
+With maps only looked through, a later best of five gave 115 ns for that map against 462 ns for 0.1.0. That build also had other changes to writing.
 
 ## The fingerprint
 

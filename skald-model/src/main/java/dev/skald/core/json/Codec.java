@@ -11,6 +11,16 @@ import tools.jackson.databind.ObjectWriter;
  * writes as null. Every failure to read or write is a {@link BadJsonException}.
  */
 public final class Codec<T> {
+  private static final int TRIALS = 100;
+  private static final int ALWAYS = Integer.MAX_VALUE;
+
+  /**
+   * How many more writes to read back whatever the type. A plain record can still have a
+   * constructor or an accessor that alters its value, which only trying it shows. Threads may race
+   * on this count, since it need not be exact.
+   */
+  private int trialsLeft = TRIALS;
+
   private final JavaType type;
   private final boolean isVoid;
   private final PlainTypes.Check check;
@@ -56,8 +66,6 @@ public final class Codec<T> {
     JavaType type = Mappers.STORE.constructType(initial.getClass());
     Codec<Object> plain = of(type).storable();
     byte[] json = plain.toStore(initial);
-    // No write would notice a constructor or an accessor that alters a plain record; this may.
-    RoundTrip.requireSame(initial, plain.fromStore(json));
     return new Codec<>(type, () -> plain.fromStore(json));
   }
 
@@ -135,10 +143,22 @@ public final class Codec<T> {
    */
   public byte[] toStore(@Nullable T value) {
     byte[] json = Json.writeExactly(writer, value);
-    if (check != PlainTypes.Check.NONE) {
-      RoundTrip.requireSame(value, check == PlainTypes.Check.READ_BACK ? readBack(json) : value);
+    if (trialsLeft > 0
+        || check == PlainTypes.Check.READ_BACK
+        || (check == PlainTypes.Check.INSPECT && !PlainTypes.passesInspection(value))) {
+      verify(value, json);
     }
     return migrations.tagged(json);
+  }
+
+  private void verify(@Nullable T value, byte[] json) {
+    try {
+      RoundTrip.requireSame(value, readBack(json));
+      trialsLeft = trialsLeft == ALWAYS ? ALWAYS : Math.max(0, trialsLeft - 1);
+    } catch (BadJsonException changed) {
+      trialsLeft = check == PlainTypes.Check.NONE ? ALWAYS : trialsLeft;
+      throw changed;
+    }
   }
 
   private T readBack(byte[] json) {

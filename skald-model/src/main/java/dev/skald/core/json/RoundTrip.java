@@ -36,7 +36,6 @@ final class RoundTrip {
 
   private RoundTrip() {}
 
-  /** Given the same instance twice, it looks only for comparators. */
   static void requireSame(@Nullable Object value, @Nullable Object back) {
     Change change = new RoundTrip().compare(value, back);
     if (change != null) {
@@ -113,7 +112,7 @@ final class RoundTrip {
         boolean reordered =
             items instanceof Set<?>
                 && back.containsAll(items)
-                && items.stream().allMatch(each -> compare(each, each) == null);
+                && PlainTypes.passesInspection(items);
         return reordered ? null : change.under("[" + index + "]");
       }
       index++;
@@ -123,7 +122,7 @@ final class RoundTrip {
 
   private static boolean losesComparator(Object value, Object back) {
     Class<?> order = comparatorOf(value);
-    return order != null && (value == back || order != comparatorOf(back));
+    return order != null && order != comparatorOf(back);
   }
 
   /** Null for the natural order, which needs no keeping. */

@@ -264,4 +264,43 @@ class StoredValuesTest {
     String valid = "😀".repeat(5000) + "\\uD83D";
     assertThat(Json.read(Json.write("x" + valid), String.class)).isEqualTo("x" + valid);
   }
+
+  @Test
+  void aPlainRecordThatAltersItselfIsCaughtAndThenAlwaysChecked() {
+    record Card(String number) {
+      @Override
+      public String number() {
+        return number.length() > 4 ? "****" + number.substring(number.length() - 4) : number;
+      }
+    }
+    Codec<Card> codec = Codec.of(Card.class);
+
+    for (int round = 0; round < 300; round++) {
+      assertThatThrownBy(() -> codec.toStore(new Card("4242424242424242")))
+          .hasMessageContaining("\"number\"");
+      codec.toStore(new Card(""));
+    }
+  }
+
+  @Test
+  void aCodecThatHasLongBeenInUseStillRefusesWhatItWouldLose() {
+    record Shelf(Map<String, List<Set<String>>> tags) {}
+    Codec<Shelf> codec = Codec.of(Shelf.class);
+    for (int i = 0; i < 1000; i++) {
+      codec.toStore(new Shelf(Map.of()));
+    }
+
+    for (Map<String, List<Set<String>>> tags :
+        List.<Map<String, List<Set<String>>>>of(
+            new TreeMap<>(String.CASE_INSENSITIVE_ORDER),
+            Map.of("a", List.of(new TreeSet<>(Comparator.reverseOrder()))),
+            Map.of("k".repeat(2 * Json.MAX_NAME), List.of()))) {
+      assertThatThrownBy(() -> codec.toStore(new Shelf(tags))).isInstanceOf(BadJsonException.class);
+    }
+    for (String key :
+        List.of("€".repeat(Json.MAX_NAME / 3), "\1".repeat(Json.MAX_NAME / 3), "😀")) {
+      Shelf shelf = new Shelf(Map.of(key, List.of()));
+      assertThat(codec.fromStore(codec.toStore(shelf))).isEqualTo(shelf);
+    }
+  }
 }
