@@ -18,6 +18,7 @@ import dev.skald.api.Service;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
@@ -134,5 +135,33 @@ class ValuesTest {
     assertThat(sim.state(Guide.class, "g").seen()).containsExactly(new Town("Ely"));
     assertThat(Json.read(Json.writeWithTags(Optional.of(List.of(new Town("Ely")))), Stop[].class))
         .containsExactly(new Town("Ely"));
+  }
+
+  record Registry() {
+    /** Its declared type is fine, but its value would come back as a map. */
+    record Enrol() implements ExternalStep<Registry, Object> {
+      @Override
+      public CompletionStage<Object> run(Registry registry, Attempt attempt) {
+        return completedFuture(new Paid("p"));
+      }
+
+      @Override
+      public CompletionStage<?> undo(Registry registry, Object result, Attempt attempt) {
+        return completedFuture(((Paid) result).id());
+      }
+    }
+  }
+
+  @Test
+  void aResultThatItsUndoCouldNotUseIsShownAtItsFirstUse() {
+    Saga<Stops, Object> saga =
+        Saga.of("enrol", Stops.class, plan -> plan.step("a", (in, done) -> new Registry.Enrol()));
+    Service<Registry> registry = Service.of("registry", Registry.class, new Registry());
+    Sim sim = Sim.of(App.named("school").service(registry).saga(saga));
+
+    SagaRun<Object> run = sim.start(saga, "e", new Stops(List.of()));
+    sim.advance(Duration.ofSeconds(20));
+
+    assertThat(run.stalled().orElseThrow()).contains("this Paid would come back as");
   }
 }

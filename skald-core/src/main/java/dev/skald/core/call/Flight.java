@@ -15,6 +15,7 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.SlowCode;
 import dev.skald.core.context.UserCode;
+import dev.skald.core.json.Codec;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ServiceModel;
@@ -354,7 +355,9 @@ final class Flight {
     if (call.purpose() == Call.Purpose.UNDO) {
       return Bytes.EMPTY;
     }
-    byte[] result = actionOf(context, throttle.service(), call).resultCodec().writeVersioned(value);
+    Codec<Object> codec = actionOf(context, throttle.service(), call).resultCodec();
+    boolean readLater = call.purpose() != Call.Purpose.ACTION || call.replyTo() != null;
+    byte[] result = readLater ? codec.toStore(value) : codec.write(value);
     return Failure.checkSize("the action's result", result, Call.MAX_RESULT);
   }
 

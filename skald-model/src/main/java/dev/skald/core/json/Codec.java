@@ -175,11 +175,6 @@ public final class Codec<T> {
     return Json.validText(Json.writeExactly(writer, value));
   }
 
-  /** As {@link #write}, for a value that {@link #fromStore} may be asked for. */
-  public byte[] writeVersioned(@Nullable T value) {
-    return migrations.tagged(write(value));
-  }
-
   /** Whether no part of a value can be changed, so that turns may share it. */
   public static boolean isImmutable(Object value) {
     return Immutability.holds(value);

@@ -274,6 +274,7 @@ class StoredValuesTest {
       }
     }
     Codec<Card> codec = Codec.of(Card.class);
+    assertThat(new Card("4242424242424242").number()).isEqualTo("****4242");
 
     for (int round = 0; round < 300; round++) {
       assertThatThrownBy(() -> codec.toStore(new Card("4242424242424242")))
