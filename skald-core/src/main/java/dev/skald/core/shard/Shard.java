@@ -24,7 +24,6 @@ import dev.skald.core.replication.RaftReplica;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.OpenRequests;
-import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.scheduler.Scheduler;
 import dev.skald.core.shard.Proposer.Speculation;
 import dev.skald.core.state.CheckpointPolicy;
@@ -55,6 +54,7 @@ final class Shard implements Replica.Owner {
   private final SplitChild.Receiver childReceiver;
   private final Consumer<DamagedException> onDamage;
   private final LeaderPlacement placement;
+  private final LeaderFrames leaderFrames;
   private final ExpiryClock expiry;
   private final CutKeeper cutKeeper;
   private final HungCode hungCode = new HungCode();
@@ -96,6 +96,7 @@ final class Shard implements Replica.Owner {
     replica = new RaftReplica(env.node(), spec, loop, log, store, this);
     reconfiguration = new Reconfiguration(env, loop, log, spec, replica, loop.random().nextLong());
     reconfiguration.inspect(state);
+    leaderFrames = new LeaderFrames(env, loop, spec.id(), () -> replica.referral(), this::trouble);
   }
 
   private CheckpointPolicy newCheckpointPolicy(CommittedState of) {
@@ -189,48 +190,11 @@ final class Shard implements Replica.Owner {
           }
         }
       }
-      case REQUEST -> receiveRequests(node, frame);
-      case PARCEL, PERMIT_REQUEST -> {
-        Speculation speculation = speculation();
-        if (speculation == null) {
-          loop.send(node, Frames.redirect(frame.i32(), spec.id(), replica.referral()));
-        } else if (kind == Frames.Kind.PARCEL) {
-          speculation.leader().receiveParcel(node, frame);
-        } else {
-          speculation.leader().receivePermitRequest(node, frame);
-        }
-      }
-      case PERMIT -> ifLeading(speculation -> speculation.leader().receivePermit(frame));
-      case RECEIPT -> ifLeading(speculation -> speculation.leader().receiveReceipt(node, frame));
-      case REDIRECT -> {
-        int shard = frame.i32();
-        env.leaders().doubt(shard, node, frame.varint() - 1);
-        ifLeading(speculation -> speculation.leader().redirected(shard, node));
-      }
       case MOVE_POLL, MOVE_STATUS -> reconfiguration.receive(node, kind, frame);
       case CLAIM -> placement.claimedBy(node);
       case SPLIT_NOTICE -> checkpoints.hurry();
-      default -> throw new MalformedException("a frame of kind " + kind + " is not for a shard");
+      default -> leaderFrames.receive(speculation(), node, kind, frame);
     }
-  }
-
-  private void receiveRequests(int node, Input frame) {
-    RequestFrames.Caller caller = RequestFrames.Caller.read(node, frame);
-    int end = frame.i32();
-    Speculation speculation = speculation();
-    if (speculation != null && end == RequestFrames.INQUIRY) {
-      speculation.openRequests().answerInquiry(loop, caller, frame);
-      return;
-    }
-    if (speculation != null && end <= speculation.rangeEnd()) {
-      speculation.leader().receiveRequests(speculation.openRequests().hold(caller), frame);
-      return;
-    }
-    if (speculation != null) {
-      // The gateway has not heard of a split.
-      loop.send(node, env.clusterMap().about(spec.id()).toFrame());
-    }
-    caller.notLeader(loop, replica.referral(), trouble());
   }
 
   void release() {
