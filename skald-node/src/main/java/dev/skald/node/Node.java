@@ -132,6 +132,8 @@ final class Node {
     uri = listen(transport);
     cleanUp.push(keepHouse(peerTls.expires())::shutdownNow);
     addMeters(transport.counters(), peerTls.expires());
+    metrics.gauge("skald.erased.before.seconds", () -> storage.erasedBefore() / 1000);
+    metrics.gauge("skald.erase.within.seconds", config.eraseWithin()::toSeconds);
     cleanUp.push(this::retire);
     LOG.info(
         "{} serves {} at {} with {} loop(s) and {} MiB",

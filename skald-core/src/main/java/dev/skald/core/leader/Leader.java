@@ -44,7 +44,7 @@ public final class Leader {
   private final @Nullable Directory directory;
   private final Dispatcher dispatcher;
   private final Admission admission;
-  private final Census census;
+  private final StalledCensus census;
   private final List<Task> tasks;
 
   private final BuildChange buildChange;
@@ -66,7 +66,7 @@ public final class Leader {
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
     dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, refused, directory);
     admission = new Admission(context, dispatcher, objects, inbox);
-    census = new Census(context);
+    census = new StalledCensus(context);
     tasks =
         List.of(
             messages(WorkClass.URGENT, Lane.URGENT),
@@ -83,7 +83,8 @@ public final class Leader {
             requests(WorkClass.NEW, admission.starts),
             task(WorkClass.SCHEDULED, objects::anyScheduleDue, objects::fireSchedules),
             task(WorkClass.BACKGROUND, objects::anyEventDue, objects::runParkedEvents),
-            task(WorkClass.BACKGROUND, census::isDue, census::advance),
+            task(WorkClass.BACKGROUND, census::isDue, census::countPage),
+            task(WorkClass.BACKGROUND, sagas.counts()::isCounting, sagas.counts()::countPage),
             task(WorkClass.BACKGROUND, sagas.redactor()::hasWork, sagas.redactor()::run),
             task(WorkClass.BACKGROUND, objects::anyToPurge, objects::purge),
             task(WorkClass.BACKGROUND, () -> maySweep && context.sweep.underWay(), this::sweep));
@@ -256,9 +257,18 @@ public final class Leader {
   }
 
   public Workload workload() {
-    List<Workload.Service> services = List.of();
+    List<Workload.Service> services =
+        calls.levels().stream()
+            .map(
+                s ->
+                    new Workload.Service(
+                        s.service(), s.unsettled(), s.inFlight(), s.waitedMillis()))
+            .toList();
     return new Workload(
-        census.runningSagas(), census.stalled(), services, objects.reader().lateSchedulesMillis());
+        sagas.counts().byType(),
+        census.stalled(),
+        services,
+        objects.reader().lateSchedulesMillis());
   }
 
   public Map<String, Long> gauges() {

@@ -373,6 +373,10 @@ public final class SagaEngine {
     }
   }
 
+  public RunningSagas counts() {
+    return store.running;
+  }
+
   public long nextDue() {
     return store.nextDue();
   }

@@ -59,11 +59,13 @@ final class SagaStore {
   private final Rows rows;
   private final Journal journal;
   private final DueQueue timers;
+  final RunningSagas running;
 
   SagaStore(Context context, Journal journal) {
     this.context = context;
     this.journal = journal;
     rows = context.rows;
+    running = new RunningSagas(rows);
     timers = context.newQueue(Table.SAGA_TIMER.key());
   }
 
@@ -85,7 +87,9 @@ final class SagaStore {
 
   void begin(SagaRow saga, Origin origin) {
     saga.hasCallback = origin.replyTo() != null;
-    rows.insert(originKey(saga), origin);
+    Key input = originKey(saga);
+    rows.insert(input, origin);
+    running.changed(saga.address, input, 1);
   }
 
   Origin origin(SagaRow saga) {
@@ -126,7 +130,9 @@ final class SagaStore {
 
   /** Removes all that only a running saga needs. */
   void retire(SagaRow saga) {
-    rows.delete(originKey(saga));
+    Key input = originKey(saga);
+    rows.delete(input);
+    running.changed(saga.address, input, -1);
     for (int i = 0; i < saga.branches.size(); i++) {
       if (saga.branches.get(i).hasDetail) {
         rows.delete(detailKey(saga, false, i));

@@ -291,11 +291,15 @@ class FindingTest {
     submit(IntStream.range(0, 130).mapToObj(i -> call("till", "k" + i, "jam", "")).toList());
     splitFirstShard();
     cluster.node(0).crash();
+    for (int i = 0; i < 200; i++) { // Sagas start and end while the new leaders count.
+      ask(new Request.Cancel(new Address("wait", "s" + i), "", false));
+      startSagas("later" + i, 2);
+    }
     cluster.time().runFor(10_000);
 
     List<Workload> work = cluster.leaders().values().stream().map(status -> status.work()).toList();
     assertThat(work.stream().mapToLong(each -> each.runningSagas().get("wait")).sum())
-        .isEqualTo(1500);
+        .isEqualTo(1700);
     List<Workload.Stalled> stalled =
         work.stream().flatMap(each -> each.stalled().stream()).toList();
     assertThat(stalled.stream().mapToLong(Workload.Stalled::count).sum()).isEqualTo(130);

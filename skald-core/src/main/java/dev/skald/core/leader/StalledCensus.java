@@ -3,23 +3,20 @@ package dev.skald.core.leader;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.context.Workload;
-import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
- * Counts a shard's running sagas and stalled work, by walking their tables a page at a time in the
- * background. Counters would add writes to every saga, and could not be divided at a split. Its
+ * Counts a shard's stalled work by cause, by walking its list over and over, a page at a time. Its
  * figures are those of the last whole walk.
  */
-final class Census {
+final class StalledCensus {
+  private static final Key FIRST = Key.of(Table.TROUBLE.key());
   private static final int PAGE = 512;
   private static final long MILLIS_BETWEEN_PAGES = 100;
   private static final long MILLIS_BETWEEN_WALKS = 2000;
@@ -34,41 +31,33 @@ final class Census {
   private record Cause(String type, String kind, String service, String reason) {}
 
   private final Context context;
-  private final Walk sagaWalk = new Walk(Table.SAGA_INPUT, this::countSaga, this::endSagas);
-  private final Walk stalledWalk = new Walk(Table.TROUBLE, this::countStalled, this::endStalled);
-  private final Map<String, Long> sagasSoFar = new HashMap<>();
   private final Map<Cause, Workload.Stalled> stalledSoFar = new LinkedHashMap<>();
-  private Map<String, Long> runningSagas = Map.of();
   private List<Workload.Stalled> stalled = List.of();
+  private Key next = FIRST;
+  private long dueAt = Long.MIN_VALUE;
 
-  Census(Context context) {
+  StalledCensus(Context context) {
     this.context = context;
   }
 
   boolean isDue() {
-    return stalledWalk.isDue() || sagaWalk.isDue();
+    return context.loop.millis() >= dueAt;
   }
 
-  /** Reads one page. */
-  void advance() {
-    (stalledWalk.isDue() ? stalledWalk : sagaWalk).advance();
-  }
-
-  Map<String, Long> runningSagas() {
-    return runningSagas;
+  void countPage() {
+    List<Key> keys = context.rows.keys(next, FIRST.endOfPrefix(), PAGE);
+    keys.forEach(this::countStalled);
+    boolean ended = keys.size() < PAGE;
+    next = ended ? FIRST : keys.getLast().next();
+    dueAt = context.loop.millis() + (ended ? MILLIS_BETWEEN_WALKS : MILLIS_BETWEEN_PAGES);
+    if (ended) {
+      stalled = List.copyOf(stalledSoFar.values());
+      stalledSoFar.clear();
+    }
   }
 
   List<Workload.Stalled> stalled() {
     return stalled;
-  }
-
-  private void countSaga(Key key) {
-    sagasSoFar.merge(Address.read(key.from(Table.OWNER_AT)).type(), 1L, Long::sum);
-  }
-
-  private void endSagas() {
-    runningSagas = Map.copyOf(sagasSoFar);
-    sagasSoFar.clear();
   }
 
   private void countStalled(Key key) {
@@ -87,11 +76,6 @@ final class Census {
         cause, new Workload.Stalled(type, kind, service, cause.reason(), count, since));
   }
 
-  private void endStalled() {
-    stalled = List.copyOf(stalledSoFar.values());
-    stalledSoFar.clear();
-  }
-
   /** A stalled call's work is the key of its row, which starts with its service. */
   private static String serviceOf(Troubles.Trouble call) {
     return new Key(call.work()).from(1).string();
@@ -102,35 +86,5 @@ final class Census {
     return PARTICULARS
         .matcher(reason.substring(0, reason.offsetByCodePoints(0, length)))
         .replaceAll("…");
-  }
-
-  /** Visits one table's keys over and over. */
-  private final class Walk {
-    private final Key start;
-    private final Consumer<Key> visit;
-    private final Runnable atEnd;
-    private Key next;
-    private long dueAt = Long.MIN_VALUE;
-
-    Walk(Table table, Consumer<Key> visit, Runnable atEnd) {
-      this.visit = visit;
-      this.atEnd = atEnd;
-      next = start = Key.of(table.key());
-    }
-
-    boolean isDue() {
-      return context.loop.millis() >= dueAt;
-    }
-
-    void advance() {
-      List<Key> keys = context.rows.keys(next, start.endOfPrefix(), PAGE);
-      keys.forEach(visit);
-      boolean ended = keys.size() < PAGE;
-      next = ended ? start : keys.getLast().next();
-      dueAt = context.loop.millis() + (ended ? MILLIS_BETWEEN_WALKS : MILLIS_BETWEEN_PAGES);
-      if (ended) {
-        atEnd.run();
-      }
-    }
   }
 }
