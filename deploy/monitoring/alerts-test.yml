@@ -14,6 +14,8 @@ tests:
       - {series: 'skald_stalled_oldest_seconds{job="skald",type="checkout",kind="call",service="payments"}', values: 2 8 3 9 1 stale}
       - {series: 'skald_schedules_late_seconds{job="skald",type="customer"}', values: 5 20 35 0x37}
       - {series: 'skald_shard_refused_as_busy_total{job="skald",shard="0"}', values: 0 0 900x38}
+      - {series: 'skald_erased_before_seconds{job="skald",instance="n1"}', values: 0x25 350+15x14}
+      - {series: 'skald_erase_within_seconds{job="skald",instance="n1"}', values: 60x40}
       - {series: 'skald_certificate_expiry_seconds{job="skald",instance="n1"}', values: 9000000x40}
     promql_expr_test:
       - {expr: 'max_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: []}
@@ -62,6 +64,9 @@ tests:
       - {series: 'skald_shards{job="skald",instance="n1"}', values: 1x30}
       - {series: 'skald_shard_leader{job="skald",instance="n1",shard="0"}', values: 0x30}
       - {series: 'skald_steady{job="skald",instance="n1"}', values: 0x30}
+      - {series: 'skald_slow{job="skald",instance="n1"}', values: 1x30}
+      - {series: 'skald_erased_before_seconds{job="skald",instance="n1"}', values: 1x30}
+      - {series: 'skald_erase_within_seconds{job="skald",instance="n1"}', values: 60x30}
       - {series: 'skald_shard_disk_trouble{job="skald",instance="n1",shard="0"}', values: 1x30}
       - {series: 'skald_certificate_expiry_seconds{job="skald",instance="n1"}', values: 86400x30}
       - {series: 'skald_service_oldest_wait_seconds{job="skald",service="mail"}', values: 0+15x30}
@@ -75,6 +80,8 @@ tests:
         exp_samples:
           - {labels: '{alertname="SkaldShardWithoutLeader"}', value: 1}
           - {labels: '{alertname="SkaldNodeNotSteady"}', value: 1}
+          - {labels: '{alertname="SkaldNodeSlow"}', value: 1}
+          - {labels: '{alertname="SkaldErasureBehind"}', value: 1}
           - {labels: '{alertname="SkaldDiskTrouble"}', value: 1}
           - {labels: '{alertname="SkaldCertificateExpiring"}', value: 1}
           - {labels: '{alertname="SkaldServiceBacklog"}', value: 1}

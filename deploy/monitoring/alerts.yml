@@ -34,6 +34,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is catching up, or is cut off from a peer. Do not stop another node."
           runbook: a-node-is-not-healthy-or-not-steady
+      - alert: SkaldNodeSlow
+        expr: skald_slow == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers, and leads nothing."
+          runbook: a-node-is-not-healthy-or-not-steady
+      - alert: SkaldErasureBehind
+        expr: time() - (skald_erased_before_seconds > 0) > skald_erase_within_seconds
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} still holds data that it should have erased."
+          runbook: erasure-is-behind
       - alert: SkaldDiskTrouble
         expr: max by (job, instance) (skald_shard_disk_trouble) == 1
         for: 15s
