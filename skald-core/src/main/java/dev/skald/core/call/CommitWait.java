@@ -34,6 +34,6 @@ final class CommitWait {
   }
 
   boolean stalled(long now) {
-    return waiting > 0 && now - since > 2 * usualMillis + Demand.LATE_MILLIS;
+    return waiting > 0 && now - since > 2 * usualMillis + Lateness.LATE_MILLIS;
   }
 }

@@ -1,8 +1,6 @@
 package dev.skald.core.call;
 
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Measures one shard's demand for one service. A call is counted in the second in which its cause
@@ -10,25 +8,11 @@ import java.util.Map;
  * after it, leave the measure unchanged.
  */
 final class Demand {
-  /** A call is late once it has taken this much longer to arrive than its action's calls do. */
-  static final long LATE_MILLIS = 100;
-
   /** The normal rate is the median of this many seconds. */
   private static final int SECONDS_MEASURED = 5;
 
-  /** A call that was held up for longer brings back the rate from this long ago. */
+  /** How far back {@link #recall} can look. */
   private static final int SECONDS_KEPT = 64;
-
-  /** The usual delay may rise by this share of the time for which calls keep arriving. */
-  private static final double DELAY_RISE = 0.5;
-
-  /** The least that an action's calls have lately taken to arrive. */
-  private static final class UsualDelay {
-    double millis;
-    long seenAt;
-  }
-
-  private final Map<String, UsualDelay> delays = new HashMap<>();
 
   // By second, in rings: the calls that arose in it, and the normal rate at its start.
   private final int[] arose = new int[SECONDS_KEPT];
@@ -53,48 +37,26 @@ final class Demand {
     return normalRate;
   }
 
-  /** Counts a call whose cause arose {@code age} ago, and says whether it was held up since. */
-  boolean arrivesLate(Call call, long age, long now) {
-    long secondsAgo = Math.clamp(second - Math.floorDiv(now - age, 1000), 0, SECONDS_KEPT - 1);
-    int slot = slot(second - secondsAgo);
-    boolean late = age - usualDelay(call, age, now) > LATE_MILLIS;
-    if (late && call.purpose() == Call.Purpose.UNDO) {
-      return true; // It waited for its call to be settled, so it is part of a clean-up and no
-      // demand.
-    }
-    arose[slot]++;
-    if (!late) {
-      return false;
-    }
-    if (secondsAgo > 1) {
-      // The seconds in which such calls were missing must not pass for a fall in demand.
-      normalRate = Math.max(normalRate, normalThen[slot]);
-      beforeBacklog = Math.max(beforeBacklog, normalThen[slot]);
-    }
-    // No stall can add to a second's demand. If it was so high, the delay is a busy cluster's.
-    return !surgedIn(second - secondsAgo);
+  /** Counts a call whose cause arose {@code age} ago. */
+  void count(long age, long now) {
+    arose[slotOf(age, now)]++;
+  }
+
+  /** The seconds in which held-up calls were missing must not pass for a fall in demand. */
+  void recall(long age, long now) {
+    int then = normalThen[slotOf(age, now)];
+    normalRate = Math.max(normalRate, then);
+    beforeBacklog = Math.max(beforeBacklog, then);
+  }
+
+  private int slotOf(long age, long now) {
+    return slot(second - Math.clamp(second - Math.floorDiv(now - age, 1000), 0, SECONDS_KEPT - 1));
   }
 
   /** Whether demand has risen so far that the normal rate has yet to follow. */
   boolean surging() {
-    return surgedIn(second);
-  }
-
-  private boolean surgedIn(long at) {
-    int normal = normalThen[slot(at)];
-    return Math.max(arose[slot(at)], arose[slot(at - 1)])
-        > Budget.PACE * normal + 3 * Math.sqrt(normal);
-  }
-
-  private double usualDelay(Call call, long age, long now) {
-    if (call.purpose() == Call.Purpose.UNDO) {
-      return 0;
-    }
-    UsualDelay usual = delays.computeIfAbsent(call.action(), unused -> new UsualDelay());
-    long flowing = Math.clamp(now - usual.seenAt, 0, LATE_MILLIS);
-    usual.millis = Math.min((double) age, usual.millis + DELAY_RISE * flowing);
-    usual.seenAt = now;
-    return usual.millis;
+    return Math.max(arose[slot(second)], arose[slot(second - 1)])
+        > Budget.PACE * normalRate + 3 * Math.sqrt(normalRate);
   }
 
   /**

@@ -53,7 +53,8 @@ final class Throttle {
 
   private final Context context;
   private final Demand demand;
-  private final Budget budget;
+  private final Lateness lateness;
+ private final Budget budget;
   private final ServiceAdmission admission;
   private final CommitWait commits = new CommitWait();
   private final Map<String, Window> actionWindows = new LinkedHashMap<>();
@@ -88,13 +89,14 @@ final class Throttle {
     Arrays.setAll(heldWindows, i -> new Window(HELD_WINDOW, probeMillis));
     long now = context.loop.millis();
     demand = new Demand(calls.normalRate(), now);
-    budget = new Budget(context.shard.share(), permits != null, now);
+    lateness = new Lateness(demand, now);
+ budget = new Budget(context.shard.share(), permits != null, now);
     budget.advance(now, demand.normalRate());
     admission = new ServiceAdmission(calls, perSecond * context.shard.share(), budget.pace(), now);
     slowStartUntil = now;
     heldBackAt = resumedAt = now - AFTER_OUTAGE_MILLIS;
     startSlowly(Math.min(calls.slowStartUntil() - context.passed(), AFTER_REFUSALS_MILLIS));
-    if (context.idleMillis() > Demand.LATE_MILLIS) {
+    if (context.idleMillis() > Lateness.LATE_MILLIS) {
       // Long enough to make up for the time without a leader.
       startSlowly(Math.min((long) (context.idleMillis() / (Budget.PACE - 1)), AFTER_OUTAGE_MILLIS));
     }
@@ -145,9 +147,9 @@ final class Throttle {
   /** Queues a call whose cause arose {@code age} milliseconds ago, and returns its due time. */
   long add(Call call, long age) {
     long now = context.loop.millis();
-    boolean late = demand.arrivesLate(call, age, now);
+    boolean late = lateness.wasHeldUp(call, age, now);
     boolean held =
-        late || Math.abs(now - age - resumedAt) < Demand.LATE_MILLIS || commits.stalled(now);
+        late || Math.abs(now - age - resumedAt) < Lateness.LATE_MILLIS || commits.stalled(now);
     // Under a declared limit there is always something to wait for, and purchases come first.
     boolean yields = permits != null && call.purpose() == Call.Purpose.UNDO;
     CallQueue queue =
