@@ -244,7 +244,7 @@ final class Market {
     up = up.isEmpty() ? cluster.nodes() : up;
     byte[] sale = Json.write(new Sale(Card.GOOD));
     long sentAt = now();
- taken.add(sentAt);
+    taken.add(sentAt);
     up.get(random.nextInt(up.size()))
         .submit(
             List.of(Request.start("sale", visit.id, sale, 30_000)),
@@ -255,7 +255,9 @@ final class Market {
     boolean refused = answer.status() == 429;
     visit.refused |= refused;
     visit.accepted |= answer.status() < 300;
-    if (refused) { taken.remove(taken.lastIndexOf(sentAt)); }
+    if (refused) {
+      taken.remove(taken.lastIndexOf(sentAt));
+    }
     if (answer.status() == 200) {
       visit.over = true;
       visit.missedDeadline = !new String(answer.body(), UTF_8).contains("\"completed\"");

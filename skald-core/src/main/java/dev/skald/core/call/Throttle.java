@@ -54,7 +54,7 @@ final class Throttle {
   private final Context context;
   private final Demand demand;
   private final Lateness lateness;
- private final Budget budget;
+  private final Budget budget;
   private final ServiceAdmission admission;
   private final CommitWait commits = new CommitWait();
   private final Map<String, Window> actionWindows = new LinkedHashMap<>();
@@ -90,7 +90,7 @@ final class Throttle {
     long now = context.loop.millis();
     demand = new Demand(calls.normalRate(), now);
     lateness = new Lateness(demand, now);
- budget = new Budget(context.shard.share(), permits != null, now);
+    budget = new Budget(context.shard.share(), permits != null, now);
     budget.advance(now, demand.normalRate());
     admission = new ServiceAdmission(calls, perSecond * context.shard.share(), budget.pace(), now);
     slowStartUntil = now;
