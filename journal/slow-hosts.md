@@ -1,0 +1,46 @@
+# A slow host
+
+## The problem
+
+A host that was slow cost more than one that was dead. With one of three dead, 0.1.0 did 20,400 checkouts a second, and with its syncs 200 ms
+slower, 576. No leader ever left it, since it missed no heartbeat, and its `/health` stayed 200.
+
+## How to tell
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| The node watches its own syncs, stolen time and timers | A detector and a threshold for each cause. It can't see its network, nor tell its own trouble from everyone's. |
+| The directory compares the nodes' reports | Seconds late, and the directory may be on the slow host. |
+| Compare the commit times of leaders | A hot shard looks like a slow host, and a host that leads nothing is no longer measured, so it can only be tried again blindly. |
+| Each leader compares its two followers' times to answer | Chosen. |
+
+An answer passes through the follower's link, loop and disk, so one figure covers every cause. The leader's own slowness adds to both followers, and
+so does a load on all. The figure was already kept, to [choose whom to send to first](own-raft.md#the-cost-of-a-commit). A node believes it when most of its leaders agree.
+
+The average is weighted by time. A process that is stopped for most of each period gives many quick answers and one slow one, and a plain mean would hide it.
+
+## What the runs changed
+
+`slow-host.json` stops one node of five for 35 ms in every 50. All runs shared the machine with other work, at a load average of 50 to 100 on 32 cores.
+
+| Rule | Run | Found slow after | p99 before; from 5 s into the fault; after it |
+| --- | --- | --- | --- |
+| Three times the other's wait, plus 10 ms, for 2 s | Full rate | Not recorded | 103; 1,012; 391 ms |
+| Twice, plus 7 ms | Half rate | About 3 s | 67; 114; 74 ms |
+| The same for 1.2 s, with any one answer's weight capped | Full rate | About 1.5 s | 110; 222; 373 ms |
+
+None passed the limit of 100 ms. The two at full rate missed it before the fault began, so they say little about the rule. In the half-rate run the slow
+node answered in about 30 ms and the others in 2, for the whole fault, and its three shards had new leaders within 0.4 s of the verdict. In the last two runs
+it was found slow once and returned once, about 4 s after the fault ended, and no other node was ever found slow.
+
+An earlier run was overloaded throughout, and there the node returned while still slow, because the others had become slow too. It now takes much lag to become slow, and only some to stay so.
+
+Waiting 2 s was meant to keep one long pause from counting, since the average took that long to forget it. Capping what one answer can add does the same job, and lets the verdict come sooner.
+
+## Load
+
+The directory already evened leaders by their shards' ranges. A range is now multiplied by its shard's heat: its turns for each hash, over the median shard's,
+rounded to a power of two that changes only well past each step. With raw loads every report would have been a new plan. Turns stand in for time, since they are
+already counted and don't depend on the host. So a shard with few but costly turns is not seen as hot.
