@@ -38,8 +38,8 @@ final class NodeLoop implements Loop {
           }
 
           @Override
-          public void release() {
-            worker.release();
+          public void sendOutputs() {
+            worker.sendOutputs();
           }
 
           @Override

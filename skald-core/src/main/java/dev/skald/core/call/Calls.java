@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Runs a shard's calls to the outside. Every attempt waits for a commit: the first for its mark, so
  * that an unmarked call is known not to have been made, and any other to prove that we still lead.
  */
-public final class Calls {
+public final class Calls implements CallIntake {
   private static final long DEADLINE_CHECK_MILLIS = 200;
 
   /** A release makes held calls due at once. This is for those that it misses. */
@@ -101,11 +101,7 @@ public final class Calls {
         : services.computeIfAbsent(name, unused -> new Throttle(context, name));
   }
 
-  /**
-   * Queues a call, and returns the ticket that {@link #drop} needs.
-   *
-   * @param since when the work that led to it arose, which tells whether it has been held up
-   */
+  @Override
   public long add(String service, Call call, long since) {
     noticePause();
     return service(service).add(call, Math.max(0, context.now() - since));
@@ -119,7 +115,7 @@ public final class Calls {
     ranAt = now;
   }
 
-  /** Removes a step if it was certainly never made, and says whether it did. */
+  @Override
   public boolean drop(String service, long ticket, StepKey key) {
     ServiceQueue calls = service(service).calls;
     for (CallQueue queue : DROPPABLE) {
@@ -134,13 +130,13 @@ public final class Calls {
     return false;
   }
 
-  /** Whether a saga that starts now, and needs that service, can expect to meet its deadline. */
+  @Override
   public boolean admits(String service, long deadlineMillis) {
     Throttle throttle = services.get(service);
     return throttle == null || throttle.admits(deadlineMillis);
   }
 
-  /** Whether every service that this shard has called {@link #admits} such a saga. */
+  @Override
   public boolean allAdmit(long deadlineMillis) {
     for (Throttle throttle : services.values()) {
       if (!throttle.admits(deadlineMillis)) {
@@ -207,7 +203,7 @@ public final class Calls {
       outcomes.list(
           calls,
           CallQueue.FAILING,
-          context.after(HELD_RECHECK_MILLIS),
+          context.time.after(HELD_RECHECK_MILLIS),
           call,
           Restoration.HELD,
           listener);
@@ -270,7 +266,7 @@ public final class Calls {
             + calls.name
             + " may soon forget its key: look it up there, and resolve it"
             + (last.isEmpty() ? "" : ". At its last attempt, " + last);
-    long due = context.after(ages.recheckMillis(calls.name, call));
+    long due = context.time.after(ages.recheckMillis(calls.name, call));
     outcomes.list(calls, CallQueue.FAILING, due, call, reason, listener);
   }
 

@@ -40,7 +40,7 @@ final class KeyAges {
     if (call.history().inDoubt()) {
       return correct(call).history().firstAt();
     }
-    if (!context.clocksAgree()) {
+    if (!context.time.clocksAgree()) {
       timed.put(call.idempotencyKey(), context.loop.millis());
       if (timed.size() > MOST_TIMED) {
         timed.pollFirstEntry();
@@ -81,7 +81,7 @@ final class KeyAges {
 
   /** The most that can have passed since the first attempt. */
   private long most(Call call) {
-    return Math.min(context.latest() - call.history().firstAt(), longestTimed(call));
+    return Math.min(context.time.latest() - call.history().firstAt(), longestTimed(call));
   }
 
   /** The least that {@link #most} could become once more clocks are heard. */
@@ -98,7 +98,7 @@ final class KeyAges {
   }
 
   private long longestTimed(Call call) {
-    return context.longestSince(startOf(call));
+    return context.time.longestSince(startOf(call));
   }
 
   /** For a call that is not timed, a moment that no peer can vouch for. */

@@ -81,17 +81,18 @@ final class Outcomes {
       giveUp(calls, call, listener);
       return;
     }
-    long wait = Math.max(leastWait, context.backOff(call.history().failures(), flight.policy()));
+    long wait =
+        Math.max(leastWait, context.time.backOff(call.history().failures(), flight.policy()));
     if (stalled) {
       list(
           calls,
           CallQueue.FAILING,
-          context.after(wait),
+          context.time.after(wait),
           call,
           call.history().lastFailure(),
           listener);
     } else {
-      queue(calls, context.after(wait), call, listener);
+      queue(calls, context.time.after(wait), call, listener);
     }
   }
 

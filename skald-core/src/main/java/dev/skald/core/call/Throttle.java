@@ -96,9 +96,10 @@ final class Throttle {
     slowStartUntil = now;
     heldBackAt = resumedAt = now - AFTER_OUTAGE_MILLIS;
     startSlowly(Math.min(calls.slowStartUntil() - context.passed(), AFTER_REFUSALS_MILLIS));
-    if (context.idleMillis() > Lateness.LATE_MILLIS) {
+    if (context.time.idleMillis() > Lateness.LATE_MILLIS) {
       // Long enough to make up for the time without a leader.
-      startSlowly(Math.min((long) (context.idleMillis() / (Budget.PACE - 1)), AFTER_OUTAGE_MILLIS));
+      startSlowly(
+          Math.min((long) (context.time.idleMillis() / (Budget.PACE - 1)), AFTER_OUTAGE_MILLIS));
     }
   }
 

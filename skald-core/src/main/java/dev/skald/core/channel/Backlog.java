@@ -1,6 +1,6 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.context.Context;
+import dev.skald.core.context.BatchContext;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
@@ -24,7 +24,7 @@ final class Backlog implements Row {
 
   final int destination;
   final Lane lane;
-  private final Context context;
+  private final BatchContext context;
   private final Sheets sheets;
   private final Key key;
   private final ArrayDeque<Sheets.Entry> onSheets = new ArrayDeque<>(2);
@@ -41,7 +41,7 @@ final class Backlog implements Row {
   private @Nullable Key lastKey;
 
   /** An empty one, for the hashes from {@code destination} up to {@code end}. */
-  Backlog(Context context, Sheets sheets, int destination, int end, Lane lane) {
+  Backlog(BatchContext context, Sheets sheets, int destination, int end, Lane lane) {
     this.context = context;
     this.sheets = sheets;
     this.destination = destination;
@@ -51,7 +51,8 @@ final class Backlog implements Row {
   }
 
   /** Reads a channel's row, and holds its parcels among those {@code found} on sheets. */
-  static Backlog load(Context context, Sheets sheets, Key key, Map<Parcel.Id, Sheets.Entry> found) {
+  static Backlog load(
+      BatchContext context, Sheets sheets, Key key, Map<Parcel.Id, Sheets.Entry> found) {
     Input name = key.from(1);
     int destination = name.i32();
     Lane lane = Lane.read(name);
@@ -160,7 +161,7 @@ final class Backlog implements Row {
     bytes += added;
     if (lastKey == null
         && (last.weight() > SMALL_PARCEL_BYTES || onSheets.size() > MOST_ON_SHEETS)) {
-      onSheets.removeLast().release();
+      onSheets.removeLast().letGo();
       lastKey = keyOf(next - 1);
       save();
     }
@@ -188,7 +189,7 @@ final class Backlog implements Row {
     long number = confirmed++;
     bytes -= size;
     if (!onSheets.isEmpty() && onSheets.element().id.number() == number) {
-      onSheets.remove().release();
+      onSheets.remove().letGo();
     } else if (!loans.shared(number) || all.get().noneMatch(other -> other.needs(idOf(number)))) {
       context.rows.delete(keyOf(number));
     }

@@ -1,8 +1,9 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.context.Context;
+import dev.skald.core.context.BatchContext;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.routing.LeaderClient;
+import dev.skald.core.routing.Leaders;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
@@ -18,7 +19,8 @@ final class Channel {
   private static final long REWIND_GAP_MILLIS = 50;
 
   final Backlog backlog;
-  private final Context context;
+  private final BatchContext context;
+  private final Leaders leaders;
 
   /**
    * Whether it leads back to its own shard. Its parcels then need not wait for a commit, since
@@ -51,15 +53,16 @@ final class Channel {
   private long heldUntil = Long.MIN_VALUE;
 
   /** All of {@code backlog} must be committed. */
-  Channel(Context context, Backlog backlog) {
-    this(context, backlog, backlog.next());
+  Channel(BatchContext context, Leaders leaders, Backlog backlog) {
+    this(context, leaders, backlog, backlog.next());
   }
 
-  private Channel(Context context, Backlog backlog, long committed) {
+  private Channel(BatchContext context, Leaders leaders, Backlog backlog, long committed) {
+    this.leaders = leaders;
     this.context = context;
     this.backlog = backlog;
     this.committed = committed;
-    leader = new LeaderClient(context.env.leaders());
+    leader = new LeaderClient(leaders);
     circular = backlog.destination == context.shard.id();
     heardAt = context.loop.millis();
     rewoundAt = heardAt - REWIND_GAP_MILLIS;
@@ -70,7 +73,7 @@ final class Channel {
    * inherited the mark, and so is sent the same parcels under the same numbers.
    */
   Channel divide(int middle) {
-    Channel upper = new Channel(context, backlog.divide(middle), committed);
+    Channel upper = new Channel(context, leaders, backlog.divide(middle), committed);
     filling = null;
     long shared = backlog.next();
     context.afterCommit(

@@ -47,7 +47,7 @@ public sealed interface Envelope {
               SagaModel.Terms.read(in),
               in.bytes(),
               ReplyTo.read(in));
-      case 6 -> new Crowded(in.i32(), Address.read(in));
+      case 6 -> new Congested(in.i32(), Address.read(in));
       case 7 -> new Waiting(in.i32(), StepKey.read(in));
       case 8 ->
           new Signal(
@@ -253,7 +253,7 @@ public sealed interface Envelope {
   /**
    * Asks a sender's shard to refuse, for a moment, calls that would send more to {@code object}.
    */
-  record Crowded(int destination, Address object) implements Envelope {
+  record Congested(int destination, Address object) implements Envelope {
     @Override
     public Lane lane() {
       return Lane.URGENT;

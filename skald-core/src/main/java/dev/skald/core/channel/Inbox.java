@@ -1,6 +1,6 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.context.Context;
+import dev.skald.core.context.BatchContext;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Prefetch;
@@ -106,7 +106,7 @@ public final class Inbox {
     }
   }
 
-  private final Context context;
+  private final BatchContext context;
   private final Consumer<Receipt> ownReceipts;
   private final Map<Long, Source> sources = new HashMap<>();
   private final Queue[] queues;
@@ -114,7 +114,7 @@ public final class Inbox {
   private long ticks;
 
   /** {@code ownReceipts} takes the receipts for what this shard has sent itself. */
-  public Inbox(Context context, Consumer<Receipt> ownReceipts) {
+  public Inbox(BatchContext context, Consumer<Receipt> ownReceipts) {
     this.context = context;
     this.ownReceipts = ownReceipts;
     queues = new Queue[] {new Queue(), new Queue()};

@@ -1,14 +1,17 @@
 package dev.skald.core.channel;
 
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.context.Context;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.context.BatchContext;
 import dev.skald.core.model.Address;
+import dev.skald.core.routing.Leaders;
 import dev.skald.core.state.Table;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * A shard's outgoing messages. They are rows of the batch that made them, and leave once it
@@ -16,7 +19,7 @@ import java.util.Set;
  */
 public final class Outbox {
   /** Beyond this backlog for one shard, new work that needs that shard is refused. */
-  private static final long CROWDED_BYTES = 8 << 20;
+  private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
   /** Beyond this backlog in all, new sagas are refused whatever they need. */
   private static final long FULL_BYTES = 64 << 20;
@@ -24,17 +27,19 @@ public final class Outbox {
   /** A shard that has confirmed nothing for this long is down, and not merely changing leader. */
   private static final long OUTAGE_MILLIS = 4000;
 
-  private static final long CROWDED_OBJECT_MILLIS = 2000;
+  private static final long CONGESTED_OBJECT_MILLIS = 2000;
 
   /** An exchange within the shard waits for a commit after this many hops, so it can't run wild. */
   private static final int MAX_OWN_HOPS = 64;
 
-  private final Context context;
+  private final BatchContext context;
+  private final Leaders leaders;
+  private final Supplier<Topology> topology;
 
   private final Sheets sheets;
   private final Routes[] routes = {new Routes(), new Routes()};
   private final Set<Channel> busy = new LinkedHashSet<>();
-  private final Map<Address, Long> crowdedUntil = new HashMap<>();
+  private final Map<Address, Long> congestedObjects = new HashMap<>();
   private long backlogBytes;
   private long silenceMillis;
   private long heldUntil = Long.MIN_VALUE;
@@ -45,7 +50,9 @@ public final class Outbox {
 
   private long ownHopsBatch;
 
-  public Outbox(Context context) {
+  public Outbox(BatchContext context, Leaders leaders, Supplier<Topology> topology) {
+    this.leaders = leaders;
+    this.topology = topology;
     this.context = context;
 
     sheets = new Sheets(context);
@@ -53,7 +60,8 @@ public final class Outbox {
     context.rows.forEachKey(
         Table.CHANNEL,
         key -> {
-          Channel channel = new Channel(context, Backlog.load(context, sheets, key, onSheets));
+          Channel channel =
+              new Channel(context, leaders, Backlog.load(context, sheets, key, onSheets));
           routes[channel.backlog.lane.ordinal()].add(channel);
           busy.add(channel);
         });
@@ -66,10 +74,10 @@ public final class Outbox {
     Channel channel = known.carrying(hash);
     if (channel == null) {
       // Any boundary that has ever been seen is still one, so the narrowest range is the latest.
-      ShardSpec shard = context.env.topology().shardOf(hash);
+      ShardSpec shard = topology.get().shardOf(hash);
       int start = Math.max(shard.id(), known.gapStart(hash));
       int end = Math.min(shard.end(), known.gapEnd(hash));
-      channel = new Channel(context, new Backlog(context, sheets, start, end, lane));
+      channel = new Channel(context, leaders, new Backlog(context, sheets, start, end, lane));
       known.add(channel);
     }
     return channel;
@@ -147,21 +155,21 @@ public final class Outbox {
     }
   }
 
-  public void receive(Envelope.Crowded crowded) {
-    crowdedUntil.put(crowded.object(), context.loop.millis() + CROWDED_OBJECT_MILLIS);
+  public void receive(Envelope.Congested notice) {
+    congestedObjects.put(notice.object(), context.loop.millis() + CONGESTED_OBJECT_MILLIS);
   }
 
   /** Whether that object or its shard has more than it can take, so new work should be refused. */
   public boolean congested(Address to) {
-    if (!crowdedUntil.isEmpty() && crowdedUntil.containsKey(to)) {
+    if (!congestedObjects.isEmpty() && congestedObjects.containsKey(to)) {
       return true;
     }
-    if (!anyHeld && backlogBytes <= CROWDED_BYTES) {
+    if (!anyHeld && backlogBytes <= MAX_BACKLOG_BYTES) {
       return false;
     }
     Channel channel = routes[Lane.ORDINARY.ordinal()].carrying(to.hash());
     return channel != null
-        && (channel.backlog.bytes() > CROWDED_BYTES || channel.held(context.loop.millis()));
+        && (channel.backlog.bytes() > MAX_BACKLOG_BYTES || channel.held(context.loop.millis()));
   }
 
   /** Whether that object's shard seems to be down. */
@@ -174,8 +182,8 @@ public final class Outbox {
   public boolean anyBehind() {
     return anyHeld
         || silenceMillis > OUTAGE_MILLIS
-        || backlogBytes > CROWDED_BYTES
-        || !crowdedUntil.isEmpty();
+        || backlogBytes > MAX_BACKLOG_BYTES
+        || !congestedObjects.isEmpty();
   }
 
   public boolean full() {
@@ -205,8 +213,8 @@ public final class Outbox {
         each.remove();
       }
     }
-    if (!crowdedUntil.isEmpty()) {
-      crowdedUntil.values().removeIf(until -> until <= now);
+    if (!congestedObjects.isEmpty()) {
+      congestedObjects.values().removeIf(until -> until <= now);
     }
   }
 }

@@ -1,6 +1,6 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.context.Context;
+import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.context.Troubles.Trouble;
@@ -25,12 +25,12 @@ public final class RefusedMessages {
   /** A larger body is left out of the list, whose pages must stay small. */
   private static final int LARGEST_LISTED_BODY = 2048;
 
-  private final Context context;
+  private final BatchContext context;
 
   /** The entry whose message is being delivered again, so that another refusal keeps its id. */
   private @Nullable Trouble retrying;
 
-  public RefusedMessages(Context context) {
+  public RefusedMessages(BatchContext context) {
     this.context = context;
   }
 

@@ -1,6 +1,6 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.context.Context;
+import dev.skald.core.context.BatchContext;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
@@ -42,7 +42,7 @@ final class Sheets {
       return this;
     }
 
-    void release() {
+    void letGo() {
       holds--;
       if (--sheet.holds == 0) {
         context.rows.delete(sheet.key);
@@ -81,10 +81,10 @@ final class Sheets {
     }
   }
 
-  private final Context context;
+  private final BatchContext context;
   private @Nullable Draft draft;
 
-  Sheets(Context context) {
+  Sheets(BatchContext context) {
     this.context = context;
   }
 

@@ -30,7 +30,7 @@ public final class Scan {
    * @param describe gives null for a row that is not wanted
    */
   public static Response ofShard(
-      Context context,
+      BatchContext context,
       Table table,
       String cursor,
       int limit,
@@ -48,7 +48,7 @@ public final class Scan {
 
   /** Goes through the rows whose keys start with {@code prefix}. */
   public static Response ofPrefix(
-      Context context,
+      BatchContext context,
       Output prefix,
       String cursor,
       int limit,

@@ -55,7 +55,7 @@ public final class CutReader {
         shard,
         number,
         (keeper, answer) -> {
-          keeper.release();
+          keeper.discard();
           answer.complete(true);
         });
   }

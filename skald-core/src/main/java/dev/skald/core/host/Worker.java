@@ -146,14 +146,14 @@ public final class Worker {
    * Lets out what commits and syncs have made ready, which {@link #work} would do among its turns.
    * Calls to services begin here, so it runs the application's code too.
    */
-  public void release() {
-    shards.release();
+  public void sendOutputs() {
+    shards.sendOutputs();
   }
 
   /**
    * Ends a round of the loop: runs turns, proposes batches and sends frames. The application's code
-   * runs only in here and in {@link #release}. Returns true if it should be called again without
-   * waiting for an event.
+   * runs only in here and in {@link #sendOutputs}. Returns true if it should be called again
+   * without waiting for an event.
    */
   public boolean work() {
     boolean more = shards.work();

@@ -1,6 +1,6 @@
 package dev.skald.core.journal;
 
-import dev.skald.core.context.Context;
+import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.Failure;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
@@ -26,10 +26,10 @@ public final class ChangeFeed {
 
   private static final int BYTES_EXAMINED = 512 << 10;
 
-  private final Context context;
+  private final BatchContext context;
   private final Journal journal;
 
-  public ChangeFeed(Context context, Journal journal) {
+  public ChangeFeed(BatchContext context, Journal journal) {
     this.context = context;
     this.journal = journal;
   }

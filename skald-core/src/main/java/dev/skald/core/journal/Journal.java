@@ -1,6 +1,6 @@
 package dev.skald.core.journal;
 
-import dev.skald.core.context.Context;
+import dev.skald.core.context.BatchContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
@@ -26,10 +26,10 @@ public final class Journal {
   private record Block(Key key, int retentionSeconds, long batch, Output bytes)
       implements Row.Growing {}
 
-  private final Context context;
+  private final BatchContext context;
   private final List<Block> open = new ArrayList<>();
 
-  public Journal(Context context) {
+  public Journal(BatchContext context) {
     this.context = context;
   }
 

@@ -1,6 +1,6 @@
 package dev.skald.core.journal;
 
-import dev.skald.core.context.Context;
+import dev.skald.core.context.BatchContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
@@ -14,13 +14,13 @@ import dev.skald.core.wire.Output;
  * those of other owners, so nothing else would remove them before their retention ends.
  */
 public final class Redactor {
-  private final Context context;
+  private final BatchContext context;
   private final Journal journal;
 
   /** Each key ends in an owner, and the newest of its entries that is still to be blanked. */
   private final DueQueue queue;
 
-  public Redactor(Context context, Journal journal) {
+  public Redactor(BatchContext context, Journal journal) {
     this.context = context;
     this.journal = journal;
     queue = context.newQueue(Table.REDACTION.key());

@@ -77,7 +77,7 @@ final class Dispatcher implements Calls.Listener {
       case Envelope.Start start -> sagas.start(start);
       case Envelope.Signal signal -> sagas.signal(signal);
       case Envelope.Cancel cancel -> sagas.cancel(cancel);
-      case Envelope.Crowded crowded -> outbox.receive(crowded);
+      case Envelope.Congested notice -> outbox.receive(notice);
     }
   }
 

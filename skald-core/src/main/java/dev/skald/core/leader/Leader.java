@@ -50,14 +50,14 @@ public final class Leader {
   private final BuildChange buildChange;
 
   private List<Runnable> awaitingCommit = List.of();
-  private List<Runnable> released = List.of();
+  private List<Runnable> committedOutputs = List.of();
 
   private boolean maySweep = true;
 
   public Leader(Context context) {
     this.context = context;
     Journal journal = new Journal(context);
-    outbox = new Outbox(context);
+    outbox = new Outbox(context, context.env.leaders(), context.env::topology);
     inbox = new Inbox(context, outbox::receive);
     calls = new Calls(context);
     RefusedMessages refused = new RefusedMessages(context);
@@ -154,15 +154,15 @@ public final class Leader {
   }
 
   /** Lets out what the last committed batch had held back. */
-  public void release() {
-    List<Runnable> outputs = released;
-    released = List.of();
+  public void sendOutputs() {
+    List<Runnable> outputs = committedOutputs;
+    committedOutputs = List.of();
     outputs.forEach(Runnable::run);
   }
 
   /** Begins a round of the loop, and gives the queues that the scheduler may run in it. */
   public List<Task> beginRound() {
-    context.readClocks();
+    context.time.readClocks();
 
     return tasks;
   }
@@ -196,7 +196,7 @@ public final class Leader {
     return context.batch.due(turnsWait);
   }
 
-  /** Closes the open batch. The one before it must have committed and been released. */
+  /** Closes the open batch. The one before it must have committed, and its outputs been sent. */
   public byte[] seal() {
     holdOutputs();
     byte[] batch = context.rows.seal(context.passed());
@@ -224,7 +224,7 @@ public final class Leader {
 
     context.rows.committed();
     context.cuts.committed();
-    released = awaitingCommit;
+    committedOutputs = awaitingCommit;
   }
 
   public void tick() {

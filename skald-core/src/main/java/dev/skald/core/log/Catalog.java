@@ -122,7 +122,7 @@ final class Catalog {
   }
 
   /** Notes how far a store has got, and says whether there may be something to trim. */
-  synchronized boolean release(ShardIndex shard, long checkpointed, long wanted) {
+  synchronized boolean trim(ShardIndex shard, long checkpointed, long wanted) {
     if (shard.checkpointed == checkpointed && shard.wanted == wanted) {
       return false;
     }

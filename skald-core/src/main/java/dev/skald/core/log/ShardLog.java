@@ -105,7 +105,7 @@ final class ShardLog implements Log {
   public void clear() {
     restartAt(1);
     // The store may be starting again too, so what it held before no longer counts.
-    release(0, 0);
+    trim(0, 0);
     submit(Write.clear(shard), 0);
   }
 
@@ -143,8 +143,8 @@ final class ShardLog implements Log {
   }
 
   @Override
-  public void release(long checkpointed, long wanted) {
-    if (shared.catalog().release(durable, checkpointed, wanted)) {
+  public void trim(long checkpointed, long wanted) {
+    if (shared.catalog().trim(durable, checkpointed, wanted)) {
       shared.pool().wake();
     }
   }

@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skald.api.Recurrence;
 import dev.skald.api.Refusal;
 import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.Rows;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Fires schedules. A firing consumes its occurrence in the same batch as its effects. */
 final class Alarms {
 
-  private final Context context;
+  private final TurnContext context;
   private final Turns turns;
   private final ScheduleBook schedules;
   private final SlowTurns slow;
@@ -28,7 +28,8 @@ final class Alarms {
   /** How many more firings have had their objects read. */
   private int readAhead;
 
-  Alarms(Context context, Turns turns, ScheduleBook schedules, SlowTurns slow, Spacing spacing) {
+  Alarms(
+      TurnContext context, Turns turns, ScheduleBook schedules, SlowTurns slow, Spacing spacing) {
     this.slow = slow;
     this.spacing = spacing;
     this.context = context;
@@ -97,7 +98,7 @@ final class Alarms {
   }
 
   private void putOff(ScheduleBook.Timer timer, Schedule schedule, CodeName code, int failures) {
-    long due = spacing.next(code, context.passed(), context.retryTime(Math.max(1, failures)));
+    long due = spacing.next(code, context.passed(), context.time.retryTime(Math.max(1, failures)));
     schedules.replace(timer, schedule, schedule.at(schedule.occurrence(), due, failures));
   }
 

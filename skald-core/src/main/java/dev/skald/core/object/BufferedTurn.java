@@ -15,7 +15,7 @@ import dev.skald.core.call.Call;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
-import dev.skald.core.context.Context;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.UnknownFields;
@@ -51,7 +51,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
   private static final int MAX_PAGE = 1000;
   private static final int MAX_PAGE_BYTES = 16 << 20;
 
-  private final Context context;
+  private final TurnContext context;
   private final Catalog catalog;
   private final ObjectRow object;
   private final List<Effect> effects = new ArrayList<>(0);
@@ -71,10 +71,10 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
   private @Nullable UnknownFields unknownInState;
   private @Nullable Map<Key, UnknownFields> unknownInEntries;
 
-  BufferedTurn(Context context, ObjectRow object) {
+  BufferedTurn(TurnContext context, ObjectRow object) {
     this.context = context;
     this.object = object;
-    catalog = context.env.catalog();
+    catalog = context.catalog;
     now = context.now();
   }
 
@@ -240,7 +240,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
 
   private void startSaga(Saga<?, ?> saga, String id, Object input, @Nullable ReplyTo replyTo) {
     SagaModel named = modelOf(saga);
-    SagaModel model = catalog.startable(named, context.env.clusterMap().agreement());
+    SagaModel model = catalog.startable(named, context.agreement());
     if (model == null || model.saga().inputType() != named.saga().inputType()) {
       throw new UnavailableCodeException(named.part());
     }
@@ -423,7 +423,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
 
   /** Work for a part that the build now being deployed lacks would never be done. */
   private void requireStaying(String part) {
-    if (context.env.clusterMap().agreement().isLeaving(part)) {
+    if (context.agreement().isLeaving(part)) {
       throw new UnavailableCodeException(part);
     }
   }

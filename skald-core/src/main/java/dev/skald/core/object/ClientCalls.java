@@ -8,9 +8,9 @@ import dev.skald.api.Query;
 import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Address;
@@ -49,10 +49,10 @@ final class ClientCalls {
     }
   }
 
-  private final Context context;
+  private final TurnContext context;
   private final Turns turns;
 
-  ClientCalls(Context context, Turns turns) {
+  ClientCalls(TurnContext context, Turns turns) {
     this.context = context;
     this.turns = turns;
   }
@@ -97,7 +97,7 @@ final class ClientCalls {
           ResultCode.OUT_OF_ORDER,
           "the call that this one follows has not been handled; send that first");
     }
-    if (!context.env.clusterMap().agreement().everyNodeHas(handler.part())) {
+    if (!context.agreement().everyNodeHas(handler.part())) {
       throw Failure.duringDeploy(UnavailableCodeException.reason(handler.part()));
     }
     ObjectRow object = ObjectRow.load(context.rows, address);

@@ -10,9 +10,9 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
@@ -30,7 +30,7 @@ final class Events {
   /** Beyond this many parked events, an object refuses steps and its senders are throttled. */
   static final int QUOTA = 10_000;
 
-  private final Context context;
+  private final TurnContext context;
   private final Turns turns;
   private final Outbox outbox;
   private final RefusedMessages refused;
@@ -41,7 +41,7 @@ final class Events {
   private final Steps steps;
 
   Events(
-      Context context,
+      TurnContext context,
       Turns turns,
       Outbox outbox,
       RefusedMessages refused,
@@ -75,7 +75,7 @@ final class Events {
       parking.begin(object, event, reportFailure(event, failure, 1), 1);
     }
     if (object.parkedEvents > QUOTA) {
-      outbox.post(new Envelope.Crowded(event.from().hash(), event.to()));
+      outbox.post(new Envelope.Congested(event.from().hash(), event.to()));
     }
   }
 
@@ -151,7 +151,7 @@ final class Events {
         event.handler() + ": " + failure.reason(),
         failures,
         event.from().writeTo(new Output(32)).toBytes());
-    return spacing.next(codeOf(event), context.passed(), context.retryTime(failures));
+    return spacing.next(codeOf(event), context.passed(), context.time.retryTime(failures));
   }
 
   boolean anyDue() {
@@ -204,7 +204,7 @@ final class Events {
     if (slow.enqueue(queue.to(), code, attempt, null)) {
       parking.take(queue);
     } else {
-      long later = spacing.next(code, context.passed(), context.retryTime(1));
+      long later = spacing.next(code, context.passed(), context.time.retryTime(1));
       parking.reschedule(queue, later, queue.failures());
     }
   }

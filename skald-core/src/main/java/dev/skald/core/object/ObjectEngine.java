@@ -1,13 +1,13 @@
 package dev.skald.core.object;
 
-import dev.skald.core.call.Calls;
+import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Troubles;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ObjectModel;
@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 
 /** The way in to a shard's objects. */
 public final class ObjectEngine {
-  private final Context context;
+  private final TurnContext context;
   private final Journal journal;
   private final ScheduleBook schedules;
   private final Purger purger;
@@ -34,7 +34,11 @@ public final class ObjectEngine {
   private final SlowTurns slow;
 
   public ObjectEngine(
-      Context context, Journal journal, Outbox outbox, Calls calls, RefusedMessages refused) {
+      TurnContext context,
+      Journal journal,
+      Outbox outbox,
+      CallIntake calls,
+      RefusedMessages refused) {
     this.context = context;
     this.journal = journal;
     schedules = new ScheduleBook(context);
@@ -65,7 +69,7 @@ public final class ObjectEngine {
    * refuse} if there is no room or the wait is too long.
    */
   public void enqueue(Request.Call call, Runnable attempt, Runnable refuse) {
-    ObjectModel model = context.env.catalog().object(call.address().type());
+    ObjectModel model = context.catalog.object(call.address().type());
     // Clients choose these names, so those that are unknown must not each be remembered.
     String name = model != null && model.handler(call.handler()) != null ? call.handler() : "";
     if (!slow.enqueue(call.address(), new CodeName(call.address().type(), name), attempt, refuse)) {
@@ -188,8 +192,8 @@ public final class ObjectEngine {
     return model(context, address);
   }
 
-  static ObjectModel model(Context context, Address address) throws Failure {
-    ObjectModel model = context.env.catalog().object(address.type());
+  static ObjectModel model(TurnContext context, Address address) throws Failure {
+    ObjectModel model = context.catalog.object(address.type());
     if (model == null) {
       throw new Failure(ResultCode.NOT_FOUND, "there is no object type \"" + address.type() + "\"");
     }

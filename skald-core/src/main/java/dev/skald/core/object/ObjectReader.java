@@ -1,9 +1,9 @@
 package dev.skald.core.object;
 
 import dev.skald.api.Recurrence;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Scan;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.ChangeFeed;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.json.Json;
@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectReader {
   private static final int DUE_SCHEDULES_EXAMINED = 64;
 
-  private final Context context;
+  private final TurnContext context;
   private final ChangeFeed feed;
   private final ScheduleBook schedules;
 
-  ObjectReader(Context context, Journal journal, ScheduleBook schedules) {
+  ObjectReader(TurnContext context, Journal journal, ScheduleBook schedules) {
     feed = new ChangeFeed(context, journal);
     this.context = context;
     this.schedules = schedules;
@@ -83,14 +83,14 @@ public final class ObjectReader {
   }
 
   public Response changes(Search.Changes search, String cursor, int limit) throws Failure {
-    Duration retention = model(search.type()).journalRetention(context.env.settings().retention());
+    Duration retention = model(search.type()).journalRetention(context.settings.retention());
     return feed.page(search.type(), retention, cursor, limit);
   }
 
   /** For every type, how far overdue its oldest schedule is, if that is at the queue's front. */
   public Map<String, Long> lateSchedulesMillis() {
     Map<String, Long> late = new HashMap<>();
-    context.env.catalog().objects().forEach(model -> late.put(model.name(), 0L));
+    context.catalog.objects().forEach(model -> late.put(model.name(), 0L));
     schedules.findLate(
         DUE_SCHEDULES_EXAMINED, (type, millis) -> late.merge(type, millis, Math::max));
     return late;

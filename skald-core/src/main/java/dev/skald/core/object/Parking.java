@@ -1,7 +1,7 @@
 package dev.skald.core.object;
 
 import dev.skald.core.channel.Envelope.ForHandler;
-import dev.skald.core.context.Context;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
@@ -27,10 +27,10 @@ final class Parking {
     }
   }
 
-  private final Context context;
+  private final TurnContext context;
   private final DueQueue timers;
 
-  Parking(Context context) {
+  Parking(TurnContext context) {
     this.context = context;
     timers = context.newQueue(Table.PARKED_TIMER.key());
   }

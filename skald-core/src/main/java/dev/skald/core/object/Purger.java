@@ -1,6 +1,6 @@
 package dev.skald.core.object;
 
-import dev.skald.core.context.Context;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Purger {
   private static final int ROWS_AT_ONCE = 256;
 
-  private final Context context;
+  private final TurnContext context;
   private final ScheduleBook schedules;
   private final DueQueue queue;
 
@@ -27,7 +27,7 @@ final class Purger {
   /** Where its next scans begin. Beginning at the top would pass over all that has been removed. */
   private final Map<Table, Key> cursors = new EnumMap<>(Table.class);
 
-  Purger(Context context, ScheduleBook schedules) {
+  Purger(TurnContext context, ScheduleBook schedules) {
     this.context = context;
     this.schedules = schedules;
     queue = context.newQueue(Table.PURGE.key());

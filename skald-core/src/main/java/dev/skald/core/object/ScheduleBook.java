@@ -2,8 +2,8 @@ package dev.skald.core.object;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Troubles;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
@@ -34,10 +34,10 @@ final class ScheduleBook {
     }
   }
 
-  private final Context context;
+  private final TurnContext context;
   private final DueQueue timers;
 
-  ScheduleBook(Context context) {
+  ScheduleBook(TurnContext context) {
     this.context = context;
     timers = context.newQueue(Table.SCHEDULE_TIMER.key());
   }

@@ -2,8 +2,8 @@ package dev.skald.core.object;
 
 import dev.skald.api.Refusal;
 import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.SideJob;
@@ -31,7 +31,7 @@ final class SideTurn implements SideJob {
 
   final Address object;
   final CodeName name;
-  private final Context context;
+  private final TurnContext context;
   private final BufferedTurn turn;
   private final UserCode.Code<Turns.Done> code;
   private final Listener listener;
@@ -47,7 +47,7 @@ final class SideTurn implements SideJob {
   boolean hung;
 
   SideTurn(
-      Context context,
+      TurnContext context,
       Address object,
       CodeName name,
       BufferedTurn turn,
@@ -84,7 +84,7 @@ final class SideTurn implements SideJob {
 
   @Override
   public void ended(long nanos) {
-    context.env.slowCode().ran(name, object, nanos);
+    context.slowCode.ran(name, object, nanos);
     listener.over(this);
   }
 

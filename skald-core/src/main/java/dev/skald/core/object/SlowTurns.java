@@ -2,8 +2,8 @@ package dev.skald.core.object;
 
 import dev.skald.api.Refusal;
 import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.model.Address;
 import dev.skald.core.scheduler.Congestion;
@@ -75,7 +75,7 @@ final class SlowTurns implements SideTurn.Listener {
     final ArrayDeque<Line> needThreads = new ArrayDeque<>();
   }
 
-  private final Context context;
+  private final TurnContext context;
   private final Map<Address, Line> lines = new LinkedHashMap<>();
   private final Map<CodeName, Usage> usages = new LinkedHashMap<>();
   private final ArrayDeque<Line> ready = new ArrayDeque<>();
@@ -85,7 +85,7 @@ final class SlowTurns implements SideTurn.Listener {
   /** The line whose first waiter is being attempted. */
   private @Nullable Line attempting;
 
-  SlowTurns(Context context) {
+  SlowTurns(TurnContext context) {
     this.context = context;
   }
 
@@ -93,7 +93,7 @@ final class SlowTurns implements SideTurn.Listener {
   boolean mustQueue(Address object, CodeName code) {
     return !isAttempting(object)
         && ((!lines.isEmpty() && lines.containsKey(object))
-            || context.env.slowCode().isSlow(code, object));
+            || context.slowCode.isSlow(code, object));
   }
 
   private boolean isAttempting(Address object) {
@@ -135,7 +135,7 @@ final class SlowTurns implements SideTurn.Listener {
       } else if (side != null && !side.overtaken && !side.hung) {
         return context.user.conclude(object, name, side::outcome);
       }
-      if (line.runsAside < MAX_RUNS_ASIDE && context.env.slowCode().isSlow(name, object)) {
+      if (line.runsAside < MAX_RUNS_ASIDE && context.slowCode.isSlow(name, object)) {
         context.user.check(object, name);
         startOrWait(line, new SideTurn(context, object, name, turn, code, this));
         throw new Suspended();
@@ -162,7 +162,7 @@ final class SlowTurns implements SideTurn.Listener {
   }
 
   private boolean hasThread(CodeName code, Usage usage) {
-    return usage.running < (context.env.slowCode().hasHung(code) ? 1 : MAX_RUNNING);
+    return usage.running < (context.slowCode.hasHung(code) ? 1 : MAX_RUNNING);
   }
 
   @Override

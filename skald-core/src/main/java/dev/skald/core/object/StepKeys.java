@@ -1,7 +1,7 @@
 package dev.skald.core.object;
 
 import dev.skald.core.channel.StepKey;
-import dev.skald.core.context.Context;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
@@ -63,9 +63,9 @@ final class StepKeys {
   private final int[] byKey;
   private final int[] byObject;
 
-  StepKeys(Context context) {
+  StepKeys(TurnContext context) {
     rows = context.rows;
-    byKey = new int[2 * context.env.settings().queueWindow()];
+    byKey = new int[2 * context.settings.queueWindow()];
     byObject = new int[byKey.length];
     rows.forEachKey(Table.STEP_KEY, key -> count(key, 1));
   }

@@ -9,8 +9,8 @@ import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
@@ -28,13 +28,13 @@ final class Steps {
   /** The most bytes in a step's result. */
   private static final int MAX_RESULT = 64 << 10;
 
-  private final Context context;
+  private final TurnContext context;
   private final Turns turns;
   private final Outbox outbox;
   private final StepKeys keys;
   private final Parking parking;
 
-  Steps(Context context, Turns turns, Outbox outbox, StepKeys keys, Parking parking) {
+  Steps(TurnContext context, Turns turns, Outbox outbox, StepKeys keys, Parking parking) {
     this.parking = parking;
     this.context = context;
     this.turns = turns;
@@ -59,7 +59,7 @@ final class Steps {
   }
 
   private boolean isSlow(Envelope.Step step) {
-    return context.env.slowCode().isSlow(new CodeName(step.to().type(), step.handler()), step.to());
+    return context.slowCode.isSlow(new CodeName(step.to().type(), step.handler()), step.to());
   }
 
   /** Runs a step that was parked. Its undo would have withdrawn it, so it has no fence. */

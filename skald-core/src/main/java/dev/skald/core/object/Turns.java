@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.api.Event;
 import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
-import dev.skald.core.call.Calls;
+import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
@@ -36,20 +36,20 @@ final class Turns {
   /** What a handler did. {@code result} is empty if it has none. */
   record Done(byte[] state, byte[] result, BufferedTurn turn) {}
 
-  private final Context context;
+  private final TurnContext context;
   private final Journal journal;
   private final Outbox outbox;
-  private final Calls calls;
+  private final CallIntake calls;
   private final ScheduleBook schedules;
   private final Purger purger;
   private final StepKeys stepKeys;
   private final SlowTurns slow;
 
   Turns(
-      Context context,
+      TurnContext context,
       Journal journal,
       Outbox outbox,
-      Calls calls,
+      CallIntake calls,
       ScheduleBook schedules,
       Purger purger,
       StepKeys stepKeys,
@@ -66,7 +66,7 @@ final class Turns {
 
   /** The handler of a stored message, which another build may have sent. */
   Handler handler(Address object, String name) throws Failure {
-    ObjectModel model = context.env.catalog().object(object.type());
+    ObjectModel model = context.catalog.object(object.type());
     Handler handler = model == null ? null : model.handler(name);
     if (handler == null) {
       throw Failure.wrongBuild("this build has no handler " + name + " of " + object.type());
@@ -220,8 +220,8 @@ final class Turns {
   }
 
   private void addEntry(ObjectRow object, Entry entry) {
-    Duration retention = context.env.settings().retention();
-    ObjectModel model = context.env.catalog().object(object.address.type());
+    Duration retention = context.settings.retention();
+    ObjectModel model = context.catalog.object(object.address.type());
     object.journal =
         journal.appendForObject(
             object.address,
@@ -231,6 +231,6 @@ final class Turns {
   }
 
   private ObjectModel model(ObjectRow object) {
-    return requireNonNull(context.env.catalog().object(object.address.type()));
+    return requireNonNull(context.catalog.object(object.address.type()));
   }
 }

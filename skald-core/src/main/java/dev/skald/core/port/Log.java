@@ -66,7 +66,7 @@ public interface Log {
    * Says that the store durably holds everything up to {@code checkpointed}. Such entries are kept
    * for peers that lag, as space allows; those after {@code wanted} get a larger allowance.
    */
-  void release(long checkpointed, long wanted);
+  void trim(long checkpointed, long wanted);
 
   /** Whether this replica's entries hold back the trimming of the shared log. */
   boolean wantsCheckpoint();

@@ -90,7 +90,7 @@ public final class Rehearsal {
       if (tick) {
         part.leader.tick();
       }
-      part.leader.release();
+      part.leader.sendOutputs();
       scheduler.offer(part.leader.beginRound(), damage -> {});
     }
     scheduler.run();

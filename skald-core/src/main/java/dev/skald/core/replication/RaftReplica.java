@@ -289,7 +289,7 @@ public final class RaftReplica implements Replica {
     if (!context.closed() && index > checkpointed) {
       checkpointed = index;
       wanted = -1;
-      releaseLog();
+      trimLog();
       if (raft != null && !raft.frozen() && !owner.backlogged()) {
         raft.hasRoom();
       }
@@ -376,15 +376,15 @@ public final class RaftReplica implements Replica {
       raft.tick();
     }
     snapshots.tick();
-    releaseLog();
+    trimLog();
   }
 
-  private void releaseLog() {
+  private void trimLog() {
     LeaderState leading = leaderState();
     long needed = leading == null ? checkpointed : Math.min(checkpointed, leading.wanted());
     if (needed != wanted) {
       wanted = needed;
-      context.log.release(checkpointed, wanted);
+      context.log.trim(checkpointed, wanted);
     }
   }
 

@@ -4,8 +4,8 @@ import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.channel.ReplyTo;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
@@ -25,7 +25,7 @@ final class Interventions {
     byte[] of(SagaModel plan, int step) throws Failure;
   }
 
-  private final Context context;
+  private final TurnContext context;
   private final SagaStore store;
   private final Planner planner;
   private final SagaMachine machine;
@@ -33,7 +33,7 @@ final class Interventions {
   private final RefusedMessages refused;
 
   Interventions(
-      Context context,
+      TurnContext context,
       SagaStore store,
       Planner planner,
       SagaMachine machine,
@@ -88,7 +88,7 @@ final class Interventions {
 
   /** The sender wrote it for the version of the plan that it named, which may be another. */
   private byte[] valueOf(Envelope.Signal message, SagaModel plan, int step) throws Failure {
-    SagaModel named = context.env.catalog().saga(message.saga().type(), message.version());
+    SagaModel named = context.catalog.saga(message.saga().type(), message.version());
     int namedStep = named == null ? -1 : named.signalStep(message.name());
     if (named != null
         && namedStep >= 0
@@ -145,7 +145,7 @@ final class Interventions {
     }
     // An ended saga no longer knows its version.
     SagaModel plan =
-        saga.ended() ? context.env.catalog().saga(saga.address.type()) : planner.planOf(saga);
+        saga.ended() ? context.catalog.saga(saga.address.type()) : planner.planOf(saga);
     if (plan == null && !saga.ended()) {
       throw new Failure(ResultCode.UNKNOWN, Planner.lacking(saga));
     }
@@ -171,7 +171,7 @@ final class Interventions {
 
   /** A saga is closed to clients if its own version is internal, or the newest is. */
   private SagaRow openToClients(Address address) throws Failure {
-    SagaModel newest = context.env.catalog().saga(address.type());
+    SagaModel newest = context.catalog.saga(address.type());
     if (newest != null && !newest.saga().exposed()) {
       throw notOpen(address);
     }

@@ -8,8 +8,8 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Result;
 import dev.skald.api.Work;
 import dev.skald.core.channel.ReplyTo;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
@@ -43,14 +43,14 @@ final class Planner {
   /** A branch that is about to start, with its message. */
   record Piece(Branch branch, String name, byte[] body) {}
 
-  private final Context context;
+  private final TurnContext context;
   private final Catalog catalog;
   private final SagaStore store;
 
-  Planner(Context context, SagaStore store) {
+  Planner(TurnContext context, SagaStore store) {
     this.context = context;
     this.store = store;
-    catalog = context.env.catalog();
+    catalog = context.catalog;
   }
 
   /** The plan that the saga started with, if this build has it. */

@@ -2,8 +2,8 @@ package dev.skald.core.saga;
 
 import dev.skald.api.Plan;
 import dev.skald.api.Result;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.JsonObject;
@@ -19,10 +19,10 @@ final class PublishedResults {
   private static final int MAX_BYTES = 64 << 10;
   private static final byte[] NULL = Json.write(null);
 
-  private final Context context;
+  private final TurnContext context;
   private final Planner planner;
 
-  PublishedResults(Context context, Planner planner) {
+  PublishedResults(TurnContext context, Planner planner) {
     this.context = context;
     this.planner = planner;
   }

@@ -1,6 +1,6 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.call.Calls;
+import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Failure;
 import dev.skald.core.model.SagaModel;
@@ -22,10 +22,10 @@ final class SagaAdmission {
 
   private final Planner planner;
   private final Outbox outbox;
-  private final Calls calls;
+  private final CallIntake calls;
   private final IdentityHashMap<SagaModel, Habit[]> habits = new IdentityHashMap<>();
 
-  SagaAdmission(Planner planner, Outbox outbox, Calls calls) {
+  SagaAdmission(Planner planner, Outbox outbox, CallIntake calls) {
     this.planner = planner;
     this.outbox = outbox;
     this.calls = calls;

@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.call.Call;
-import dev.skald.core.call.Calls;
+import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.BadMessageException;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.channel.ReplyTo;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Scan;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.journal.Entry;
@@ -41,7 +41,7 @@ public final class SagaEngine {
   private static final Response COMPLETED =
       Response.ok(new JsonObject().text("status", SagaRow.Status.COMPLETED.label).toBytes());
 
-  private final Context context;
+  private final TurnContext context;
   private final Journal journal;
   private final Redactor redactor;
   private final SagaStore store;
@@ -53,7 +53,11 @@ public final class SagaEngine {
   private final PublishedResults published;
 
   public SagaEngine(
-      Context context, Journal journal, Outbox outbox, Calls calls, RefusedMessages refused) {
+      TurnContext context,
+      Journal journal,
+      Outbox outbox,
+      CallIntake calls,
+      RefusedMessages refused) {
     this.context = context;
     this.journal = journal;
     redactor = new Redactor(context, journal);
@@ -70,7 +74,7 @@ public final class SagaEngine {
   /** Starts a saga for a client, once for each id, and answers now or after the request's wait. */
   public void start(Address address, Request.Start request, Consumer<Response> answer)
       throws Failure {
-    SagaModel model = context.env.catalog().saga(address.type());
+    SagaModel model = context.catalog.saga(address.type());
     if (model != null && !model.saga().exposed()) {
       throw Interventions.notOpen(address);
     }
@@ -101,7 +105,7 @@ public final class SagaEngine {
   }
 
   private SagaModel startable(SagaModel highest) throws Failure {
-    SagaModel plan = context.env.catalog().startable(highest, context.env.clusterMap().agreement());
+    SagaModel plan = context.catalog.startable(highest, context.agreement());
     if (plan == null || !plan.saga().exposed()) {
       throw Failure.duringDeploy(UnavailableCodeException.reason(highest.part()));
     }
@@ -194,7 +198,7 @@ public final class SagaEngine {
   }
 
   public Response find(Search.Sagas search, String cursor, int limit) throws Failure {
-    if (context.env.catalog().saga(search.type()) == null) {
+    if (context.catalog.saga(search.type()) == null) {
       throw new Failure(ResultCode.NOT_FOUND, "there is no saga type \"" + search.type() + "\"");
     }
     // Only running sagas have an input, and they are far fewer than those that have ended.

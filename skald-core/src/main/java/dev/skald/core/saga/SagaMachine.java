@@ -3,13 +3,13 @@ package dev.skald.core.saga;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.call.Call;
-import dev.skald.core.call.Calls;
+import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.ReplyTo;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
@@ -24,23 +24,23 @@ import org.jspecify.annotations.Nullable;
  * #proceed}, which does all that has become possible and saves the saga, within the same batch.
  */
 final class SagaMachine {
-  private final Context context;
+  private final TurnContext context;
   private final SagaStore store;
   private final Planner planner;
   private final SagaAdmission admission;
   private final Outbox outbox;
-  private final Calls calls;
+  private final CallIntake calls;
 
   /** Told when a saga ends, or begins to wait for a signal with results to show. */
   private final Consumer<SagaRow> onNews;
 
   SagaMachine(
-      Context context,
+      TurnContext context,
       SagaStore store,
       Planner planner,
       SagaAdmission admission,
       Outbox outbox,
-      Calls calls,
+      CallIntake calls,
       Consumer<SagaRow> onNews) {
     this.context = context;
     this.store = store;
@@ -123,8 +123,7 @@ final class SagaMachine {
     recordBranch(saga, index, Entry.Verdict.UNDONE, Bytes.EMPTY);
     if (branch.kind == Branch.Kind.OBJECT) {
       long millis = Math.max(0, context.now() - saga.phaseAt); // Clocks can step back.
-      context.afterEventualCommit(
-          () -> context.env.observer().undone(branch.target.type(), millis));
+      context.afterEventualCommit(() -> context.observer.undone(branch.target.type(), millis));
     }
     proceed(saga);
   }
@@ -156,7 +155,7 @@ final class SagaMachine {
           (what.isEmpty() ? reason : "undo: " + reason).getBytes(UTF_8));
     }
     branch.state = state;
-    branch.time = context.retryTime(branch.failures);
+    branch.time = context.time.retryTime(branch.failures);
     // Only one reason is shown, and thousands of branches could not each keep theirs.
     saga.branches.stream()
         .filter(other -> other.kind == Branch.Kind.OBJECT)
@@ -321,7 +320,7 @@ final class SagaMachine {
 
   private void stall(SagaRow saga, String reason) {
     saga.stall = reason;
-    saga.retryAt = context.retryTime(++saga.failures);
+    saga.retryAt = context.time.retryTime(++saga.failures);
   }
 
   /**

@@ -1,8 +1,8 @@
 package dev.skald.core.saga;
 
 import dev.skald.core.channel.ReplyTo;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Troubles;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.model.Address;
@@ -55,13 +55,13 @@ final class SagaStore {
     }
   }
 
-  private final Context context;
+  private final TurnContext context;
   private final Rows rows;
   private final Journal journal;
   private final DueQueue timers;
   final RunningSagas running;
 
-  SagaStore(Context context, Journal journal) {
+  SagaStore(TurnContext context, Journal journal) {
     this.context = context;
     this.journal = journal;
     rows = context.rows;
@@ -167,8 +167,7 @@ final class SagaStore {
   }
 
   void record(SagaRow saga, Entry entry) {
-    saga.journal =
-        journal.append(saga.address, saga.journal, context.env.settings().retention(), entry);
+    saga.journal = journal.append(saga.address, saga.journal, context.settings.retention(), entry);
   }
 
   @Nullable Address firstDue() {

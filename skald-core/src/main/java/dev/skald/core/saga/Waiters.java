@@ -1,6 +1,6 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.context.Context;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
@@ -28,7 +28,7 @@ final class Waiters {
     Response describe(SagaRow saga, ResultCode ifRunning);
   }
 
-  private final Context context;
+  private final TurnContext context;
   private final Reporter reporter;
   private final Map<Address, List<Waiter>> waiting = new HashMap<>();
   private final ArrayDeque<Owed> owed = new ArrayDeque<>();
@@ -38,7 +38,7 @@ final class Waiters {
 
   private long nextSweep;
 
-  Waiters(Context context, Reporter reporter) {
+  Waiters(TurnContext context, Reporter reporter) {
     this.context = context;
     this.reporter = reporter;
     nextSweep = context.loop.millis();

@@ -35,7 +35,7 @@ public final class CutKeeper {
 
   /** {@code state} must be exactly that of the cut. */
   void take(long cut, ShardSpec shard, CommittedState state, CheckpointPolicy checkpoints) {
-    release();
+    discard();
     if (!checkpoints.saveNow()) {
       return;
     }
@@ -55,7 +55,7 @@ public final class CutKeeper {
             export.close();
           }
           if (number == cut) {
-            release();
+            discard();
           }
         });
   }
@@ -81,7 +81,7 @@ public final class CutKeeper {
     }
   }
 
-  public void release() {
+  public void discard() {
     if (files != null) {
       files.close();
     }
@@ -92,7 +92,7 @@ public final class CutKeeper {
 
   void tick() {
     if (number != 0 && loop.millis() - askedAt > LEASE_MILLIS) {
-      release();
+      discard();
     }
   }
 }

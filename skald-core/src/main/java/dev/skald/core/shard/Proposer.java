@@ -86,9 +86,9 @@ final class Proposer {
   }
 
   /** Lets out what the last committed batch had held back. */
-  void release() {
+  void sendOutputs() {
     if (speculation != null) {
-      speculation.leader().release();
+      speculation.leader().sendOutputs();
     }
   }
 
@@ -97,7 +97,7 @@ final class Proposer {
    * only lets out what the last batch held back.
    */
   List<Task> beginRound(boolean ended) {
-    release();
+    sendOutputs();
     Speculation current = speculation;
     inRound =
         current != null

@@ -197,9 +197,9 @@ final class Shard implements Replica.Owner {
     }
   }
 
-  void release() {
+  void sendOutputs() {
     if (proposer != null) {
-      proposer.release();
+      proposer.sendOutputs();
     }
     replica.flush();
   }
@@ -292,7 +292,7 @@ final class Shard implements Replica.Owner {
 
   private void releaseChild() {
     splitChild = null;
-    checkpoints.release();
+    checkpoints.endHold();
   }
 
   @Override
@@ -465,7 +465,7 @@ final class Shard implements Replica.Owner {
 
   void close() {
     closed = true;
-    cutKeeper.release();
+    cutKeeper.discard();
     stopLeading(Replica.NOBODY);
     replica.close();
     env.leaders().observe(spec.id(), Leaders.NOBODY);

@@ -117,8 +117,8 @@ public final class ShardRunner {
   }
 
   /** Lets out what commits and syncs have made ready. */
-  public void release() {
-    forEach(Shard::release);
+  public void sendOutputs() {
+    forEach(Shard::sendOutputs);
   }
 
   /** Runs turns and proposes batches. Returns whether there is more to do at once. */

@@ -77,7 +77,7 @@ public final class CheckpointPolicy {
     return state.checkpointed() < hurriedTo;
   }
 
-  /** Saves all that is applied, and then nothing more until {@link #release}. */
+  /** Saves all that is applied, and then nothing more until {@link #endHold}. */
   public void saveAndHold() {
     state.checkpointNow(done);
     held = true;
@@ -91,7 +91,7 @@ public final class CheckpointPolicy {
     return !held;
   }
 
-  public void release() {
+  public void endHold() {
     held = false;
   }
 

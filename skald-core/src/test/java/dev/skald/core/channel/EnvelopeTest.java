@@ -39,7 +39,7 @@ class EnvelopeTest {
                 new SagaModel.Terms(2, (int) nonce, 30_000, true),
                 body,
                 new ReplyTo(from, "paid", body)),
-            new Envelope.Crowded(from.hash(), to))) {
+            new Envelope.Congested(from.hash(), to))) {
       byte[] bytes = encode(envelope);
       assertThat(Envelope.read(new Input(bytes)))
           .usingRecursiveComparison()

@@ -145,7 +145,7 @@ final class MemoryLog implements Log {
   }
 
   @Override
-  public void release(long checkpointed, long wanted) {
+  public void trim(long checkpointed, long wanted) {
     assertThat(checkpointed).isLessThanOrEqualTo(run.store.position().index());
     long keptAfter = checkpointed - run.group.retainedEntries;
     long upTo = Math.max(Math.min(keptAfter, wanted), keptAfter - run.group.pinnedEntries);

@@ -40,7 +40,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     boolean work();
 
     /** The quick part of {@link #work}, whose results others wait for. */
-    default void release() {}
+    default void sendOutputs() {}
 
     /** Sends what the round has produced. */
     void flush();
@@ -217,7 +217,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     }
     runTasks();
     if (usualWorkNanos > LONG_WORK_NANOS) {
-      job.release();
+      job.sendOutputs();
       flush(job);
     }
     long began = System.nanoTime();

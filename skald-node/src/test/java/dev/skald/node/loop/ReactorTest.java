@@ -106,7 +106,7 @@ class ReactorTest {
           .start(
               new Reactor.Job() {
                 @Override
-                public void release() {
+                public void sendOutputs() {
                   events.add("release");
                 }
 

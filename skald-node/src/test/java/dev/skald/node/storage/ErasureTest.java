@@ -107,12 +107,12 @@ class ErasureTest {
     // Enough for segments to be reused, which leaves old frames beyond the end of the new ones.
     for (int i = 0; i < 400; i++) {
       append(new Output(64).raw(Rows.value(i, 50_000)).raw(secret(0)).toBytes());
-      log.release(log.lastIndex(), log.lastIndex());
+      log.trim(log.lastIndex(), log.lastIndex());
     }
     append(secret(0));
     storage.eraser.pass();
     await(log::wantsCheckpoint);
-    log.release(log.lastIndex(), 0);
+    log.trim(log.lastIndex(), 0);
     append(Rows.value(1, 100));
     restart();
     assertThat(filesWithSecret()).isNotEmpty();
@@ -158,7 +158,7 @@ class ErasureTest {
   private void restart() {
     storage.close();
     start();
-    log.release(402, 0);
+    log.trim(402, 0);
   }
 
   private void save(Rows rows) {

@@ -34,7 +34,7 @@ class NodeStorageTest {
       log.saveTerm(3, 2);
       for (long index = 2; index <= 600; index++) {
         append(log, index, 50_001);
-        log.release(index, index);
+        log.trim(index, index);
       }
       append(log, 601, Log.MAX_PAYLOAD);
     }

@@ -80,7 +80,7 @@ final class StorageBench {
       for (Log log : logs) {
         log.append(new Log.Entry(log.lastIndex() + 1, 1, 1, payload), 0);
         if (round % 1000 == 0) {
-          log.release(log.lastIndex() - 1, Long.MAX_VALUE);
+          log.trim(log.lastIndex() - 1, Long.MAX_VALUE);
         }
       }
       loop.runUntil(() -> logs.stream().allMatch(log -> log.synced() == log.written()));

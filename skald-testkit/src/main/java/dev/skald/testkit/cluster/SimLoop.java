@@ -117,7 +117,7 @@ final class SimLoop implements Loop {
   private boolean work(Worker current) {
     try {
       if (handlerMicros > 0 || node.costs().turn() > 0) { // As a busy loop does.
-        current.release();
+        current.sendOutputs();
       }
       return current.work();
     } catch (Hang e) {

@@ -68,9 +68,9 @@ class LogRecoveryTest {
     final List<State> history = new ArrayList<>();
 
     Log log;
-    long released;
+    long trimmed;
 
-    /** The most released since the last start, which holds if a clear since then is lost. */
+    /** The most trimmed since the last start, which holds if a clear since then is lost. */
     long mostReleased;
 
     State now() {
@@ -138,22 +138,22 @@ class LogRecoveryTest {
       if (choice < 50) {
         append(model, now.last() + 1);
       } else if (choice < 55) {
-        append(model, Math.max(model.released + 1, now.last() - random.nextInt(12)));
+        append(model, Math.max(model.trimmed + 1, now.last() - random.nextInt(12)));
       } else if (choice < 56) {
         append(model, now.last() + 2 + random.nextInt(5));
       } else if (choice < 57) {
         model.log.clear();
         model.history.add(new State(now.term(), now.vote(), 1, List.of(), now.committed()));
-        model.released = 0;
+        model.trimmed = 0;
       } else if (choice < 61) {
         int vote = random.nextInt(3);
         model.log.saveTerm(now.term() + 1, vote);
         model.history.add(
             new State(now.term() + 1, vote, now.first(), now.entries(), now.committed()));
       } else if (choice < 72) {
-        model.released = Math.max(model.released, now.last() - random.nextInt(4));
-        model.mostReleased = Math.max(model.mostReleased, model.released);
-        model.log.release(model.released, random.nextBoolean() ? 0 : model.released);
+        model.trimmed = Math.max(model.trimmed, now.last() - random.nextInt(4));
+        model.mostReleased = Math.max(model.mostReleased, model.trimmed);
+        model.log.trim(model.trimmed, random.nextBoolean() ? 0 : model.trimmed);
       } else if (choice < 74) {
         disk.setFull(random.nextInt(4) == 0);
       } else if (choice < 79) {
@@ -244,8 +244,8 @@ class LogRecoveryTest {
               .distinct()
               .toList();
       if (!flipped) {
-        long released = atLeast == model.history.size() - 1 ? model.released : model.mostReleased;
-        long needed = Math.max(state.first(), released + 1);
+        long trimmed = atLeast == model.history.size() - 1 ? model.trimmed : model.mostReleased;
+        long needed = Math.max(state.first(), trimmed + 1);
         assertThat(first).as("nothing unreleased is trimmed").isLessThanOrEqualTo(needed);
         assertThat(held.stream().filter(entry -> entry.index() >= needed).count())
             .isEqualTo(Math.max(0, state.last() - needed + 1));
@@ -253,9 +253,9 @@ class LogRecoveryTest {
       model.history.subList(found, model.history.size()).clear();
       model.history.add(
           new State(state.term(), state.vote(), state.first(), state.entries(), committed));
-      model.released = Math.max(Math.min(model.released, state.last()), log.firstIndex() - 1);
-      model.mostReleased = model.released;
-      log.release(model.released, 0);
+      model.trimmed = Math.max(Math.min(model.trimmed, state.last()), log.firstIndex() - 1);
+      model.mostReleased = model.trimmed;
+      log.trim(model.trimmed, 0);
     }
 
     static boolean matches(State state, Model model, List<Log.Entry> held) {

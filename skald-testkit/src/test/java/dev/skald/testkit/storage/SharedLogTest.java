@@ -61,7 +61,7 @@ class SharedLogTest {
     assertThat(idle.wantsCheckpoint()).isTrue();
     assertThat(busy.wantsCheckpoint()).isFalse();
 
-    idle.release(1, 1);
+    idle.trim(1, 1);
     time.settle();
     assertThat(idle.wantsCheckpoint()).isFalse();
     assertThat(busy.firstIndex()).isGreaterThan(100);
@@ -73,7 +73,7 @@ class SharedLogTest {
 
   @Test
   void wantedEntriesGetALargerAllowanceThatIsStillBounded() throws IOException {
-    idle.release(1, 1);
+    idle.trim(1, 1);
     appendAndRelease(1000, Long.MAX_VALUE);
     long usual = busy.lastIndex() - busy.firstIndex();
     assertThat(bytesOnDisk()).isLessThan(2 * RETAINED);
@@ -173,7 +173,7 @@ class SharedLogTest {
   private void appendAndRelease(int entries, long wanted) {
     for (int i = 0; i < entries; i++) {
       append(busy, 1);
-      busy.release(busy.lastIndex(), wanted);
+      busy.trim(busy.lastIndex(), wanted);
     }
     time.settle();
   }

@@ -1,0 +1,22 @@
+package dev.skald.core.call;
+
+import dev.skald.core.channel.StepKey;
+
+/** The side of {@link Calls} that objects and sagas use. */
+public interface CallIntake {
+  /**
+   * Queues a call, and returns the ticket that {@link #drop} needs.
+   *
+   * @param since when the work that led to it arose, which tells whether it has been held up
+   */
+  long add(String service, Call call, long since);
+
+  /** Removes a step if it was certainly never made, and says whether it did. */
+  boolean drop(String service, long ticket, StepKey key);
+
+  /** Whether a saga that starts now, and needs that service, can expect to meet its deadline. */
+  boolean admits(String service, long deadlineMillis);
+
+  /** Whether every service that this shard has called {@link #admits} such a saga. */
+  boolean allAdmit(long deadlineMillis);
+}

@@ -1,0 +1,129 @@
+package dev.skald.core.context;
+
+import dev.skald.core.backup.Cuts;
+import dev.skald.core.backup.Nonces;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.Settings;
+import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.DueQueue;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Placement;
+import dev.skald.core.state.Prefetch;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Sweep;
+import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntSupplier;
+
+/**
+ * What any code needs in order to add to a leader's batches: the shard's rows, its time and the
+ * open batch. It knows nothing of the application or of the cluster, and it is all that channels
+ * and journals are given. It is thrown away when the leadership ends.
+ */
+public sealed class BatchContext permits TurnContext {
+  public final ShardSpec shard;
+  public final Loop loop;
+  public final Settings settings;
+  public final Rows rows;
+  public final Sweep sweep;
+  public final ShardTime time;
+  public final TimeSlice slice;
+  public final OpenBatch batch;
+  public final Troubles troubles;
+  public final Cuts cuts;
+
+  private final CommittedState state;
+  private final Nonces nonces;
+  private final List<Runnable> beforeSplit = new ArrayList<>();
+
+  /**
+   * One replica, as a leader finds it.
+   *
+   * @param format gives the version in which rows may be written
+   */
+  public record Replica(
+      ShardSpec shard,
+      Loop loop,
+      CommittedState state,
+      ShardClock clock,
+      Settings settings,
+      IntSupplier format) {}
+
+  public BatchContext(Replica replica) {
+    loop = replica.loop();
+    settings = replica.settings();
+    state = replica.state();
+    rows = new Rows(state, replica.format());
+    shard = Placement.get(rows, replica.shard());
+    sweep = new Sweep(rows, state, shard);
+    time = new ShardTime(replica.clock(), loop, state.time());
+    slice = new TimeSlice(loop);
+    batch = new OpenBatch(loop, rows);
+    troubles = new Troubles(rows, time::now);
+    nonces = new Nonces(rows, settings.retention().toMillis(), () -> loop.random().nextLong());
+    cuts = new Cuts(rows, this::beginCut);
+  }
+
+  /** See {@link ShardTime#now}. */
+  public long now() {
+    return time.now();
+  }
+
+  /** See {@link ShardTime#passed}. */
+  public long passed() {
+    return time.passed();
+  }
+
+  /** When a client's key or a saga that ends now may be forgotten. */
+  public long expiry() {
+    return now() + settings.retention().toMillis();
+  }
+
+  private void beginCut() {
+    nonces.beforeCut(passed());
+    batch.await();
+  }
+
+  /** The number behind the idempotency keys of the request that is remembered under {@code row}. */
+  public long nonce(Key row, long contents) {
+    return nonces.of(row, contents, passed(), now());
+  }
+
+  /** Starts reading the rows that some work will need, if they may have to come from the disk. */
+  public <T> Prefetch prefetch(T work, Prefetch.Needs<T> needs) {
+    return Prefetch.start(state, work, needs);
+  }
+
+  public DueQueue newQueue(Output prefix) {
+    return new DueQueue(rows, prefix, settings.queueWindow());
+  }
+
+  /** Holds an output until all that has been done so far is committed, and hurries that commit. */
+  public void afterCommit(Runnable output) {
+    batch.afterCommit(output);
+  }
+
+  /** Holds an output that nobody is waiting for, and lets the commit take its time. */
+  public void afterEventualCommit(Runnable output) {
+    batch.afterEventualCommit(output);
+  }
+
+  /** Has {@code task} add to the last batch before a split, after the last turn. */
+  public void beforeSplit(Runnable task) {
+    beforeSplit.add(task);
+  }
+
+  /** Makes the open batch the last before a split. No turn may run after this. */
+  public void prepareSplit() {
+    beforeSplit.forEach(Runnable::run);
+    sweep.prepare();
+    batch.await();
+  }
+
+  /** Whether the batch has room, and the slice has time, for another turn. */
+  public boolean hasRoom() {
+    return batch.hasRoomFor(slice.workClass()) && slice.hasTime();
+  }
+}

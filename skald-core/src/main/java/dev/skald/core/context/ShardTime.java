@@ -1,0 +1,79 @@
+package dev.skald.core.context;
+
+import dev.skald.api.Retry;
+import dev.skald.core.port.Loop;
+
+/** The time as one leader's turns see it. It stands still during a round of work. */
+public final class ShardTime {
+  private static final long MAX_CLOCK_LEAD_MILLIS = 1000;
+
+  private final ShardClock clock;
+  private final Loop loop;
+  private final long idleMillis;
+  private long now;
+  private long passed;
+
+  /** {@code committed} is the time of the shard's last batch. */
+  ShardTime(ShardClock clock, Loop loop, long committed) {
+    this.clock = clock;
+    this.loop = loop;
+    passed = committed;
+    readClocks();
+    idleMillis = now - committed;
+  }
+
+  /** Called at the start of each round of work. */
+  public void readClocks() {
+    passed = Math.max(passed, clock.passed());
+    now = Math.max(passed, clock.now());
+  }
+
+  /** A time that is not behind the true one, from which deadlines and lifetimes are counted. */
+  public long now() {
+    return now;
+  }
+
+  /**
+   * A time that has certainly passed. Only this makes anything fall due, and it never goes back.
+   */
+  public long passed() {
+    return passed;
+  }
+
+  /** Whether {@link #now} and {@link #passed} are close. */
+  public boolean clocksAgree() {
+    return ShardClock.agree(passed, now);
+  }
+
+  /** As {@link #now}, but what the clocks last agreed on may overrule a fast one. */
+  public long latest() {
+    return Math.max(passed, clock.latest());
+  }
+
+  /** The most that can have passed since {@link Loop#millis} gave {@code start}. It may be ages. */
+  public long longestSince(long start) {
+    return clock.longestSince(start);
+  }
+
+  /** How long the shard had gone without a batch when this leader took it. */
+  public long idleMillis() {
+    return idleMillis;
+  }
+
+  /** When a retry falls due. One fast clock can't put it off. */
+  public long after(long delayMillis) {
+    return Math.min(now, passed + MAX_CLOCK_LEAD_MILLIS) + delayMillis;
+  }
+
+  /** A wait that doubles with each failure, less up to half at random. */
+  public long backOff(int failures, Retry retry) {
+    double doubled = retry.firstDelay().toMillis() * Math.pow(2, failures - 1);
+    long delay = (long) Math.min(doubled, (double) retry.longestDelay().toMillis());
+    return delay - loop.random().nextLong(delay / 2 + 1);
+  }
+
+  /** When to try failed application code again. */
+  public long retryTime(int failures) {
+    return after(backOff(failures, Retry.DEFAULT));
+  }
+}

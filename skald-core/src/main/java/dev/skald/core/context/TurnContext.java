@@ -1,0 +1,64 @@
+package dev.skald.core.context;
+
+import dev.skald.core.backup.Restoration;
+import dev.skald.core.deploy.Agreement;
+import dev.skald.core.model.Address;
+import dev.skald.core.model.Catalog;
+import dev.skald.core.port.Observer;
+import java.util.function.Supplier;
+
+/**
+ * A {@link BatchContext} with the application added, which is all that objects and sagas are given.
+ * They can't reach the node or the cluster through it.
+ */
+public sealed class TurnContext extends BatchContext permits Context {
+  public final Catalog catalog;
+  public final SlowCode slowCode;
+  public final Observer observer;
+  public final Counters counters;
+  public final Pauses pauses;
+  public final UserCode user;
+
+  private final Supplier<Agreement> agreement;
+  private Restoration restoration;
+
+  public TurnContext(
+      Replica replica,
+      Catalog catalog,
+      Supplier<Agreement> agreement,
+      SlowCode slowCode,
+      Observer observer,
+      Counters counters) {
+    super(replica);
+    this.catalog = catalog;
+    this.agreement = agreement;
+    this.slowCode = slowCode;
+    this.observer = observer;
+    this.counters = counters;
+    restoration = Restoration.load(rows);
+    pauses = new Pauses(rows, slowCode, time::now);
+    user = new UserCode(loop, slice, rows, troubles, counters, slowCode, pauses);
+  }
+
+  /** Which parts of the application every node has, as far as this one knows. */
+  public Agreement agreement() {
+    return agreement.get();
+  }
+
+  public Restoration restoration() {
+    return restoration;
+  }
+
+  /** Lets outside calls go on, if they have been held since a restore. */
+  public void releaseCalls() {
+    restoration = restoration.release(rows, now());
+  }
+
+  /** Records a span of a traced saga, if {@code trace} is not empty. */
+  public void span(String trace, String name, Address address, String outcome, long from) {
+    long to = now();
+    if (!trace.isEmpty()) {
+      afterEventualCommit(() -> observer.span(trace, name, address.toString(), outcome, from, to));
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.skald.core.context;
+
+import dev.skald.api.Http;
+import dev.skald.api.Service;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.PartialStore;
+import dev.skald.core.port.Position;
+import dev.skald.core.port.Settings;
+import dev.skald.core.port.SideJob;
+import dev.skald.core.scheduler.WorkClass;
+import dev.skald.core.state.CommittedState;
+import dev.skald.core.wire.Format;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionStage;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's rows and loop, with no log, network or node. A test plays all of those. */
+public final class LoneShard implements Loop {
+  /** What has been sent, which the test may deliver, lose or repeat. */
+  public final List<byte[]> sent = new ArrayList<>();
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final ShardSpec shard;
+  private final CommittedState state =
+      new CommittedState(
+          new PartialStore() {
+            @Override
+            public Position position() {
+              return Position.NONE;
+            }
+
+            @Override
+            public byte @Nullable [] get(byte[] key) {
+              return null;
+            }
+
+            @Override
+            public void scan(byte[] from, byte[] to, RowVisitor visitor) {}
+          });
+  private long millis = 1_000_000;
+
+  /** {@code shard} must have a single replica, on node 0. */
+  public LoneShard(ShardSpec shard) {
+    this.shard = shard;
+  }
+
+  /** What a new leader would find: all that has been committed, and nothing else. */
+  public BatchContext.Replica replica() {
+    return new BatchContext.Replica(
+        shard,
+        this,
+        state,
+        new ShardClock(this, shard, 0),
+        Settings.DEFAULT,
+        Format::oldestWritten);
+  }
+
+  public void commit(BatchContext leader) {
+    List<Runnable> outputs = leader.batch.takeOutputs();
+    state.apply(new Position(1, state.applied() + 1), leader.rows.seal(leader.passed()));
+    leader.rows.committed();
+    outputs.forEach(Runnable::run);
+  }
+
+  /** Lets time pass, and begins a round in which the leader may work for as long as it likes. */
+  public void beginRound(BatchContext leader, long afterMillis) {
+    millis += afterMillis;
+    leader.time.readClocks();
+    leader.slice.begin(WorkClass.RUNNING, nanos(), nanos() + 1);
+  }
+
+  @Override
+  public long nanos() {
+    return millis * 1_000_000;
+  }
+
+  @Override
+  public long wallMillis() {
+    return millis;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void send(int node, byte[] frame) {
+    sent.add(frame);
+  }
+
+  @Override
+  public void enterUserCode() {}
+
+  @Override
+  public void exitUserCode() {}
+
+  @Override
+  public void execute(Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void runAside(SideJob job) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletionStage<Http.Response> http(
+      Service<?> service, Http.Request request, long timeoutMillis) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis) {
+    throw new UnsupportedOperationException();
+  }
+}

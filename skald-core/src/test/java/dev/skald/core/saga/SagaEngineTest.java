@@ -1,0 +1,232 @@
+package dev.skald.core.saga;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.ExternalStep;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import dev.skald.core.call.Call;
+import dev.skald.core.call.CallIntake;
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Envelope.StepReply.Kind;
+import dev.skald.core.channel.Inbox;
+import dev.skald.core.channel.Lane;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.channel.RefusedMessages;
+import dev.skald.core.channel.StepKey;
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.context.Counters;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.LoneShard;
+import dev.skald.core.context.SlowCode;
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.deploy.Agreement;
+import dev.skald.core.journal.Journal;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
+import dev.skald.core.model.Catalog;
+import dev.skald.core.port.Observer;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.routing.Leaders;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import org.junit.jupiter.api.Test;
+
+/** One saga that holds two seats and then pays, with the test as its objects and its service. */
+public class SagaEngineTest {
+  private static final Address SAGA = new Address("booking", "b1");
+
+  public record Seat(boolean held) {
+    public record Hold() implements Step<Seat> {
+      @Override
+      public Seat apply(Seat seat, Turn<Seat> turn) {
+        return new Seat(true);
+      }
+
+      @Override
+      public Seat undo(Seat seat, Turn<Seat> turn) {
+        return new Seat(false);
+      }
+    }
+  }
+
+  public static final class Bank {
+    public record Pay() implements ExternalStep<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        throw new AssertionError("No call is made in this test");
+      }
+
+      @Override
+      public CompletionStage<Void> undo(Bank bank, String receipt, Attempt attempt) {
+        throw new AssertionError("No call is made in this test");
+      }
+    }
+  }
+
+  public record Booking(String out, String back) {}
+
+  /** Keeps the calls that the saga asks for. */
+  private static final class Calls implements CallIntake {
+    final List<Call> added = new ArrayList<>();
+    boolean behind;
+    boolean made;
+
+    @Override
+    public long add(String service, Call call, long since) {
+      added.add(call);
+      return 0;
+    }
+
+    @Override
+    public boolean drop(String service, long ticket, StepKey key) {
+      return !made;
+    }
+
+    @Override
+    public boolean admits(String service, long deadlineMillis) {
+      return !behind;
+    }
+
+    @Override
+    public boolean allAdmit(long deadlineMillis) {
+      return !behind;
+    }
+  }
+
+  private final Catalog catalog =
+      new Catalog(
+          App.named("travel")
+              .object("seat", new Seat(false))
+              .service(Service.of("bank", Bank.class, new Bank()))
+              .saga(
+                  Saga.of(
+                      "booking",
+                      Booking.class,
+                      plan -> {
+                        plan.deadline(Duration.ofSeconds(30));
+                        plan.step("out", (booking, done) -> new Seat.Hold().to(booking.out()));
+                        plan.step("back", (booking, done) -> new Seat.Hold().to(booking.back()));
+                        return plan.step("pay", (booking, done) -> new Bank.Pay());
+                      })));
+  private final Topology topology = Topology.even(1, 1);
+  private final LoneShard shard = new LoneShard(topology.shards().getFirst());
+  private final TurnContext context =
+      new TurnContext(
+          shard.replica(),
+          catalog,
+          () -> Agreement.INITIAL,
+          new SlowCode(),
+          Observer.NONE,
+          new Counters());
+  private final Outbox outbox =
+      new Outbox(context, new Leaders(new ClusterMap(topology, List.of())), () -> topology);
+  private final Inbox inbox = new Inbox(context, outbox::receive);
+  private final Calls calls = new Calls();
+  private final SagaEngine sagas =
+      new SagaEngine(context, new Journal(context), outbox, calls, new RefusedMessages(context));
+
+  @Test
+  void eachStepWaitsForTheLastAndKeysAreReleasedOnlyAtTheEnd() throws Failure {
+    reachThePayment();
+    assertThat(sent()).isEmpty();
+
+    sagas.callApplied(calls.added.getFirst(), Json.write("receipt"));
+    assertThat(status()).isEqualTo("completed");
+    assertThat(sent()).hasSize(2).allMatch(Envelope.Release.class::isInstance);
+  }
+
+  @Test
+  void aStepThatIsStillOnItsWayAtTheDeadlineIsUndoneFirstAndItsLateReplyIsIgnored() throws Failure {
+    start();
+    Envelope.Step out = only(Envelope.Step.class);
+    reply(out.key(), Kind.APPLIED);
+    Envelope.Step back = only(Envelope.Step.class);
+    shard.beginRound(context, 31_000);
+    sagas.runDue();
+
+    assertThat(only(Envelope.Undo.class).key()).isEqualTo(back.key());
+    reply(back.key(), Kind.APPLIED);
+    assertThat(sent()).isEmpty();
+    reply(back.key(), Kind.UNDONE);
+    assertThat(only(Envelope.Undo.class).key()).isEqualTo(out.key());
+    reply(out.key(), Kind.UNDONE);
+    assertThat(status()).isEqualTo("compensated");
+    assertThat(calls.added).isEmpty();
+  }
+
+  @Test
+  void aPaymentThatMayHaveBeenMadeIsSettledBeforeItIsUndone() throws Failure {
+    reachThePayment();
+    calls.made = true;
+    sagas.cancel(Request.cancel(SAGA.type(), SAGA.key()));
+    assertThat(calls.added).hasSize(1);
+    assertThat(sent()).isEmpty();
+
+    sagas.callApplied(calls.added.getFirst(), Json.write("receipt"));
+    assertThat(calls.added.getLast().purpose()).isEqualTo(Call.Purpose.UNDO);
+    assertThat(status()).isEqualTo("compensating");
+  }
+
+  @Test
+  void aStartIsRefusedIfTheServiceOfItsLastStepIsBehindThoughNoSagaHasYetReachedIt() {
+    calls.behind = true;
+
+    assertThatThrownBy(this::start).hasMessageContaining("calls to bank");
+    assertThatThrownBy(this::status).hasMessageContaining("there is no saga");
+    assertThat(sent()).isEmpty();
+  }
+
+  private void start() throws Failure {
+    byte[] booking = Json.write(new Booking("1A", "2B"));
+    sagas.start(SAGA, Request.start(SAGA.type(), SAGA.key(), booking, 0), answer -> {});
+  }
+
+  private void reachThePayment() throws Failure {
+    start();
+    for (String seat : List.of("1A", "2B")) {
+      assertThat(calls.added).isEmpty();
+      Envelope.Step step = only(Envelope.Step.class);
+      assertThat(step.to().key()).isEqualTo(seat);
+      reply(step.key(), Kind.APPLIED);
+    }
+    assertThat(calls.added).hasSize(1);
+  }
+
+  private void reply(StepKey key, Kind kind) {
+    sagas.receive(new Envelope.StepReply(SAGA, key, kind, "", new byte[0]));
+  }
+
+  /** What the saga has sent since this was last asked. */
+  private List<Envelope> sent() {
+    List<Envelope> messages = new ArrayList<>();
+    shard.commit(context);
+    shard.beginRound(context, 1);
+    for (Lane lane : Lane.values()) {
+      outbox.handOwnTo(inbox, lane);
+      inbox.drain(lane, messages::add);
+    }
+    return messages;
+  }
+
+  private <T extends Envelope> T only(Class<T> kind) {
+    List<Envelope> messages = sent();
+    assertThat(messages).singleElement().isInstanceOf(kind);
+    return kind.cast(messages.getFirst());
+  }
+
+  private String status() throws Failure {
+    List<Response> answers = new ArrayList<>();
+    sagas.status(SAGA, 0, answers::add);
+    return Json.tree(answers.getFirst().body()).path("status").asString();
+  }
+}
