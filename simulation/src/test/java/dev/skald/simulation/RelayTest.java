@@ -130,6 +130,26 @@ class RelayTest {
   }
 
   @Test
+  void requestsThatWaitForAnElectionAreNotSentAgainAndAgain() {
+    Stage.play(
+        layout(16),
+        stage -> {
+          List<Frames.Kind> sent = new ArrayList<>();
+          List<Response> answers = new ArrayList<>();
+          stage.network.watch(frame -> sent.add(frame.kind()));
+          stage.cluster.node(10).losePower();
+          for (int i = 0; i < 1000; i++) {
+            Request read = Request.read("tape", stage.keyOn(10, "tape"));
+            stage.cluster.node(4).submit(List.of(read), answers::addAll);
+          }
+          stage.await(() -> answers.size() == 1000);
+          assertThat(answers).allMatch(answer -> answer.status() == 200);
+          // Each goes once to the dead leader and once to the next.
+          assertThat(sent).filteredOn(Frames.Kind.REQUEST::equals).hasSizeBetween(2000, 2200);
+        });
+  }
+
+  @Test
   void aBriefPauseMakesNoRequestRunTwice() {
     Stage.play(
         layout(16),

@@ -10,7 +10,6 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -29,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A leader says nothing while a saga runs, so silence can't show that a request or its answer
  * was lost. The gateway therefore sends each leader an inquiry about the requests that have been
  * open for a while, and the leader names those that it does not hold.
+ *
+ * <p>An inquiry also finds a new leader. Requests that were lost or turned away are held until one
+ * is answered, so that an election costs one frame a tick however many requests wait for it.
  */
 public final class Gateway {
   /** How long beyond its wait a request is tried. */
@@ -50,6 +52,13 @@ public final class Gateway {
     final int shard;
     final LeaderClient leader;
     final List<Long> toInquire = new ArrayList<>(0);
+
+    /** The groups that wait for a leader to be found. */
+    final List<RequestGroup> held = new ArrayList<>(0);
+
+    /** What a replica has said about why the shard has no leader. */
+    String trouble = "";
+
     int openGroups;
     boolean inquiring;
     long nextInquiry;
@@ -59,6 +68,10 @@ public final class Gateway {
       leader = new LeaderClient(leaders);
       leader.begin(shard, now);
       nextInquiry = now;
+    }
+
+    boolean idle() {
+      return openGroups == 0 && held.isEmpty();
     }
   }
 
@@ -73,7 +86,7 @@ public final class Gateway {
   private final Map<Long, Attempt> sent = new LinkedHashMap<>();
 
   private final Map<Integer, Destination> destinations = new LinkedHashMap<>();
-  private final ArrayDeque<RequestGroup> unsent = new ArrayDeque<>();
+
   private long nextId;
   private long nextSweep;
   private long pendingBytes;
@@ -136,14 +149,25 @@ public final class Gateway {
     }
   }
 
-  private void send(RequestGroup group, long now) {
+  private Destination destinationOf(RequestGroup group, long now) {
     Destination destination = destinations.get(group.shard());
     if (destination == null) {
       destination = new Destination(group.shard(), leaders, now);
       destinations.put(group.shard(), destination);
-    } else if (destination.openGroups == 0) {
+    } else if (destination.idle()) {
       destination.leader.begin(group.shard(), now);
+      destination.inquiring = false;
     }
+    return destination;
+  }
+
+  private void hold(RequestGroup group) {
+    group.heldAt = loop.millis();
+    destinationOf(group, group.heldAt).held.add(group);
+  }
+
+  private void send(RequestGroup group, long now) {
+    Destination destination = destinationOf(group, now);
     destination.openGroups++;
     long id = nextId++;
     group.target = leaders.of(group.shard());
@@ -166,6 +190,7 @@ public final class Gateway {
     for (RequestGroup part :
         RequestGroup.byShard(topology, whole.requests, responses, whole.submittedAt, whole.done)) {
       part.redirects = whole.redirects;
+      part.heldMillis = whole.heldMillis;
       part.mayHaveRun = whole.mayHaveRun;
       send(part, now);
     }
@@ -195,13 +220,11 @@ public final class Gateway {
       }
       case NOT_LEADER -> {
         leaders.doubt(group.shard(), group.target, frame.varint() - 1);
-        String trouble = frame.string();
-        group.trouble = trouble.isEmpty() ? group.trouble : ": " + trouble;
         take(id);
         if (leaders.of(group.shard()) != group.target && group.redirects++ < PROMPT_REDIRECTS) {
           resend(group, loop.millis());
         } else {
-          unsent.add(group);
+          hold(group);
         }
       }
       case UNKNOWN -> lostIfUnanswered(id);
@@ -211,18 +234,44 @@ public final class Gateway {
 
   private void receiveInquiryAnswer(int node, int shard, Input frame) {
     Destination destination = destinations.get(shard);
-    if (destination != null) {
-      destination.inquiring = false;
+    if (destination == null) {
+      return;
     }
+    destination.inquiring = false;
     switch (RequestFrames.readFate(frame)) {
-      case MISSING -> RequestFrames.readIds(frame).forEach(this::lostIfUnanswered);
+      case MISSING -> {
+        RequestFrames.readIds(frame).forEach(this::lostIfUnanswered);
+        leaders.answered(shard, node);
+        release(destination);
+      }
       case NOT_LEADER -> {
         leaders.doubt(shard, node, frame.varint() - 1);
+        String trouble = frame.string();
+        destination.trouble = trouble.isEmpty() ? destination.trouble : ": " + trouble;
         takeAll(group -> group.shard() == shard && group.target == node && group.repeatable)
             .forEach(this::lost);
       }
       case ANSWERED, UNKNOWN -> throw new MalformedException("that is no answer to an inquiry");
     }
+  }
+
+  private void release(Destination destination) {
+    long now = loop.millis();
+    List<RequestGroup> groups = List.copyOf(destination.held);
+    destination.held.clear();
+    destination.trouble = "";
+    for (RequestGroup group : groups) {
+      group.heldMillis += now - group.heldAt;
+      if (timedOut(group, now)) {
+        giveUp(group, destination);
+      } else {
+        resend(group, now);
+      }
+    }
+  }
+
+  private void giveUp(RequestGroup group, Destination destination) {
+    fail(group, ResultCode.UNKNOWN, "the shard has no leader that answers" + destination.trouble);
   }
 
   private void lostIfUnanswered(long id) {
@@ -235,7 +284,7 @@ public final class Gateway {
   private void lost(RequestGroup group) {
     group.mayHaveRun = true;
     if (group.repeatable) {
-      unsent.add(group);
+      hold(group);
     } else {
       fail(
           group,
@@ -258,22 +307,26 @@ public final class Gateway {
 
   public void tick() {
     long now = loop.millis();
-    destinations.values().removeIf(destination -> destination.openGroups == 0);
+    destinations.values().removeIf(Destination::idle);
     followLeaders(now);
     if (now >= nextSweep) {
       nextSweep = now + SWEEP_MILLIS;
       sweep(now);
     }
-    for (int left = unsent.size(); left > 0; left--) {
-      RequestGroup group = unsent.remove();
-      // Even a long wait ends soon if no leader will take it.
-      boolean unheard = group.redirects++ * (long) Leaders.TICK_MILLIS > TIMEOUT_MILLIS;
-      if (timedOut(group, now) || unheard) {
-        fail(group, ResultCode.UNKNOWN, "the shard has no leader that answers" + group.trouble);
-      } else {
-        resend(group, now);
+    for (Destination destination : destinations.values()) {
+      if (!destination.held.isEmpty() && !destination.inquiring) {
+        inquire(destination);
       }
     }
+  }
+
+  private void inquire(Destination destination) {
+    destination.inquiring = true;
+    loop.send(
+        destination.leader.node(),
+        RequestFrames.inquiryFrame(
+            destination.shard, index, destination.shard, destination.toInquire));
+    destination.toInquire.clear();
   }
 
   private void followLeaders(long now) {
@@ -287,6 +340,9 @@ public final class Gateway {
       LeaderClient.Advice advice = leader.poll(now);
       if (advice == LeaderClient.Advice.REPEAT) {
         destination.nextInquiry = now;
+        if (!destination.held.isEmpty()) {
+          inquire(destination);
+        }
       } else if (advice == LeaderClient.Advice.START_OVER) {
         destination.inquiring = false;
         // A group that has already gone to the new leader stays there.
@@ -319,19 +375,25 @@ public final class Gateway {
       }
     }
     overdue.forEach(this::lostIfUnanswered);
-    for (Destination destination : destinations.values()) {
+    for (Destination destination : List.copyOf(destinations.values())) {
+      expireHeld(destination, now);
       if (!destination.toInquire.isEmpty()) {
-        destination.inquiring = true;
         destination.nextInquiry = now + INQUIRY_MILLIS;
-        loop.send(
-            destination.leader.node(),
-            RequestFrames.inquiryFrame(
-                destination.shard, index, destination.shard, destination.toInquire));
-        destination.toInquire.clear();
-      } else if (now >= destination.nextInquiry) {
+        inquire(destination);
+      } else if (now >= destination.nextInquiry && destination.held.isEmpty()) {
         destination.inquiring = false; // All that it asked about has been answered.
       }
     }
+  }
+
+  /** Even a long wait ends soon if no leader will take it. */
+  private void expireHeld(Destination destination, long now) {
+    List<RequestGroup> expired = new ArrayList<>(0);
+    destination.held.removeIf(
+        group ->
+            (timedOut(group, now) || group.heldMillis + now - group.heldAt > TIMEOUT_MILLIS)
+                && expired.add(group));
+    expired.forEach(group -> giveUp(group, destination));
   }
 
   private static boolean timedOut(RequestGroup group, long now) {

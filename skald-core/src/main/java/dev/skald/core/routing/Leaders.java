@@ -92,7 +92,7 @@ public final class Leaders {
     return (belief == null || belief.source() != Source.OWN_REPLICA) && of(shard) == node;
   }
 
-  /** The next replica that is not down, or else simply the next. */
+  /** The next replica that is not down. If all are, changing would only cause repeats. */
   private int after(int shard, int node) {
     List<Integer> members = members(shard);
     int place = members.indexOf(node);
@@ -102,7 +102,7 @@ public final class Leaders {
         return next;
       }
     }
-    return members.get((place + 1) % members.size());
+    return members.get(Math.max(0, place));
   }
 
   private synchronized void forgetMoved() {

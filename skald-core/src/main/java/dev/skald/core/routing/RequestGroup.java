@@ -33,8 +33,10 @@ final class RequestGroup {
   /** Whether an attempt went unanswered, and so may have run or may yet. */
   boolean mayHaveRun;
 
-  /** What a replica has said about why the shard has no leader. */
-  String trouble = "";
+  /** How long it has been held for lack of a leader, not counting since {@link #heldAt}. */
+  long heldMillis;
+
+  long heldAt;
 
   RequestGroup(
       ShardSpec range, List<Request> requests, long submittedAt, Consumer<List<Response>> done) {
