@@ -76,3 +76,5 @@ The directory's verdict that a node is dead is slow on purpose, since it moves d
   and channels asked for them again. Bundles had hidden that. With links that keep order, as TCP does, it was 153.
 - Nine scripted tests failed when reports began to use the shared `LeaderClient`. Eight had a trap that took the directory's own first batch for the last batch of a move.
   The ninth needed a node that the directory could not hear, and relays now carried its reports.
+- Quicker detection made failovers dearer at first. From the moment that a leader counted as down until its successor was elected, a gateway sent every waiting
+  request to a follower at each tick. It now holds them behind one inquiry. In `RelayTest`, 1,000 requests cross an election in under 2,200 frames.
