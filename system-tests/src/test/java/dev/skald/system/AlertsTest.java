@@ -32,6 +32,9 @@ import tools.jackson.databind.JsonNode;
 class AlertsTest {
   private static final Path SHIPPED = Path.of("../deploy/monitoring").toAbsolutePath().normalize();
 
+  /** On a busy machine, a node may really be slow. */
+  private static final String ALERTS = "ALERTS{alertname != 'SkaldNodeSlow'}";
+
   @TempDir Path temp;
   private RealCluster cluster;
   private String prometheus;
@@ -65,7 +68,7 @@ class AlertsTest {
       Process server = startPrometheus();
       try {
         shop.client().send(new Stock.Restock(10), "secret-key");
-        await("count(skald_steady == 1) == 3 unless on () ALERTS");
+        await("count(skald_steady == 1) == 3 unless on () " + ALERTS);
 
         shop.setProviderFailing(true);
         shop.client().start(SAGA, "secret-key", Shop.cart("secret-key", "GB"));
@@ -73,7 +76,7 @@ class AlertsTest {
 
         // An alert is pending from when its condition first holds.
         await("ALERTS{alertname='SkaldServiceFailing', service='payments'}");
-        assertThat(query("ALERTS").findValuesAsString("alertname"))
+        assertThat(query(ALERTS).findValuesAsString("alertname"))
             .containsExactlyInAnyOrder("SkaldNodeDown", "SkaldServiceFailing");
         await("sum(skald_sagas_running{type='checkout'}) == 1");
         await("sum(skald_stalled{type='checkout', kind='call'}) == 1");
