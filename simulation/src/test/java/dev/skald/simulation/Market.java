@@ -106,8 +106,8 @@ final class Market {
   final List<Visit> flood = new ArrayList<>();
   final List<Long> calls = new ArrayList<>();
 
-  /** When each start was sent that was not refused. */
-  final List<Long> taken = new ArrayList<>();
+  /** When each start was sent that was not refused, by its shard. */
+  private final Map<Integer, List<Long>> taken = new HashMap<>();
 
   double rate;
   long latencyMillis = 50;
@@ -244,11 +244,36 @@ final class Market {
     up = up.isEmpty() ? cluster.nodes() : up;
     byte[] sale = Json.write(new Sale(Card.GOOD));
     long sentAt = now();
-    taken.add(sentAt);
+    takenLike(visit).add(sentAt);
     up.get(random.nextInt(up.size()))
         .submit(
             List.of(Request.start("sale", visit.id, sale, 30_000)),
             answers -> answered(visit, sentAt, failures, answers.getFirst()));
+  }
+
+  private List<Long> takenLike(Visit visit) {
+    int shard = cluster.topology().ordinalOf(new Address("sale", visit.id).hash());
+    return taken.computeIfAbsent(shard, unused -> new ArrayList<>());
+  }
+
+  /**
+   * The sum of each shard's demand around that second: its starts, or its share of {@code normal}
+   * if that is more.
+   */
+  long demand(long second, int normal) {
+    long sum = 0;
+    for (List<Long> starts : taken.values()) {
+      long most = normal / taken.size();
+      for (long around = second - 1000; around <= second + 500; around += 250) {
+        most = Math.max(most, inSecond(starts, around));
+      }
+      sum += most;
+    }
+    return sum;
+  }
+
+  static long inSecond(List<Long> times, long from) {
+    return times.stream().filter(at -> at >= from && at < from + 1000).count();
   }
 
   private void answered(Visit visit, long sentAt, int failures, Response answer) {
@@ -256,7 +281,7 @@ final class Market {
     visit.refused |= refused;
     visit.accepted |= answer.status() < 300;
     if (refused) {
-      taken.remove(taken.lastIndexOf(sentAt));
+      takenLike(visit).remove(takenLike(visit).lastIndexOf(sentAt));
     }
     if (answer.status() == 200) {
       visit.over = true;

@@ -49,18 +49,10 @@ class PacingTest {
    */
   private static void assertLittleIsAddedToDemand(Market market, long from, int normal) {
     for (long second = from; second < market.now() - 2000; second += 250) {
-      long demand = normal;
-      for (long around = second - 1000; around <= second + 500; around += 250) {
-        demand = Math.max(demand, count(market.taken, around));
-      }
-      assertThat(count(market.calls, second))
+      assertThat(Market.inSecond(market.calls, second))
           .as("from %d ms %s", second, market)
-          .isLessThanOrEqualTo(demand * 3 / 2);
+          .isLessThanOrEqualTo(market.demand(second, normal) * 3 / 2);
     }
-  }
-
-  private static long count(List<Long> times, long from) {
-    return times.stream().filter(at -> at >= from && at < from + 1000).count();
   }
 
   /** Builds a backlog behind a slow provider, crashes under it, and gives the time of the crash. */
