@@ -25,7 +25,15 @@ class MalformedFramesTest {
 
   @ParameterizedTest
   @EnumSource(
-      names = {"REPLICATION", "PARCEL", "RECEIPT", "REQUEST", "RESPONSE", "HELLO", "BULLETIN"})
+      names = {
+        "REPLICATION",
+        "PARCEL",
+        "RECEIPT",
+        "REQUEST",
+        "RESPONSE",
+        "HEARTBEAT",
+        "HEARTBEAT_REPLY"
+      })
   void framesCutShortLoseNothing(Frames.Kind kind) {
     exchangeEvents(kind, 0, frame -> Arrays.copyOf(frame, frame.length - 1));
   }
