@@ -236,7 +236,7 @@ None found a broken promise about safety.
 | | | Checkouts' p99 was 34 s around a partition that isolated a node | Mended: 4.1 s. |
 | | | A node that was cut off answered `/health` with 200 for 3.4 s, against 2.5 | The manual now says about 3.5 s. |
 | | | `nine-oclock --scale 0.1` had a calm p99 of 126 ms, against 100. After the cluster was down, 94.6% of checkouts finished, against 99%. | Not run again at that size. |
-| 9f93b3a | None of 140,200 | After a host's death the provider got over 1.5 times its normal rate in 13 runs of 14, and up to 2.2 times on [virtual machines](calls-and-pacing.md#the-peak-that-no-failover-caused) | Mended. |
+| 9f93b3a | None of 140,200 | After a host's death the provider got over 1.5 times its normal rate in 13 runs of 14, and up to 2.2 times on [virtual machines](pacing-by-modes.md#the-peak-that-no-failover-caused) | Mended. |
 | | | Two nodes that were cut from each other both failed `/health`, and a restarted node's went 200, 503, 200 | [Mended](health.md). |
 
 All four saw `brown-out --scale 0.2` miss its p99 after the recovery, with 102 to 136 ms.

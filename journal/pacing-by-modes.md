@@ -1,4 +1,6 @@
-# Pacing calls to a service
+# Pacing calls by modes
+
+This was the design of release 0.1.0. [One budget](one-budget-for-calls.md) replaced it. The sections on cluster-wide limits still hold.
 
 ## Problem
 

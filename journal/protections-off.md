@@ -2,7 +2,7 @@
 
 `5cfe6a2` has no urgent lane, no limit on the starts in a batch, no shedding, and no pacing of schedules. It alternated
 with `069c2e3` three times on a quiet machine. No run of either broke a promise. The host's death without protection is in
-[calls and pacing](calls-and-pacing.md).
+[calls and pacing](pacing-by-modes.md).
 
 | | off | on |
 | --- | --- | --- |

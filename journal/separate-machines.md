@@ -240,7 +240,7 @@ was done about it. These are not ceilings: the six hosts were a third idle.
 | dd400bd | 1 | The directory moved a shard, unasked, onto two nodes with wrong clocks. The simulation had broken its own assumption, and now allows one wrong clock and one bad disk in the whole cluster. |
 | | 2 | A limit split over about 100 shards left one with a fraction of a call a second. Its backlog outlasted the simulation's patience, which now grows with the number of shards. |
 | 2e7d446 | 1 | **A deadline came early** (seed 40039537). The leader's clock was slow, and one peer's only recent reading was 3.7 s old, so the median was that stale reading. Waits now start from [a ceiling](clocks.md). |
-| | 1 | A slow share of a limit again (seed 40085380), draining steadily at 0.4 calls/s. It passed once time could be earned by answering calls at half of that share. Since limits are [dealt by demand](calls-and-pacing.md), no seed gets any extra time for them. |
+| | 1 | A slow share of a limit again (seed 40085380), draining steadily at 0.4 calls/s. It passed once time could be earned by answering calls at half of that share. Since limits are [dealt by demand](pacing-by-modes.md), no seed gets any extra time for them. |
 | 10c5784, d45592d | 0 of 100,800 each | |
 | 0e6ed54 | 1 | **Committed data was lost** (seed 70006787). A node came back with an empty disk, and reported itself healthy without a shard that had recently split off, because health compared a stale count of replicas. The simulation then damaged the only other copy, as the assumptions allow. Health now checks each replica by its identity. |
 | 7cec952 | 0 of **20,000** | Run on one machine, so this commit has not had its 100,000. Seed 70006787 passes. |

@@ -56,7 +56,7 @@ That took the CPU to 3.3 s. Three nodes of 2 GiB, started together on 2 cores ea
 
 ## The first seconds
 
-**Most of the 4 s tail was not the compiler.** A cold channel waits over 200 ms, the [pacer](calls-and-pacing.md) took that for
+**Most of the 4 s tail was not the compiler.** A cold channel waits over 200 ms, the [pacer](pacing-by-modes.md) took that for
 an outage, and with no normal rate yet it allowed 10 calls a second. The p99 stayed at 3 to 5 s for 12 s while the median was 20 ms.
 The runs below had pacing off. Nor is it class loading: a profile of the first two seconds is flat, in
 interpreted and profiling code, with C2 taking nearly as much CPU as the loops.
