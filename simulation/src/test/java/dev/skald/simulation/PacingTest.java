@@ -371,12 +371,12 @@ class PacingTest {
   }
 
   @Test
-  void aNewKeeperOfTheLimitWaitsOutItsPredecessorsSecond() {
+  void aNewServerOfPermitsWaitsOutItsPredecessorsSecond() {
     Market market = warm(3, 1, Duration.ofDays(1), 300);
     long crash = market.now();
-    int keeper = market.cluster.leaders().get(0).leader();
-    market.cluster.node(keeper).crash();
-    market.cluster.nodes().stream().filter(Node::up).forEach(node -> node.suspect(keeper));
+    int server = market.cluster.leaders().get(0).leader();
+    market.cluster.node(server).crash();
+    market.cluster.nodes().stream().filter(Node::up).forEach(node -> node.suspect(server));
     market.run(4);
 
     assertThat(market.calls).noneMatch(at -> at > crash + 10 && at < crash + 1150);

@@ -71,7 +71,7 @@ public final class Calls implements CallIntake {
 
   private final Context context;
   private final Map<String, Throttle> services = new LinkedHashMap<>();
-  private final Map<String, Keeper> keepers = new LinkedHashMap<>();
+  private final Map<String, PermitServer> permitServers = new LinkedHashMap<>();
   private final Set<Flight> flights = new LinkedHashSet<>();
   private final ArrayDeque<Flight> ended = new ArrayDeque<>();
 
@@ -146,14 +146,14 @@ public final class Calls implements CallIntake {
     return true;
   }
 
-  /** Takes another shard's request for permits to call a service whose keeper is here. */
+  /** Takes another shard's request for permits to call a service whose permit server is here. */
   public void receivePermitRequest(int node, Input frame) {
     int shard = frame.i32();
     String name = frame.string();
     ServiceModel model = context.env.catalog().service(name);
-    if (model != null && context.shard.holds(Keeper.hashOf(name))) {
-      keepers
-          .computeIfAbsent(name, unused -> new Keeper(context, model.service(), openedAt))
+    if (model != null && context.shard.holds(PermitServer.hashOf(name))) {
+      permitServers
+          .computeIfAbsent(name, unused -> new PermitServer(context, model.service(), openedAt))
           .receive(node, shard, frame);
     } else {
       // The sender has not heard of a split.
@@ -190,7 +190,7 @@ public final class Calls implements CallIntake {
       throttle.askForPermits();
       forgetRefusals(throttle.calls);
     }
-    keepers.values().forEach(Keeper::deal);
+    permitServers.values().forEach(PermitServer::deal);
   }
 
   private void mark(Throttle.Choice choice, Listener listener) {
@@ -385,7 +385,7 @@ public final class Calls implements CallIntake {
       nextDeadlineCheck = now + DEADLINE_CHECK_MILLIS;
       flights.forEach(flight -> flight.checkDeadline(now));
       services.values().forEach(Throttle::tick);
-      keepers.values().forEach(Keeper::tick);
+      permitServers.values().forEach(PermitServer::tick);
     }
   }
 }

@@ -9,7 +9,10 @@ import dev.skald.core.wire.Output;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** One leader's permits to call a service that has limits. It asks the service's {@link Keeper}. */
+/**
+ * One leader's permits to call a service that has limits. It asks the service's {@link
+ * PermitServer}.
+ */
 final class Permits {
   /** While it wants or holds any, a leader asks for an answer at least this often. */
   static final long REPEAT_MILLIS = 200;
@@ -22,7 +25,7 @@ final class Permits {
 
   private final Context context;
   private final String service;
-  private final int keeperHash;
+  private final int serverHash;
   private final long holder;
 
   /** When each call that may not have arrived was launched, the oldest first. */
@@ -32,8 +35,8 @@ final class Permits {
   private long used;
   private long spent;
   private long ended;
-  private Tally reported = new Tally(0, 0, 0, 0, 0);
-  private final LeaderClient keeper;
+  private PermitReport reported = new PermitReport(0, 0, 0, 0, 0);
+  private final LeaderClient server;
   private int keeperShard;
   private long polledAt;
   private long repeatedAt;
@@ -41,8 +44,8 @@ final class Permits {
   Permits(Context context, String service) {
     this.context = context;
     this.service = service;
-    keeperHash = Keeper.hashOf(service);
-    keeper = new LeaderClient(context.env.leaders());
+    serverHash = PermitServer.hashOf(service);
+    server = new LeaderClient(context.env.leaders());
     holder = context.loop.random().nextLong();
   }
 
@@ -65,13 +68,13 @@ final class Permits {
 
   void receive(Input frame) {
     if (frame.i64() == holder) {
-      received = Math.max(received, Math.min(frame.varlong(), received + Tally.MOST_WANTED));
+      received = Math.max(received, Math.min(frame.varlong(), received + PermitReport.MOST_WANTED));
       repeatedAt = context.loop.millis();
-      keeper.answered(repeatedAt);
+      server.answered(repeatedAt);
     }
   }
 
-  /** Gives up the permits that no ready call needs, and tells the keeper of any change. */
+  /** Gives up the permits that no ready call needs, and tells the permit server of any change. */
   void report(int newCalls, int heldCalls) {
     int ready = newCalls + heldCalls;
     long now = context.loop.millis();
@@ -83,33 +86,33 @@ final class Permits {
     used += surplus;
     spent += surplus;
     ended += surplus;
-    int wanted = (int) Math.min(Tally.MOST_WANTED, ready - (received - used));
+    int wanted = (int) Math.min(PermitReport.MOST_WANTED, ready - (received - used));
     int urgent = Math.clamp(newCalls - (received - used), 0, wanted);
-    Tally tally = new Tally(received, spent, ended, wanted, urgent);
-    if (reported.idle() && tally.equals(reported)) {
+    PermitReport report = new PermitReport(received, spent, ended, wanted, urgent);
+    if (reported.idle() && report.equals(reported)) {
       return;
     }
-    int shard = context.env.topology().shardOf(keeperHash).id();
+    int shard = context.env.topology().shardOf(serverHash).id();
     if (reported.idle() || shard != keeperShard) {
       keeperShard = shard;
       repeatedAt = polledAt = now;
-      keeper.begin(shard, now);
+      server.begin(shard, now);
     }
     // Once a tick is enough. A redirect changes what all of a node's shards believe, so if each
     // followed every redirect at once, one request would cause several.
     boolean moved = false;
     if (now - polledAt >= Leaders.TICK_MILLIS) {
       polledAt = now;
-      moved = keeper.poll(now) == LeaderClient.Advice.START_OVER;
+      moved = server.poll(now) == LeaderClient.Advice.START_OVER;
     }
     boolean repeats = now - repeatedAt >= REPEAT_MILLIS;
-    if (repeats || moved || !tally.equals(reported)) {
+    if (repeats || moved || !report.equals(reported)) {
       repeatedAt = repeats ? now : repeatedAt;
-      reported = tally;
+      reported = report;
 
       Output frame = Frames.start(Frames.Kind.PERMIT_REQUEST, shard, 64).i32(context.shard.id());
-      tally.writeTo(frame.string(service).i64(holder)).u8(repeats ? 1 : 0);
-      context.loop.send(keeper.node(), frame.toBytes());
+      report.writeTo(frame.string(service).i64(holder)).u8(repeats ? 1 : 0);
+      context.loop.send(server.node(), frame.toBytes());
     }
   }
 }

@@ -264,7 +264,8 @@ final class Throttle {
       return;
     }
     long now = context.loop.millis();
-    int fresh = firstNew(now) == null ? 0 : Math.min(calls.size(CallQueue.NEW), Tally.MOST_WANTED);
+    int fresh =
+        firstNew(now) == null ? 0 : Math.min(calls.size(CallQueue.NEW), PermitReport.MOST_WANTED);
 
     int held = 0;
     for (int i = 0; i < HELD.length; i++) {

@@ -101,7 +101,7 @@ public final class BrownOut extends Scenario {
         });
   }
 
-  /** The budget is the manual's, for each second. One second's worth may be saved up. */
+  /** The budget is for each second. One second's worth may be saved up. */
   private static void scoreRetries(Scorecard card, ProviderTraffic seen, Span span, double budget) {
     double worst =
         new Span(span.from(), span.to() - BUDGET_SECONDS + 1)
@@ -118,7 +118,7 @@ public final class BrownOut extends Scenario {
     card.atMost("retries before it had passed", (double) seen.total("earlyRetries"), "", 0);
   }
 
-  /** A deadline costs a refund only if its call was in doubt, and the manual bounds those. */
+  /** A deadline costs a refund only if its call was in doubt, and the windows bound those. */
   private static void scoreRefunds(
       Scorecard card, ProviderTraffic before, ProviderTraffic seen, int shards) {
     long charges = seen.total("charges") - before.total("charges");

@@ -13,18 +13,19 @@ import dev.skald.core.wire.Output;
  * @param wanted how many more it could use now
  * @param urgent how many of those are for new calls, which go ahead of any shard's held-back ones
  */
-record Tally(long received, long spent, long ended, int wanted, int urgent) {
+record PermitReport(long received, long spent, long ended, int wanted, int urgent) {
   static final int MOST_WANTED = 256;
 
-  static Tally read(Input in) {
-    Tally tally = new Tally(in.varlong(), in.varlong(), in.varlong(), in.varint(), in.varint());
-    if (tally.ended > tally.spent
-        || tally.spent > tally.received
-        || tally.wanted > MOST_WANTED
-        || tally.urgent > tally.wanted) {
-      throw new MalformedException("a tally of permits does not add up");
+  static PermitReport read(Input in) {
+    PermitReport report =
+        new PermitReport(in.varlong(), in.varlong(), in.varlong(), in.varint(), in.varint());
+    if (report.ended > report.spent
+        || report.spent > report.received
+        || report.wanted > MOST_WANTED
+        || report.urgent > report.wanted) {
+      throw new MalformedException("a report of permits does not add up");
     }
-    return tally;
+    return report;
   }
 
   Output writeTo(Output out) {

@@ -15,8 +15,8 @@ import java.util.Set;
  * Holds the whole cluster to one service's limits, by dealing permits in turn to the shards that
  * ask. It runs in the leader of the shard that the service's name hashes to, and stores nothing.
  */
-final class Keeper {
-  /** A new keeper first hears what is in flight. */
+final class PermitServer {
+  /** A new permit server first hears what is in flight. */
   private static final long LISTEN_MILLIS = 2 * Permits.REPEAT_MILLIS;
 
   /**
@@ -52,11 +52,11 @@ final class Keeper {
     long urgentTotal;
     long heardAt;
 
-    Holder(long id, int node, int shard, Tally tally) {
+    Holder(long id, int node, int shard, PermitReport report) {
       this.id = id;
       this.node = node;
       this.shard = shard;
-      granted = spent = ended = tally.ended();
+      granted = spent = ended = report.ended();
     }
   }
 
@@ -76,7 +76,7 @@ final class Keeper {
   private double turnsOwed;
 
   /** {@code since} is when this leader took the shard. */
-  Keeper(Context context, Service<?> service, long since) {
+  PermitServer(Context context, Service<?> service, long since) {
     this.context = context;
     this.service = service;
     bucket = new Bucket(since, 0);
@@ -91,15 +91,15 @@ final class Keeper {
 
   void receive(int node, int shard, Input frame) {
     long id = frame.i64();
-    Tally tally = Tally.read(frame);
+    PermitReport report = PermitReport.read(frame);
     boolean wantsAnswer = frame.u8() != 0;
-    Holder holder = holders.computeIfAbsent(id, unused -> new Holder(id, node, shard, tally));
+    Holder holder = holders.computeIfAbsent(id, unused -> new Holder(id, node, shard, report));
     holder.heardAt = context.loop.millis();
-    // It may hold permits from an earlier keeper.
-    grant(holder, Math.max(0, tally.received() - holder.granted));
-    account(holder, tally.spent(), tally.ended());
-    holder.wantedTotal = tally.received() + tally.wanted();
-    holder.urgentTotal = tally.received() + tally.urgent();
+    // It may hold permits from an earlier permit server.
+    grant(holder, Math.max(0, report.received() - holder.granted));
+    account(holder, report.spent(), report.ended());
+    holder.wantedTotal = report.received() + report.wanted();
+    holder.urgentTotal = report.received() + report.urgent();
     enqueue(holder);
     if (wantsAnswer) {
       announce(holder, holder.announced);
@@ -133,7 +133,10 @@ final class Keeper {
     holder.ended = Math.max(holder.ended, ended);
   }
 
-  /** Deals what the limits allow. A commit comes first, to prove that there is no other keeper. */
+  /**
+   * Deals what the limits allow. A commit comes first, to prove that there is no other permit
+   * server.
+   */
   void deal() {
     long now = context.loop.millis();
     if (asking.isEmpty() || now < opensAt) {
