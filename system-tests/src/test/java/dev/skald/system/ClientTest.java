@@ -10,6 +10,7 @@ import dev.skald.client.SagaStatus;
 import dev.skald.client.SagaStatus.Phase;
 import dev.skald.client.SkaldClient;
 import dev.skald.client.SkaldException;
+import dev.skald.dist.Launcher;
 import dev.skald.tidewell.Customer;
 import dev.skald.tidewell.Stock;
 import dev.skald.tidewell.Wallet;
@@ -19,14 +20,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** The Java client on a real cluster. */
 @Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ClientTest {
   private static final Duration WAIT = Duration.ofMinutes(2);
 
@@ -67,6 +74,37 @@ class ClientTest {
     assertThatThrownBy(() -> client.send(new Wallet.Deposit(Long.MAX_VALUE), key))
         .isInstanceOf(Refusal.class)
         .hasMessage("the balance would overflow");
+  }
+
+  @Test
+  @Order(1) // Another test kills a node.
+  void checkoutsThroughTheStreamAndHttp2PassTheVerifiersAudit(@TempDir Path history)
+      throws Exception {
+    JsonNode cluster = shop.cluster().description();
+    String remote =
+        " --nodes "
+            + cluster.at("/nodes/0/http").asString()
+            + " --token "
+            + cluster.path("token").asString();
+    String load = " --checkouts-only --customers 50 --items 20 --rate 100 --warm-up 1 --seconds 1";
+    String provider = " --provider " + cluster.at("/provider/http").asString();
+    shop.setProvider("{\"http2\": true}");
+    try {
+      assertThat(
+              verify(
+                  "drive --java-client --run r --client c" + load + remote + " --history", history))
+          .isZero();
+      assertThat(verify("check --finished-percent 100" + remote + provider, history)).isZero();
+    } finally {
+      shop.setProvider("{}");
+    }
+  }
+
+  private static int verify(String words, Path last) {
+    return Launcher.commandLine()
+        .execute(
+            Stream.concat(Stream.of(("verify " + words).split(" ")), Stream.of(last.toString()))
+                .toArray(String[]::new));
   }
 
   @Test

@@ -49,9 +49,12 @@ record Shop(RealCluster cluster, SkaldClient client) implements AutoCloseable {
   }
 
   void setProviderFailing(boolean failing) throws Exception {
+    setProvider(failing ? "{\"failBeforeShare\": 1}" : "{}");
+  }
+
+  void setProvider(String body) throws Exception {
     URI settings =
         URI.create(cluster.description().at("/provider/http").asString() + "/admin/settings");
-    String body = failing ? "{\"failBeforeShare\": 1}" : "{}";
     var request = HttpRequest.newBuilder(settings).PUT(HttpRequest.BodyPublishers.ofString(body));
     assertThat(cluster.send(request).status()).isEqualTo(200);
   }
