@@ -59,5 +59,5 @@ faults in order. So `StormTest` checks the lemma itself: whoever says that a mem
 
 The first model of a move did not finish in a minute with one restart. What made it fit was starting just after the last batch is proposed, keeping a vote as one
 bit, and making an election one step. With only one election it finished, but missed three of its four flaws, so a flaw now counts only if it is found within the
-bounds that the correct model is checked at. The model found no fault in the rules. Its one counterexample was its own: a node that kept a leader's
+bounds that the correct model is checked at. Leaving a member out was also checked once with two restarts (15 million states), and once with two elections (10 million). The model found no fault in the rules. Its one counterexample was its own: a node that kept a leader's
 acknowledgements across a restart. It also showed that ignoring an excluded member's acknowledgements is redundant, within its bounds, as long as that member is sent only committed entries.
