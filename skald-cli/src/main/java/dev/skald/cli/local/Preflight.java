@@ -36,6 +36,7 @@ final class Preflight implements UpgradeCheck.Cluster {
     Files.deleteIfExists(file);
     Process process =
         new ProcessBuilder(JavaCommand.briefly(node.command(), Skald.MANIFEST_PROPERTY, file))
+            .directory(dir.resolve("run").toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
             .start();

@@ -40,6 +40,7 @@ class PackagedJarIT {
           "--port=" + (freePort() - 10),
           "--classpath=target/app.jar");
       assertTrue(buy("p1", 6000).contains("completed"));
+      skald("upgrade", "--classpath=target/app.jar");
       assertTrue(buy("p2", 5000).contains("over the credit limit"));
     } finally {
       skald("down");
