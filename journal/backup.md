@@ -49,3 +49,21 @@ Every call that a saga of the backup has yet to make may have been made since. S
 rules for calls in doubt apply with no new case: they are never dropped, and wait for an operator once the key may be
 forgotten. Deadlines are put off too. Otherwise every running saga would time out at the first start, be undone without its
 call, and leave the old cluster's charge standing.
+
+## Checked
+
+One seed in seven takes backups under its faults and restores the last. 3,500 seeds passed. Five planted bugs are caught:
+
+| Bug | First failing seed | Invariant |
+| --- | --- | --- |
+| cut-ignores-parcel-stamp | 42 | `SCHEDULES_ONCE_NEVER_EARLY` |
+| cut-ignores-receipt-stamp | 98 | `EVERYTHING_ENDS` |
+| cut-admits-too-soon | 98 | `EVERYTHING_ENDS` |
+| restore-new-keys | 7 | `STEPS_APPLY_ONCE` |
+| restore-calls-not-held | 7 | `STEPS_APPLY_ONCE` |
+
+The second look at the shards' ranges rests on the argument above. No bug is planted for it.
+
+Three real nodes ran checkouts against a provider that failed one call in ten. A shard was split, two backups were taken,
+and all nodes were killed 3 s later. The restored cluster made no call until it was released. Clients then repeated all
+9,724 purchases, 8,754 completed, and the provider's net amount was exactly theirs.

@@ -70,3 +70,9 @@ file. The product has no switch for the test.
 - `DeploysTest` upgrades and rolls back under faults, and passed 300 seeds of each of its two explorations. It runs 12.
 - `DeployTest` rolls real nodes to a build with a new field and plan. Every transfer must now complete, where it used to
   allow undone ones.
+- Three faults were planted by hand: a missing handler counted as a refusal, plans started before every node had them, and
+  a step's key freed before it is sent again. The explorations caught the first two. The third needs an undo to overtake
+  the second attempt, which their 12 seeds did not bring about, so `DeferredStepTest` scripts it.
+- Three nodes of the real 0.1.0 ran checkouts against a provider that failed one call in ten. They were killed with
+  SIGKILL in one run and stopped in another, and then opened by this build. No acknowledged start was lost, stock, wallets
+  and the provider's ledger matched, and 0.1.0 then refused the folders.
