@@ -10,6 +10,9 @@ COPY app/ /opt/app/
 
 ENV PATH=/opt/skald/bin:$PATH
 ENV SKALD_DATA=/var/lib/skald/data
+ENV SKALD_CACHE=/opt/skald/cache
+# Makes the cache with which nodes start fast. It must come after the last change to the jars.
+RUN skald train --classpath "/opt/app/*" && chmod -R a+rX /opt/skald
 VOLUME /var/lib/skald
 USER 10001:10001
 # Clients, and then peers.

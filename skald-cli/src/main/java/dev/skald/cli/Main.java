@@ -12,6 +12,7 @@ import dev.skald.cli.local.RenewCommand;
 import dev.skald.cli.local.RestartCommand;
 import dev.skald.cli.local.RestoreCommand;
 import dev.skald.cli.local.TokenCommand;
+import dev.skald.cli.local.TrainCommand;
 import dev.skald.cli.local.UpCommand;
 import dev.skald.cli.local.UpgradeCommand;
 import dev.skald.cli.ops.Ops;
@@ -45,6 +46,7 @@ public final class Main {
             .addSubcommand(new UpCommand(example))
             .addSubcommand(new DownCommand())
             .addSubcommand(new NodeCommand(example))
+            .addSubcommand(new TrainCommand())
             .addSubcommand(new AddNodeCommand())
             .addSubcommand(new RemoveNodeCommand())
             .addSubcommand(new RestartCommand())

@@ -103,7 +103,13 @@ record ClusterFile(
 
   ClusterFile withClasspath(String classpath) {
     return rewritten(
-        dir, UnaryOperator.identity(), old -> JavaCommand.withClasspath(old, classpath));
+        dir,
+        UnaryOperator.identity(),
+        old -> JavaCommand.withClasspath(AotCache.without(old), classpath));
+  }
+
+  ClusterFile withNodeCommands(UnaryOperator<List<String>> change) {
+    return withNodes(rewritten(dir, UnaryOperator.identity(), change).nodes);
   }
 
   ClusterFile withNode(Node changed) {

@@ -92,8 +92,11 @@ final class ClusterOptions {
   private Map<String, String> settings = new LinkedHashMap<>();
 
   /** Writes the cluster's folder. {@code cluster.json} comes last, and marks it as complete. */
-  ClusterFile create(Path folder, Example example) throws IOException {
+  ClusterFile create(Path folder, Example example, AotCache caches)
+      throws IOException, InterruptedException {
     ClusterFile file = prepare(folder, example);
+    file.write(); // The cluster is usable even if the training is interrupted.
+    file = caches.addTo(file);
     file.write();
     return file;
   }
@@ -124,7 +127,7 @@ final class ClusterOptions {
     }
   }
 
-  /** As {@link #create}, but leaves it to the caller to write {@code cluster.json}. */
+  /** As {@link #create}, but with no cache, and the caller writes {@code cluster.json}. */
   ClusterFile prepare(Path folder, Example example) throws IOException {
     check(folder);
     Libraries libraries = new Libraries(application.classpath);
@@ -170,9 +173,8 @@ final class ClusterOptions {
     match("--port", port, config.nodes().getFirst().http().getPort() - 10);
     match("--shards", shards, config.shards());
     match("--provider", provider, config.app().get("provider"));
-    String main = JavaCommand.mainClassOf(first.command());
-    if (!main.startsWith("org.springframework.boot.loader.")) { // Its jar names the real one.
-      match("--main", application.mainClass, main);
+    if (!JavaCommand.runsSpringBootJar(first.command())) { // Its jar names the real one.
+      match("--main", application.mainClass, JavaCommand.mainClassOf(first.command()));
     }
   }
 

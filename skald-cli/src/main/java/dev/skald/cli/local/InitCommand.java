@@ -19,8 +19,8 @@ public final class InitCommand extends FolderCommand {
   }
 
   @Override
-  void run() throws IOException {
-    ClusterFile cluster = options.create(dir, example);
+  void run() throws IOException, InterruptedException {
+    ClusterFile cluster = options.create(dir, example, new AotCache(this::say));
     say("Wrote a " + cluster.nodes().size() + "-node cluster to " + cluster.dir() + ".");
     say(
         options.containers()

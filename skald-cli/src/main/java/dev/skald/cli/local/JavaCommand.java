@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.node.HeapToucher;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Memory;
 import java.nio.file.Path;
@@ -25,9 +26,10 @@ final class JavaCommand {
       command.addAll(List.of("-XX:+UseG1GC", "-XX:MaxTenuringThreshold=1"));
       // A pause costs about the same whatever the young generation's size, so have few of them.
       command.add("-Xmn" + (memory.young() >> 20) + "m");
-      // A pause that faults in the pages that it copies to takes 100 to 300 ms.
       command.add("-Xms" + (memory.heap() >> 20) + "m");
-      command.add("-XX:+AlwaysPreTouch");
+      if (!HeapToucher.isSupported()) {
+        command.add("-XX:+AlwaysPreTouch");
+      }
     }
     // Loading the node's own classes would otherwise start collections.
     command.add("-XX:MetaspaceSize=96m");
@@ -51,18 +53,52 @@ final class JavaCommand {
     return command;
   }
 
+  /**
+   * Makes a cache for a node's JDK and class path. It takes none of that node's other flags, which
+   * may start the user's agents.
+   */
+  static List<String> training(List<String> node, String mainClass, Path cache, Path folder) {
+    return List.of(
+        node.getFirst(),
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
+        "-XX:+UseCompactObjectHeaders",
+        "-XX:+UseG1GC",
+        "-Xmx768m",
+        "-XX:AOTCacheOutput=" + cache,
+        // Machine code in the cache would tie it to this processor, and images run on others.
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:-AOTAdapterCaching",
+        // The application's own logger might write to its files or send to its services.
+        "-Dslf4j.provider=org.slf4j.simple.SimpleServiceProvider",
+        "-Dorg.slf4j.simpleLogger.logFile=System.err",
+        "-Djava.io.tmpdir=" + folder,
+        "-Djna.tmpdir=" + folder,
+        CLASSPATH,
+        classpathOf(node),
+        mainClass,
+        folder.toString());
+  }
+
   static List<String> withClasspath(List<String> command, String classpath) {
     List<String> changed = new ArrayList<>(command);
     changed.set(classpathIndex(command), classpath);
     return changed;
   }
 
+  static List<String> withFlags(List<String> command, List<String> flags) {
+    List<String> changed = new ArrayList<>(command);
+    changed.addAll(classpathIndex(command) - 1, flags);
+    return changed;
+  }
+
   /** The command with one more system property, and no memory set aside for serving. */
   static List<String> briefly(List<String> command, String property, Path value) {
-    List<String> changed = new ArrayList<>(command);
-    changed.addAll(
-        classpathIndex(command) - 1, List.of("-XX:-AlwaysPreTouch", "-D" + property + "=" + value));
-    return changed;
+    return withFlags(command, List.of("-XX:-AlwaysPreTouch", "-D" + property + "=" + value));
+  }
+
+  static boolean runsSpringBootJar(List<String> command) {
+    return mainClassOf(command).startsWith("org.springframework.boot.loader.");
   }
 
   static String classpathOf(List<String> command) {

@@ -90,6 +90,12 @@ final class Libraries {
     return String.join(File.pathSeparator, classpath);
   }
 
+  /** The folder of the installation whose class path {@link #installIn} gave. */
+  static Path homeOf(String installed) {
+    String shared = installed.substring(installed.lastIndexOf(File.pathSeparator) + 1);
+    return Path.of(shared).resolve("../..").normalize();
+  }
+
   /** The application's entries in a class path that {@link #installIn} gave. */
   static List<Path> applicationIn(String installed) {
     return Stream.of(installed.split(File.pathSeparator, -1))
@@ -111,19 +117,25 @@ final class Libraries {
     }
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
-        Files.copy(file, target.resolve(source.relativize(file)));
+        copyWithTime(file, target.resolve(source.relativize(file)));
       }
     }
     return target.toString();
   }
 
   /** Skald's jars are large and are never rewritten in place, so a hard link is as good. */
-  private static void linkOrCopy(Path source, Path target) throws IOException {
+  static void linkOrCopy(Path source, Path target) throws IOException {
     try {
       Files.createLink(target, source.toRealPath());
     } catch (FileSystemException | UnsupportedOperationException e) {
-      Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
+      copyWithTime(source, target);
     }
+  }
+
+  /** Copies of the same jars can share an {@link AotCache} only if their times are equal. */
+  private static void copyWithTime(Path source, Path target) throws IOException {
+    Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
+    Files.setLastModifiedTime(target, Files.getLastModifiedTime(source));
   }
 
   private static List<Path> entries(String classpath, boolean mustExist) {

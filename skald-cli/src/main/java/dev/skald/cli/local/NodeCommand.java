@@ -4,6 +4,7 @@ import dev.skald.node.config.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -40,12 +41,15 @@ public final class NodeCommand implements Callable<Integer> {
     Libraries libraries = new Libraries(application.classpath);
     String main = application.mainClassIn(libraries, example);
     PrintWriter out = spec.commandLine().getOut();
-    JavaCommand.node(
+    List<String> command =
+        JavaCommand.node(
             NodeConfig.loadOwn(config).memory(),
             libraries.jvmFlags(),
             libraries.inPlace(),
             main,
-            config.toAbsolutePath())
+            config.toAbsolutePath());
+    new AotCache(spec.commandLine().getErr()::println)
+        .addIfMade(command)
         .forEach(word -> out.print(word + '\0'));
     out.flush();
     return CommandLine.ExitCode.OK;

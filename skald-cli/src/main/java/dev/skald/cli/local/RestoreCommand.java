@@ -117,6 +117,7 @@ public final class RestoreCommand extends FolderCommand {
     for (ClusterFile.Node node : cluster.nodes()) {
       fill(NodeConfig.load(Path.of(node.config())), backup.shards(), folder);
     }
+    cluster = new AotCache(this::say).addTo(cluster);
     cluster.write();
     return cluster;
   }

@@ -32,7 +32,7 @@ public final class UpCommand extends FolderCommand {
         say("To change them, edit each node.toml or run: skald upgrade");
       }
     } else {
-      options.create(dir, example);
+      options.create(dir, example, new AotCache(this::say));
     }
     try (LocalCluster local = LocalCluster.lock(dir)) {
       local.file().write(); // In case the folder has moved.

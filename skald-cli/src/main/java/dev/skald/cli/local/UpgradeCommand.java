@@ -40,7 +40,7 @@ public final class UpgradeCommand extends FolderCommand {
       Libraries libraries = new Libraries(classpath);
       libraries.requireClass(JavaCommand.mainClassOf(before.nodes().getFirst().command()));
       String installed = libraries.installIn(Path.of(before.dir()));
-      ClusterFile after = before.withClasspath(installed);
+      ClusterFile after = new AotCache(this::say).addTo(before.withClasspath(installed));
       if (isRunning(local)) {
         deploy(local, after);
       } else {

@@ -1,0 +1,35 @@
+package dev.skald.node.training;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.node.Skald;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TrainingTest {
+  /** If its requests were turned away, the JVM would learn nothing and nobody would notice. */
+  @Test
+  void everyKindOfRequestIsServed(@TempDir Path dir) throws Exception {
+    List<Skald> nodes = new ArrayList<>();
+    try {
+      assertThat(Training.run(dir, 1500, Duration.ofMinutes(1), nodes))
+          .containsKeys(
+              "saga 200",
+              "saga undone",
+              "start 202",
+              "repeat 200",
+              "status 200",
+              "batch 200",
+              "call 200",
+              "schedule 200",
+              "read 200")
+          .doesNotContainKeys("saga 400", "repeat 409", "call 404", "call 500");
+    } finally {
+      nodes.parallelStream().forEach(Skald::close);
+    }
+  }
+}
