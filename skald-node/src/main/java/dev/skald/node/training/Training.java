@@ -4,13 +4,15 @@ import dev.skald.node.Skald;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.ClusterSetup;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -47,11 +49,11 @@ public final class Training {
       throws IOException, InterruptedException {
     try (CourierServer courier = new CourierServer()) {
       ClusterSetup.Cluster cluster =
-          ClusterSetup.onLoopback(NODES, freeBasePort())
-              .set("memory", "768MiB")
-              .set("loops", "2")
-              .write(dir);
+          ClusterSetup.onLoopback(NODES, 0).set("memory", "768MiB").set("loops", "2").write(dir);
+      Deque<Socket> ports = moveToFreePorts(cluster);
       for (ClusterSetup.Node node : cluster.nodes()) {
+        ports.remove().close();
+        ports.remove().close();
         nodes.add(start(node, courier));
       }
       await(patience, () -> nodes.stream().allMatch(Skald::healthy));
@@ -79,26 +81,24 @@ public final class Training {
     }
   }
 
-  /** A base among the ports that the system hands out, where nobody's own server belongs. */
-  private static int freeBasePort() throws IOException {
-    for (int attempt = 0; attempt < 100; attempt++) {
-      int base = bind(0) - 10 * NODES;
-      try {
-        for (int node = 1; node <= NODES; node++) {
-          bind(base + 10 * node);
-          bind(base + 10 * node + 1);
+  /**
+   * Moves the cluster to ports that the system hands out. Returns the sockets that hold them
+   * meanwhile, two for each node in turn.
+   */
+  private static Deque<Socket> moveToFreePorts(ClusterSetup.Cluster cluster) throws IOException {
+    Deque<Socket> holders = new ArrayDeque<>();
+    for (ClusterSetup.Node owner : cluster.nodes()) {
+      for (int port : List.of(owner.http().getPort(), owner.http().getPort() + 1)) {
+        Socket holder = new Socket();
+        holder.bind(new InetSocketAddress(owner.http().getHost(), 0));
+        holders.add(holder);
+        for (ClusterSetup.Node node : cluster.nodes()) {
+          String text = Files.readString(node.config());
+          Files.writeString(
+              node.config(), text.replace(":" + port + '"', ":" + holder.getLocalPort() + '"'));
         }
-        return base;
-      } catch (BindException taken) {
-        // Try another base.
       }
     }
-    throw new BindException("There are no free ports on the loopback address");
-  }
-
-  private static int bind(int port) throws IOException {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getByName("127.0.0.1"))) {
-      return socket.getLocalPort();
-    }
+    return holders;
   }
 }
