@@ -146,8 +146,12 @@ final class AotCache {
       say.accept("Training the JVM, so that nodes start fast. This is done once for each build.");
       Path made = work.resolve("made.aot");
       Path log = work.resolve("training.log");
+      // JDK 25.0.3 checks a cache against the jars only if it read a class from one of them while
+      // it assembled the cache. Otherwise it would go on running old code after a jar is replaced.
+      Path extraClasses = work.resolve("extra-classes");
+      Files.writeString(extraClasses, trainingClass.replace('.', '/') + "$Unused\n");
       ProcessBuilder builder =
-          new ProcessBuilder(JavaCommand.training(node, trainingClass, made, work))
+          new ProcessBuilder(JavaCommand.training(node, trainingClass, made, extraClasses, work))
               .directory(work.toFile())
               .redirectErrorStream(true)
               .redirectOutput(log.toFile());

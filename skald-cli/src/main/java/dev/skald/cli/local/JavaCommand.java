@@ -57,7 +57,8 @@ final class JavaCommand {
    * Makes a cache for a node's JDK and class path. It takes none of that node's other flags, which
    * may start the user's agents.
    */
-  static List<String> training(List<String> node, String mainClass, Path cache, Path folder) {
+  static List<String> training(
+      List<String> node, String mainClass, Path cache, Path extraClasses, Path folder) {
     return List.of(
         node.getFirst(),
         "--enable-native-access=ALL-UNNAMED",
@@ -66,6 +67,7 @@ final class JavaCommand {
         "-XX:+UseG1GC",
         "-Xmx768m",
         "-XX:AOTCacheOutput=" + cache,
+        "-XX:ExtraSharedClassListFile=" + extraClasses,
         // Machine code in the cache would tie it to this processor, and images run on others.
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:-AOTAdapterCaching",

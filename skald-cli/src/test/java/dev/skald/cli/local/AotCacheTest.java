@@ -32,6 +32,8 @@ class AotCacheTest {
   private final List<String> said = new ArrayList<>();
 
   static final class Program {
+    interface Unused {}
+
     private Program() {}
 
     public static void main(String[] args) {
@@ -53,6 +55,14 @@ class AotCacheTest {
     assertThat(run(command)).contains(FROM_CACHE, "It ran.");
 
     Path home = temp.resolve("second/lib/1");
+    Path jar = home.resolve("skald/program.jar");
+    Files.setLastModifiedTime(jar, FileTime.fromMillis(0));
+    assertThat(run(command))
+        .as("after a jar changed")
+        .contains("It ran.")
+        .doesNotContain(FROM_CACHE);
+    Files.setLastModifiedTime(jar, BUILT);
+
     Path cache;
     try (var files = Files.list(home)) {
       cache = files.filter(Files::isRegularFile).findAny().orElseThrow();
@@ -120,14 +130,15 @@ class AotCacheTest {
 
   private ClusterFile cluster(String name, int nodes) throws IOException {
     Path jars = Files.createDirectories(temp.resolve(name + "/lib/1/skald"));
-    String entry = MAIN.replace('.', '/') + ".class";
-    try (ZipOutputStream jar =
-            new ZipOutputStream(Files.newOutputStream(jars.resolve("program.jar")));
-        InputStream code = Program.class.getResourceAsStream("/" + entry)) {
-      ZipEntry file = new ZipEntry(entry);
-      file.setTime(BUILT.toMillis());
-      jar.putNextEntry(file);
-      code.transferTo(jar);
+    try (var jar = new ZipOutputStream(Files.newOutputStream(jars.resolve("program.jar")))) {
+      for (Class<?> type : List.of(Program.class, Program.Unused.class)) {
+        ZipEntry entry = new ZipEntry(type.getName().replace('.', '/') + ".class");
+        entry.setTime(BUILT.toMillis());
+        jar.putNextEntry(entry);
+        try (InputStream code = type.getResourceAsStream("/" + entry.getName())) {
+          code.transferTo(jar);
+        }
+      }
     }
     Files.setLastModifiedTime(jars.resolve("program.jar"), BUILT);
     List<String> command =

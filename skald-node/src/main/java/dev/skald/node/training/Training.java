@@ -30,6 +30,9 @@ public final class Training {
   /** For each stage. A slow machine gets a shorter training, rather than a longer wait. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  /** The run must not load this. It is added to the cache afterwards: see {@code AotCache}. */
+  interface Unused {}
+
   private Training() {}
 
   /** The one argument is an empty folder for the cluster, which the caller deletes. */
