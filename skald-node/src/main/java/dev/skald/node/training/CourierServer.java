@@ -11,8 +11,7 @@ final class CourierServer implements AutoCloseable {
   /** The town to which it refuses to go. */
   static final String UNSERVED = "Nowhere";
 
-  private final ServerSocket listener =
-      new ServerSocket(0, 1024, InetAddress.getByName("127.0.0.1"));
+  private final ServerSocket listener = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
 
   CourierServer() throws IOException {
     Thread.ofPlatform().daemon().start(this::accept);
