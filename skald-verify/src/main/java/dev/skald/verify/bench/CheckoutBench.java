@@ -57,8 +57,11 @@ public final class CheckoutBench extends Scenario {
 
   @Option(
       names = "--java-client",
-      description = "Starts checkouts through the Java client, and has the provider offer HTTP/2.")
+      description = "Starts checkouts through the Java client, in place of plain HTTP/1.1.")
   private boolean javaClient;
+
+  @Option(names = "--provider-http2", description = "Has the provider offer HTTP/2 to the nodes.")
+  private boolean providerHttp2;
 
   private final List<Span> steps = new ArrayList<>();
 
@@ -83,7 +86,7 @@ public final class CheckoutBench extends Scenario {
                 "latencyP99Ms",
                 5 * providerMillis,
                 "http2",
-                javaClient));
+                providerHttp2));
     say(trial, "storing %,d wallets and %,d items".formatted(scaled(customers), scaled(items)));
     Jobs.supply(trial.engine(), scaled(customers), scaled(items));
     if (javaClient) {
