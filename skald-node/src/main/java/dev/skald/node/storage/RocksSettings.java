@@ -72,6 +72,8 @@ final class RocksSettings implements AutoCloseable {
             .setMaxBackgroundJobs(1 + CompactionThreads.FOR_A_STORE)
             .setBytesPerSync(1 << 20)
             .setWritableFileMaxBufferSize(128 << 10)
+            // With direct reads, a compaction has a buffer of this size for each of its inputs.
+            .setCompactionReadaheadSize(limits.directReads() ? 256 << 10 : 2 << 20)
             .setAllowFAllocate(false)
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxManifestFileSize(16 << 20)

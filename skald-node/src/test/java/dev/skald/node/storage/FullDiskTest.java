@@ -77,7 +77,7 @@ class FullDiskTest {
     assertThat(store.trouble()).isNull();
     assertThat(store.get(journalKey(1, 1))).isNull();
     assertThat(store.get(key(4, 1))).isEqualTo(Rows.value(1, 8));
-    assertThat(disk.resolve("reserve")).isNotEmptyFile();
+    runUntil(() -> disk.resolve("reserve").toFile().length() == 8 << 20);
   }
 
   private void start() {
