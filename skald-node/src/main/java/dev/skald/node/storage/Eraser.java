@@ -100,13 +100,13 @@ final class Eraser {
 
   private boolean eraseStores() {
     List<RocksStore> all = List.copyOf(stores);
-    long bytes = all.stream().mapToLong(RocksStore::bytesToErase).sum();
+    long bytes = all.stream().mapToLong(store -> store.upkeep.bytesToErase()).sum();
     settings.pace.setExtra(bytes * 2000 / period);
     boolean complete = true;
     for (RocksStore store : all) {
-      boolean erased = store.erase();
+      boolean erased = store.upkeep.erase();
       // A store that was opened again meanwhile gets a second try.
-      complete &= erased || store.erase() || !stores.contains(store);
+      complete &= erased || store.upkeep.erase() || !stores.contains(store);
     }
     settings.pace.setExtra(0);
     return complete;

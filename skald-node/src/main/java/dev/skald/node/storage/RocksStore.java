@@ -6,13 +6,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,8 +21,7 @@ final class RocksStore implements Store {
   private static final long COMPACTION_POLL_MILLIS = 20;
   private static final int MOST_COMPACTION_POLLS = 250;
 
-  private static final long UPKEEP_MILLIS = 1000;
-  private static final int MOST_SPENT_NOTES = 1024;
+  final Upkeep upkeep;
 
   private final StoreFolder folder;
   private final RocksSettings settings;
@@ -36,22 +32,11 @@ final class RocksStore implements Store {
   private final Reserve reserve;
   private final LiveDatabase live;
   private final Prefetcher reads;
-  private final Expiry expiry;
-  private final Compactor compactor;
-  private final CheckpointWriter writer;
-  private final AtomicBoolean upkeepQueued = new AtomicBoolean();
   private final SnapshotExport.Source exportSource;
 
   /** Checkpoints that met damage. They end when the contents are replaced. */
   private final List<Runnable> parked = new ArrayList<>();
 
-  /** The latest time that has certainly passed. Only the loop sets it. */
-  private volatile long time;
-
-  /** Until then there is no upkeep to do, unless the contents change. */
-  private volatile long quietUntil;
-
-  private long upkeepTime;
   private Position saved;
   private volatile Position reported;
   private volatile @Nullable String trouble;
@@ -73,9 +58,7 @@ final class RocksStore implements Store {
     this.reserve = reserve;
     live = new LiveDatabase(folder, settings);
     reads = new Prefetcher(live, threads.rowReaders, loop);
-    expiry = new Expiry(live::awaitReads);
-    compactor = new Compactor(settings, threads, this::compactionFailed);
-    writer = new CheckpointWriter(folder, settings, threads.builders, expiry, compactor);
+    upkeep = new Upkeep(folder, live, settings, threads, reserve, worker);
     exportSource =
         new SnapshotExport.Source(settings, threads.pool("export", 1), loop, this::exportFailed);
     try {
@@ -119,7 +102,7 @@ final class RocksStore implements Store {
 
   @Override
   public void checkpoint(Changes changes, Position position, long passed, Runnable done) {
-    time = Math.max(time, passed);
+    upkeep.advance(passed);
     worker.execute(
         () -> {
           if (!live.damaged() && persist(() -> save(changes, position))) {
@@ -132,16 +115,8 @@ final class RocksStore implements Store {
 
   @Override
   public void expire(long passed) {
-    time = Math.max(time, passed);
-    if (time >= Math.max(upkeepTime + UPKEEP_MILLIS, quietUntil)
-        && upkeepQueued.compareAndSet(false, true)) {
-      upkeepTime = time;
-      worker.execute(
-          () -> {
-            upkeepQueued.set(false);
-            keepUp();
-          });
-    }
+    upkeep.advance(passed);
+    upkeep.tick();
   }
 
   @Override
@@ -183,7 +158,7 @@ final class RocksStore implements Store {
         () -> {
           if (persist(live::discard)) {
             saved = Position.NONE;
-            writer.contentsReplaced();
+            upkeep.writer.contentsReplaced();
             releaseParked();
             report(done);
           }
@@ -235,29 +210,6 @@ final class RocksStore implements Store {
         });
   }
 
-  /** How much {@link #erase} would rewrite. */
-  long bytesToErase() {
-    Database database = live.current();
-    return database == null ? 0 : compactor.bytesWithDeadRows(database);
-  }
-
-  /** Takes every replaced or deleted row out of its files, on this thread. Says if it could. */
-  boolean erase() {
-    Database database = live.current();
-    if (database == null) {
-      return live.isEmpty();
-    }
-    if (!live.writable() || !compactor.dropDeadRows(database)) {
-      return false;
-    }
-    CompletableFuture<Boolean> renewed = new CompletableFuture<>();
-    worker.execute(() -> renewed.complete(!database.changed() || attempt(live::renew)));
-    while (!renewed.isDone() && threads.pause(COMPACTION_POLL_MILLIS)) {
-      // A node that is stopping drops the task.
-    }
-    return renewed.getNow(false);
-  }
-
   void cancelCompactions() {
     live.cancelCompactions();
   }
@@ -271,10 +223,10 @@ final class RocksStore implements Store {
       return;
     }
     // This comes first, because it may free the room that the rest needs.
-    deleteExpired();
+    upkeep.deleteExpired();
     reserve.requireNotLent();
     awaitCompaction(live.forWriting());
-    writer.save(live.forWriting(), changes, position, time);
+    upkeep.writer.save(live.forWriting(), changes, position, upkeep.time());
     saved = position;
   }
 
@@ -286,74 +238,6 @@ final class RocksStore implements Store {
         return;
       }
       threads.pause(COMPACTION_POLL_MILLIS);
-    }
-  }
-
-  private void deleteExpired() throws IOException, RocksDBException {
-    Database database = live.current();
-    long now = time;
-    if (database == null || !expiry.due(database, now)) {
-      return;
-    }
-    if (folder.hasRoom()) {
-      expiry.run(live.forWriting(), now);
-    } else {
-      reserve.lend(
-          () -> {
-            live.reopenIfStuck();
-            expiry.run(live.forWriting(), now);
-          });
-    }
-  }
-
-  /** Does what must go on whether or not there are checkpoints. The next call mends a failure. */
-  private void keepUp() {
-    attempt(
-        () -> {
-          deleteExpired();
-          if (live.current() == null || !folder.hasRoom()) {
-            return;
-          }
-          Database database = live.forWriting();
-          if (!database.filters.settled()) {
-            database.filters.refresh(database);
-          }
-          if (database.format() == Database.FORMAT_WITHOUT_WINDOWS) {
-            writer.moveRowsIntoWindows(database, time);
-          } else if (expiry.spentNotes().size() > MOST_SPENT_NOTES) {
-            writer.save(database, visitor -> {}, saved, time);
-          }
-          long nextMerge = compactor.mergeFullWindows(database, time);
-          if (database.filters.settled() && database.format() == Database.FORMAT) {
-            quietUntil = Math.min(nextMerge, expiry.next(database));
-          }
-        });
-  }
-
-  /** Tries work that can wait, once, and says whether it succeeded. */
-  private boolean attempt(Reserve.Work work) {
-    if (live.damaged() || live.stopped()) {
-      return false;
-    }
-    try {
-      work.run();
-      return true;
-    } catch (IOException | RocksDBException e) {
-      if (!live.noteDamage(e)) {
-        LOG.warn("{} can't be tidied now: {}", folder.path, e.toString());
-        live.reopenIfStuck();
-      }
-      return false;
-    }
-  }
-
-  private void compactionFailed(RocksDBException failure) {
-    boolean cutShort =
-        failure.getStatus() != null
-            && failure.getStatus().getCode() == Status.Code.ShutdownInProgress;
-    if (!cutShort && !live.noteDamage(failure)) {
-      LOG.warn("A compaction of {} failed: {}", folder.path, failure.getMessage());
-      live.reopenIfStuck();
     }
   }
 
@@ -403,7 +287,7 @@ final class RocksStore implements Store {
 
   private void switchOver() throws IOException, RocksDBException {
     live.replace();
-    writer.contentsReplaced();
+    upkeep.writer.contentsReplaced();
     saved = live.position();
   }
 
@@ -414,7 +298,7 @@ final class RocksStore implements Store {
 
   private void report(Runnable done) {
     Position reached = saved;
-    quietUntil = 0;
+    upkeep.contentsChanged();
     loop.execute(
         () -> {
           reads.invalidate();
@@ -434,7 +318,7 @@ final class RocksStore implements Store {
     public void append(int part, byte[] bytes, Consumer<Boolean> done) {
       worker.execute(
           () -> {
-            boolean well = step(() -> files.append(part, bytes));
+            boolean well = attempt(() -> files.append(part, bytes));
             loop.execute(() -> done.accept(well));
           });
     }
@@ -443,7 +327,7 @@ final class RocksStore implements Store {
     public void install(Consumer<Boolean> done) {
       worker.execute(
           () -> {
-            boolean installed = step(this::stage) || folder.isStaged();
+            boolean installed = attempt(this::stage) || folder.isStaged();
             if (installed) {
               // There is no way back now. New contents that prove damaged show up as such.
               persist(RocksStore.this::switchOver);
@@ -464,7 +348,7 @@ final class RocksStore implements Store {
       folder.stage(files.folder);
     }
 
-    private boolean step(Reserve.Work work) {
+    private boolean attempt(Reserve.Work work) {
       try {
         work.run();
         return true;

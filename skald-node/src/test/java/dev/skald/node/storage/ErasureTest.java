@@ -138,7 +138,7 @@ class ErasureTest {
     try {
       for (int round = 1; round < 10; round++) {
         save(new Rows().put(key(4, round), secret(0)).put(key(2, round), secret(LATER)));
-        assertThat(((RocksStore) store).erase()).isTrue();
+        assertThat(((RocksStore) store).upkeep.erase()).isTrue();
       }
     } finally {
       over.set(true);

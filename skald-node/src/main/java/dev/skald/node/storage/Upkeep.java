@@ -1,0 +1,174 @@
+package dev.skald.node.storage;
+
+import dev.skald.core.port.Position;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a store must do whether or not it gets checkpoints: deleting what has expired, learning its
+ * keys, merging full windows, and erasing. None of it changes what the store's user may read.
+ */
+final class Upkeep {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final long PERIOD_MILLIS = 1000;
+  private static final long POLL_MILLIS = 20;
+  private static final int MOST_SPENT_NOTES = 1024;
+
+  final CheckpointWriter writer;
+
+  private final StoreFolder folder;
+  private final LiveDatabase live;
+  private final StorageThreads threads;
+  private final Reserve reserve;
+  private final Executor worker;
+  private final Expiry expiry;
+  private final Compactor compactor;
+  private final AtomicBoolean queued = new AtomicBoolean();
+
+  /** The latest time that has certainly passed. Only the loop sets it. */
+  private volatile long time;
+
+  /** Until then there is nothing to do, unless the contents change. */
+  private volatile long quietUntil;
+
+  private long lastRound;
+
+  /** {@code worker} is the store's thread. */
+  Upkeep(
+      StoreFolder folder,
+      LiveDatabase live,
+      RocksSettings settings,
+      StorageThreads threads,
+      Reserve reserve,
+      Executor worker) {
+    this.folder = folder;
+    this.live = live;
+    this.threads = threads;
+    this.reserve = reserve;
+    this.worker = worker;
+    expiry = new Expiry(live::awaitReads);
+    compactor = new Compactor(settings, threads, this::compactionFailed);
+    writer = new CheckpointWriter(folder, settings, threads.builders, expiry, compactor);
+  }
+
+  long time() {
+    return time;
+  }
+
+  /** Takes a time that has certainly passed, on the loop. */
+  void advance(long passed) {
+    time = Math.max(time, passed);
+  }
+
+  /** Has the store's thread do a round if one is due. It is for the loop. */
+  void tick() {
+    if (time >= Math.max(lastRound + PERIOD_MILLIS, quietUntil)
+        && queued.compareAndSet(false, true)) {
+      lastRound = time;
+      worker.execute(
+          () -> {
+            queued.set(false);
+            attempt(this::round);
+          });
+    }
+  }
+
+  void contentsChanged() {
+    quietUntil = 0;
+  }
+
+  /** It is for the store's thread, and works on a full disk too. */
+  void deleteExpired() throws IOException, RocksDBException {
+    Database database = live.current();
+    long now = time;
+    if (database == null || !expiry.due(database, now)) {
+      return;
+    }
+    if (folder.hasRoom()) {
+      expiry.run(live.forWriting(), now);
+    } else {
+      reserve.lend(
+          () -> {
+            live.reopenIfStuck();
+            expiry.run(live.forWriting(), now);
+          });
+    }
+  }
+
+  /** How much {@link #erase} would rewrite. */
+  long bytesToErase() {
+    Database database = live.current();
+    return database == null ? 0 : compactor.bytesWithDeadRows(database);
+  }
+
+  /** Takes every replaced or deleted row out of the files, on this thread. Says if it could. */
+  boolean erase() {
+    Database database = live.current();
+    if (database == null) {
+      return live.isEmpty();
+    }
+    if (!live.writable() || !compactor.dropDeadRows(database)) {
+      return false;
+    }
+    CompletableFuture<Boolean> renewed = new CompletableFuture<>();
+    worker.execute(() -> renewed.complete(!database.changed() || attempt(live::renew)));
+    while (!renewed.isDone() && threads.pause(POLL_MILLIS)) {
+      // A node that is stopping drops the task.
+    }
+    return renewed.getNow(false);
+  }
+
+  private void round() throws IOException, RocksDBException {
+    deleteExpired();
+    if (live.current() == null || !folder.hasRoom()) {
+      return;
+    }
+    Database database = live.forWriting();
+    if (!database.filters.settled()) {
+      database.filters.refresh(database);
+    }
+    if (database.format() == Database.FORMAT_WITHOUT_WINDOWS) {
+      writer.moveRowsIntoWindows(database, time);
+    } else if (expiry.spentNotes().size() > MOST_SPENT_NOTES) {
+      Position unchanged = database.position();
+      writer.save(database, visitor -> {}, unchanged, time);
+    }
+    long nextMerge = compactor.mergeFullWindows(database, time);
+    if (database.filters.settled() && database.format() == Database.FORMAT) {
+      quietUntil = Math.min(nextMerge, expiry.next(database));
+    }
+  }
+
+  /** Tries work once, and says whether it succeeded. A later round or pass mends a failure. */
+  private boolean attempt(Reserve.Work work) {
+    if (live.damaged() || live.stopped()) {
+      return false;
+    }
+    try {
+      work.run();
+      return true;
+    } catch (IOException | RocksDBException e) {
+      if (!live.noteDamage(e)) {
+        LOG.warn("{} can't be tidied now: {}", folder.path, e.toString());
+        live.reopenIfStuck();
+      }
+      return false;
+    }
+  }
+
+  private void compactionFailed(RocksDBException failure) {
+    Status.Code code = failure.getStatus() == null ? null : failure.getStatus().getCode();
+    if (code != Status.Code.ShutdownInProgress && !live.noteDamage(failure)) {
+      // Java has no name for the status of a compaction that would not fit on the disk.
+      String reason = code == Status.Code.Undefined ? "too little room" : failure.getMessage();
+      LOG.warn("A compaction of {} failed: {}", folder.path, reason);
+      live.reopenIfStuck();
+    }
+  }
+}
