@@ -39,7 +39,13 @@ two shapes: a failure that nobody hears of, or a failure taken for something wor
 | Ingestion is atomic, and durable when it returns | `Prepare`, `CommitFileIngestionHandles` | Yes: it syncs the file, the folder and the manifest |
 | A failed ingestion can be tried again | `ExternalSstFileIngestionJob::Cleanup`, `VersionSet::Close` | We expected not: if the manifest's sync fails, it deletes the table that the record names. Failing that sync with EIO and with ENOSPC lost nothing, because closing writes a new manifest. A crash before that close left a damaged store. A mark now says where the manifest ended, and the next opening cuts the failed record (`RocksStoreTest.aCheckpointWhoseManifest…`). With EIO injected by `strace` and a halt straight after, the store was damaged without the mark and opened with it. RocksDB's own best-efforts recovery would also hide a table that was really lost, and roll the journal back alone |
 | A checkpoint is a whole, synced database, whose tables never change | `CreateCheckpointImpl`; `write_global_seqno` is off | Yes, so the halves of a split can share hard links |
-| `deleteFilesInRanges` deletes only files that lie wholly inside | `DBImpl::DeleteFilesInRanges` | Yes. It skips level 0, which a journal file reaches only if six earlier ones overlap it. That would cost space, and is not mended |
+| `deleteFilesInRanges` deletes only files that lie wholly inside | `DBImpl::DeleteFilesInRanges` | Yes. It skips level 0 and files that are being compacted. Purging makes journal files overlap, so they are merged down, and expiry keeps its notes until they have been |
+| `listColumnFamilies` throws if it fails | `rocksjni.cc` | **No.** Java gets an empty list. A read-only database then opens without its windows, and would forget every key. An empty list now fails the opening |
+| `multiGet` reports a row that can't be read | `MultiGetJNIValues::byteArrays` | **No:** it gives null, as for an absent row. It is used only to read ahead, and its null proves nothing |
+| A dropped family's files go with it | `~ColumnFamilyHandleImpl` | Only when its handle is closed, which now follows the last read that may use it |
+| Creating a family either succeeds or changes nothing | `WrapUpCreateColumnFamilies` | **No.** It can fail at the options file, after the manifest has the family. The store is opened again after any failure, and finds it |
+| A manual compaction can be cancelled at once | `RunManualCompaction`, `CancelAllBackgroundWork` | **No.** One that is queued behind other stores' work is waited for. Ours use `compactFiles`, which is never queued |
+| `compactFiles` fails only for a fault | `SanitizeAndConvertCompactionInputFiles` | **No.** It is aborted if a compaction has one of the files, and says "does not exist" if one has just had it. Both are tried again, and neither counts as a missing file |
 | `CompactionOptions` chooses the compression | `DBImpl::CompactFiles` | Deprecated, with a warning at each use. Removed: the family's setting applies |
 
 ## Netty, and the JDK's client

@@ -45,6 +45,8 @@ behind, checkpoints wait for it, which slows the shard and so frees the CPU.
 
 ## Absent keys
 
+The single filter of this section has since become [one for each window](more-data-than-memory.md#a-new-key).
+
 We assumed that RocksDB's Bloom filters made these nearly free. They cost 14 µs, because each sorted
 run has its own partitioned filter and every probe misses the CPU's cache. Whole filters took 8.6 µs,
 but on a large store one cache miss would then load megabytes on the loop.
@@ -79,9 +81,11 @@ deleted whole. A note among the rows gives each file's latest expiry, so expiry 
 Java can't ingest into two column families at once. The journal goes first, so after a crash it may
 be ahead of the position. That is harmless: its rows are committed, and replay writes the same ones.
 
-A quiet shard would make thousands of tiny files a day, so files under 512 KiB are joined in groups.
+A quiet shard would make thousands of tiny files a day, so small files are joined in groups.
 
 ## Expiry of keys
+
+This sweep could not keep up, and [windows](more-data-than-memory.md#expiry) have replaced it.
 
 Java has no compaction filter, and RocksDB's own expiry uses the local clock. Each checkpoint instead
 sweeps a stretch of each expiring table. Hash order makes a stretch a fair sample, so its length
