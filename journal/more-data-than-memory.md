@@ -71,7 +71,26 @@ the slowest read ahead of it. Ready requests now pass, unless they follow anothe
 The first signal was the share of reads over 80 µs. A crowded machine switched it on for data that was all cached, which cost 2% of the CPU. It is now the
 mean wait.
 
-MEASUREMENTS
+### Measured
+
+`bench cold --wallets 12000000 --seconds 6`, on three nodes of 4 cores and 768 MiB that shared one virtual disk. A data folder held 2.3 GB, which is three times a
+node's memory and twenty times its stores' share. Other work kept the machine's load average at 30 to 90 on 32 cores, and used the same disk, so each row is one noisy run.
+
+| run | checkouts a second, cached and cold | events a second, cached and cold | a cached object's p99 in ms, beside cached and cold events |
+| --- | --- | --- | --- |
+| First | 16,069 and 11,911 (74%) | 161,850 and 31,967 (20%) | 18 and 15 |
+| With a profiler | 10,145 and 9,796 (97%) | 157,017 and 33,017 (21%) | 13 and 16 |
+| 0.5 ms added to each read | 11,485 and 8,399 (73%) | 165,617 and 43,283 (26%) | 9 and 17 |
+| Last | 11,122 and 9,108 (82%) | 174,667 and 24,800 (14%) | 14 and 131 |
+
+Checkouts meet the target of 70%, and the added delay no longer shows. Events miss it by far. A cold event takes about one read, and this disk gave 47,000 random reads a
+second in all to a plain C program, where 70% would need 110,000. A faster disk would not be enough either: a cold event took 147 to 181 CPU-µs against 33 to 46, of
+which most is the reading thread's, about half of that in the kernel. We did not find the cause of the last run's 131 ms; the shared disk is a guess. A run with reading ahead
+switched off was cut short by its time limit, so the gain of that change alone is known only against the earlier figures above.
+
+`bench day --wallets 5000000 --rate 800 --events 8000` ran for 30 minutes on the same crowded machine, with 1 GiB a node. Every promise held. A node's folder
+averaged 1,500, 1,557, 1,536, 1,522, 1,381 and 1,389 MiB in the six retentions. Only two minutes had a p99 under 100 ms, and the worst had seconds. Other work at a
+higher priority shared the nodes' cores, so that run neither shows nor refutes the target, and it must be repeated on a quiet machine.
 
 ## Memory
 
@@ -85,7 +104,8 @@ trim, on a store whose cache did not turn over.
 | `-XX:TrimNativeHeapInterval` | It trims nodes that have no need, and misses those that are not started by `skald`. |
 | **Trim when the process nears its limit** | Chosen. |
 
-MEMORY
+Trimming from 90% of the limit still let nodes reach 796 MiB under a profiler, and from 87.5% they reached 819. With direct reads, each compaction also had a buffer of 2 MiB for each
+of its inputs. With 256 KiB, the peak was 724 MiB in `bench cold`, and 712 in a minute of `bench day`. Before that last change, a node of 1 GiB peaked at 991 MiB over 30 minutes.
 
 ## The stores' CPU, and the idle node
 
@@ -93,6 +113,18 @@ In a profile of one node at 15,000 checkouts a second on a crowded machine, chec
 2.1%. Of a checkpoint, about 45% is unpacking, folding and sorting batches, 37% is writing tables (17% is the journal's LZ4), and 6% is ingestion. The sweep is
 gone, and ended sagas no longer pass through the same merges as objects. Joining journal files of under 512 KiB took 6% of a 768 MiB node, whose checkpoints
 are small, so only files under 128 KiB are joined now.
+
+`StorageBench store`, without journals, ran side by side with release 0.1.0, three times:
+
+| | 0.1.0 | now |
+| --- | --- | --- |
+| CPU ms a round, once rows expire as fast as they come | 90 to 95 | 58 to 62 |
+| CPU ms a round, while nothing has expired yet | 55 to 57 | 68 to 75 |
+| An absent key in the second case, µs | 0.5 | 1.3 to 1.7 |
+
+So a store is a third cheaper from its second retention on, and a quarter dearer until then, which is all that a short benchmark sees. It pays for a second ingestion, for
+compression, and for filters in several stages. Turning off the windows' merges for space, starting filters larger, and asking only the last stage on insertion together
+changed the CPU by no more than the noise. The larger start took an absent key from 1.7 µs to 1.3.
 
 An idle node took 5.3% of a core: 3.9 in its loops' 330 wake-ups a second, 0.6 in the watchdog, and 0.2 in the stores, which now sleep until something is due.
 The loops' profile is flat. Of its 2,480 MiB, 2,240 are the heap, which is touched at the start [for a reason](start-up-and-memory.md#memory). Neither was changed.

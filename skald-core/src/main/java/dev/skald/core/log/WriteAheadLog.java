@@ -94,15 +94,12 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Deletes closed segments as soon as the stores hold their entries, even if a peer lacks them.
+   * Has closed segments deleted as soon as the stores hold their entries, even if a peer lacks
+   * them. Call it until it says that they are gone.
    */
-  public void erase(long closed) {
+  public boolean erase(long closed) {
     shared.catalog().erase(closed);
     shared.pool().wake();
-  }
-
-  /** Whether nothing is left on the disk of what was written before those segments were closed. */
-  public boolean hasErased(long closed) {
     return shared.pool().hasDeleted(closed);
   }
 

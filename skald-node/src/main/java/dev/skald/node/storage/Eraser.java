@@ -81,9 +81,10 @@ final class Eraser {
     long began = System.currentTimeMillis();
     long deadline = System.nanoTime() + period * 500_000;
     last = new Pass(began, log.closeSegments());
-    log.erase(before.segment());
+    // After a restart, segments that were closed but never used are numbered again.
+    long due = Math.min(before.segment(), last.segment());
     // That the segments are gone also shows that the stores have what was deleted in them.
-    boolean complete = await(() -> log.hasErased(before.segment()), deadline);
+    boolean complete = await(() -> log.erase(due), deadline);
     complete &= eraseStores();
     if (!threads.pause(0)) {
       return;

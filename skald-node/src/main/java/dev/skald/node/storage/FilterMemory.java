@@ -14,11 +14,15 @@ final class FilterMemory {
   static final int PAGE_WORDS = 1 << 12;
   private static final int PAGE_BYTES = PAGE_WORDS * Long.BYTES;
 
+  /** A filter starts with this many pages, if it can. Each further stage slows it down. */
+  final long firstPages;
+
   private final ArrayDeque<LongBuffer> spare = new ArrayDeque<>();
   private long pagesLeft;
 
   FilterMemory(long bytes) {
     pagesLeft = bytes / PAGE_BYTES;
+    firstPages = pagesLeft / 256;
   }
 
   /**

@@ -61,7 +61,8 @@ final class KeyFilter {
 
   /** Must come before the row can be read. */
   void add(long hash) {
-    if (off || mayHold(stages, hash)) {
+    // Asking the earlier stages too would save some room, and cost a cache miss for each.
+    if (off || (stages.length > 0 && mayHold(stages[stages.length - 1], hash))) {
       return;
     }
     long pages = stages.length == 0 ? 0 : stages[stages.length - 1].length;
@@ -79,7 +80,7 @@ final class KeyFilter {
     keysInLastStage++;
   }
 
-  /** How many distinct keys it has been given, roughly. */
+  /** How many keys it holds, roughly. */
   long keys() {
     return keys;
   }
@@ -132,18 +133,23 @@ final class KeyFilter {
 
   private static boolean mayHold(LongBuffer[][] stages, long hash) {
     for (LongBuffer[] stage : stages) {
-      long word = word(stage, hash);
-      if ((~stage[(int) (word / PAGE_WORDS)].get((int) (word % PAGE_WORDS)) & bits(hash)) == 0) {
+      if (mayHold(stage, hash)) {
         return true;
       }
     }
     return false;
   }
 
+  private static boolean mayHold(LongBuffer[] stage, long hash) {
+    long word = word(stage, hash);
+    return (~stage[(int) (word / PAGE_WORDS)].get((int) (word % PAGE_WORDS)) & bits(hash)) == 0;
+  }
+
   private boolean grow() {
     long room = stages.length == 0 ? expectedKeys + expectedKeys / 4 : 3 * keys;
     long wanted = 1 + room / KEYS_A_PAGE;
     long least = Math.ceilDiv(wanted, 2 * MOST_OVERFILL);
+    wanted = Math.max(wanted, memory.firstPages);
     LongBuffer[] stage = memory.take(least, wanted);
     if (stage.length == 0) {
       makeRoom.run();

@@ -31,6 +31,9 @@ import org.rocksdb.SstFileReader;
 final class RocksSettings implements AutoCloseable {
   static final long MERGED_FILE_BYTES = 256 << 20;
 
+  /** In effect no limit: a window's rows are written once, so merging all of it frees nothing. */
+  private static final int WINDOW_AMPLIFICATION_PERCENT = 1_000_000;
+
   private static final int WINDOWS_A_RETENTION = 4;
 
   /** Large files are deleted in steps, since a disk that discards their blocks holds up syncs. */
@@ -82,11 +85,6 @@ final class RocksSettings implements AutoCloseable {
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setMaxLogFileSize(1 << 20)
             .setKeepLogFileNum(2);
-    CompactionOptionsUniversal tiers =
-        own(new CompactionOptionsUniversal())
-            .setMinMergeWidth(8)
-            .setSizeRatio(10)
-            .setMaxSizeAmplificationPercent(200);
     BloomFilter bloom = own(new BloomFilter(10));
     // Large files have partitioned filters and indexes, so that a cache miss costs one block.
     rows =
@@ -96,13 +94,14 @@ final class RocksSettings implements AutoCloseable {
                     .setIndexType(IndexType.kTwoLevelIndexSearch))
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
-            .setCompactionOptionsUniversal(tiers)
+            .setCompactionOptionsUniversal(tiers(200))
             .setNumLevels(20)
             .setLevel0FileNumCompactionTrigger(CompactionPace.TRIGGER)
             .setTargetFileSizeBase(MERGED_FILE_BYTES);
     // Only a repeated request reads a window's rows, so a merged window is worth compressing.
     window =
         own(new ColumnFamilyOptions(rows))
+            .setCompactionOptionsUniversal(tiers(WINDOW_AMPLIFICATION_PERCENT))
             .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
             .setBottommostCompressionOptions(
                 own(new CompressionOptions()).setLevel(1).setEnabled(true));
@@ -141,6 +140,13 @@ final class RocksSettings implements AutoCloseable {
     } catch (RocksDBException e) {
       throw new StorageException("RocksDB can't be set up: " + e.getMessage());
     }
+  }
+
+  private CompactionOptionsUniversal tiers(int amplificationPercent) {
+    return own(new CompactionOptionsUniversal())
+        .setMinMergeWidth(8)
+        .setSizeRatio(10)
+        .setMaxSizeAmplificationPercent(amplificationPercent);
   }
 
   private ColumnFamilyOptions family(BlockBasedTableConfig table) {

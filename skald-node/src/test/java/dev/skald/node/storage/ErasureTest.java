@@ -23,9 +23,11 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What has been deleted, replaced or has expired must leave every file of the data folder. */
+@Timeout(120)
 class ErasureTest {
   /** No part of it repeats, so that compression leaves it as it is. */
   private static final String SECRET = "12 Qwerty-Lane,Zx9";
@@ -113,12 +115,12 @@ class ErasureTest {
     storage.eraser.pass();
     await(log::wantsCheckpoint);
     log.trim(log.lastIndex(), 0);
-    append(Rows.value(1, 100));
     restart();
     assertThat(filesWithSecret()).isNotEmpty();
     storage.eraser.pass();
     assertThat(filesWithSecret()).isEmpty();
     assertThat(storage.erasedBefore()).isPositive();
+    append(Rows.value(1, 100));
     restart();
     assertThat(List.of(log.firstIndex(), log.lastIndex())).containsExactly(403L, 403L);
   }

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 
 /** Changes for a checkpoint. A null value deletes. */
 final class Rows implements Store.Changes {
-  static final int FILES = Integer.getInteger("files", 32);
+  static final int FILES = 32;
 
   final NavigableMap<byte[], byte[]> map = new TreeMap<>(Arrays::compareUnsigned);
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,7 @@ final class StorageBench {
   private final TestLoop loop = new TestLoop();
   private final SplittableRandom random = new SplittableRandom(1);
   private final Path folder;
+  private Duration retention = Duration.ofDays(1);
 
   private StorageBench(Path folder) {
     this.folder = folder;
@@ -99,6 +101,7 @@ final class StorageBench {
 
   /** A round stands for a second of one replica at 50,000 checkouts a second. */
   private void store(int rounds, long lifetime) throws IOException {
+    retention = Duration.ofSeconds(lifetime);
     try (NodeStorage storage = open()) {
       Store store = storage.openStore(0, loop.loop);
       long cpu = cpuNanos() - ownNanos();
@@ -106,9 +109,10 @@ final class StorageBench {
       long[] getNanos = new long[2];
       int gets = 0;
       for (int round = 1; round <= rounds; round++) {
-        Store.Changes changes = changes(round, round + lifetime);
+        Store.Changes changes = changes(round, 1000 * (round + lifetime));
         Position position = new Position(1, round);
-        loop.finish(done -> store.checkpoint(changes, position, position.index(), done));
+        loop.finish(done -> store.checkpoint(changes, position, 1000 * position.index(), done));
+        store.expire(1000 * position.index());
         for (int i = 0; round > rounds * 5 / 6 && i < 12_000; i++, gets++) {
           getNanos[0] += timeGet(store, Rows.key(2, -1 - random.nextInt(OBJECTS)));
           getNanos[1] += timeGet(store, Rows.key(4, random.nextInt(OBJECTS)));
@@ -150,7 +154,12 @@ final class StorageBench {
 
   private NodeStorage open() {
     return NodeStorage.open(
-        folder, "bench", 0, false, Rows.limits(1L << 30, 2L << 30), Throwable::printStackTrace);
+        folder,
+        "bench",
+        0,
+        false,
+        new StorageLimits(1L << 30, 512, 2L << 30, retention, Duration.ofDays(1), false),
+        Throwable::printStackTrace);
   }
 
   private static long timeGet(Store store, byte[] key) {
