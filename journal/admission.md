@@ -1,5 +1,7 @@
 # How much new work a batch takes in overload
 
+These rules have since been replaced by [one scheduler](scheduler.md). The measurements still explain its choices.
+
 ## The problem
 
 On a slow, busy machine, the independent driver's `checkout.json` at 25,000 a second **collapsed** from a cold start: 16,300 finished a

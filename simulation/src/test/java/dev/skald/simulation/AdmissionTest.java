@@ -20,7 +20,7 @@ class AdmissionTest {
   private static final double NODE_RATE = 3500;
 
   @ParameterizedTest(name = "{0} nodes, {1} times slower, round trips of {2} us")
-  @CsvSource({"3, 4, 100", "3, 16, 1000", "3, 8, 20000"})
+  @CsvSource({"3, 4, 100", "3, 8, 20000", "7, 16, 3000"})
   void anOverloadCostsLittleAndEndsWithItsCause(int nodes, int slowness, int roundTripMicros) {
     Overloads.Outcome outcome = Overloads.run(nodes, slowness, roundTripMicros, nodes + slowness);
 

@@ -1,0 +1,64 @@
+# One scheduler, and one signal for admission
+
+This replaces the rules that [admission](admission.md) and [the bad days](bad-days.md) arrived at.
+
+## The problem
+
+A shard took 112 starts and 2,048 calls for each commit, so its capacity was a count times its commit rate, however idle its core.
+Six such quotas, three lengths of slice and a "crowded" mode sat on top, and the mode was switched off above six nodes, because there a saga is
+admitted by one shard and paid for by others. Eight classes could hurry a commit. Each rule had been added for one failed run, and of six
+workloads that the code had not been tuned to, three missed their limits.
+
+## Sharing the loop
+
+| option | verdict |
+| --- | --- |
+| Strict priority | A flood of events starves clients, and overload starves timers. It needs floors, which are quotas again. Not built. |
+| Deficit round robin, a quantum for each class in each round | A small quantum for new work caps it at so many starts a round, even when nothing else waits. Not built. |
+| **Start-time fair queueing over every queue of the loop, charged in nanoseconds, with one budget for the round** | Chosen. New work gets whatever accepted work leaves, and its weight is its floor. |
+
+Turns already read the clock twice, for the slow-code check, so a slice reuses those readings. Work that runs no handler reads the clock itself;
+before, it was never sliced at all.
+
+Two rules were kept from the earlier measurements: work that nobody waits for gets one slice a round, and a batch stays open for up to 10 ms while turns are
+waiting. `OpenBatch` owns that decision. Most of the old calls to hurry a commit turned out to be needless, since whatever anyone waits for is an output, and an output makes the commit due.
+
+A round's budget grows with the time spent outside it, so that a loop flooded through its sockets still runs turns. **We first made it a quarter,
+and it fed on itself**, as it had for the old slices. In the simulation at twice the capacity, with three nodes, a declined checkout took 173 to 262 ms from the
+provider's answer to its end. With a sixteenth it took 88 ms, the same as with no such rule. (Between those runs we also made a simulated request cheaper, so not all of that is the rule's.)
+
+| simulated, three nodes at half speed, twice the capacity | finished a second for each node | accepted p99, ms | from decline to end, p99, ms |
+| --- | --- | --- | --- |
+| Rounds of 1 ms, batches held 8 ms | 4,078 | 323 | 88 |
+| 0.5 ms, 8 ms | 3,966 | 281 | 76 |
+| 0.5 ms, 4 ms | 3,981 | 289 | 83 |
+
+So neither number is delicate in the model.
+
+## When to refuse
+
+CoDel's test is whether the delay has stayed above a target for an interval. That can't tell overload from recovery: after a pause of 300 ms at 80% load, the
+queue stands for over a second, and every refusal then costs its client a second. **A queue is congested only if its delay keeps rising**, for three samples of 200 ms, or passes a second.
+
+Once it is, refusing arrivals while the oldest entry is too old would oscillate: the oldest stays old until the queue is empty, and then the server idles. Refusing
+the oldest would cost thousands of refusals in one tick, which we had seen hold up undos. So an arrival is refused if the queue holds more than was lately
+served in 50 ms. That is Little's law, as in PIE, and it needs no decoding of the body and no commit.
+
+The same class judges a shard's inbox. Its receipts carry the excess in milliseconds, and for that long the sender refuses starts and calls that need the shard. The
+hold is the time that the excess takes to drain, so it scales with the number of senders without knowing it. This replaced the rule about six nodes.
+
+To know what a start needs, its plan is run ahead with no results, and only while something is behind. Remembering where each step had gone was not enough, since a wallet's shard depends on the input.
+
+**Wrong guess:** we first treated a shard that was silent for a second as behind. With a third of all frames lost, that refused sagas which would have finished, and an ordinary change of leader would have done the same. It is now four seconds.
+
+## The same settings everywhere
+
+Simulated turns, requests, writes and bytes now take time (`Costs`). `Overloads` measures a cluster's capacity flat out, offers half of it, then twice it, and
+then half again. A refusal costs a sixth of a checkout in this model, so about 80% is the most that can finish. One seed each:
+
+SWEEP
+
+The simulated network reordered frames freely, which no TCP connection does. After a stall, a channel then sent hundreds of small parcels at once, the receiver kept the one or two that came in order, and
+the channel never caught up. We spent some time blaming the pacing of calls. These tests now keep each link in order. A receiver that buffered early parcels would remove the cause, and is not built.
+
+REAL
