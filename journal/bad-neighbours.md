@@ -19,6 +19,9 @@ attempted again with the outcome. So calls, events, schedules and steps keep the
 | How does it read collections? | A snapshot, which the layered rows can't give cheaply. | It asks the loop and waits. A page is one such request. Beyond 256, the turn goes back to the loop. |
 | Slow steps? | Hold the channel, and every saga on it waits. | Park them as events are. |
 
+The side threads run at a low priority, and we first timed them by the wall clock. On a saturated machine, a quick handler that had once looked slow
+would then go on looking slow. In one such run, 743 of 4,989 calls to a quick handler were refused. They now leave out the time that they wait for a core.
+
 A parked step needed a new safety rule. Its undo leaves a fence, but the saga then releases the fence, perhaps before the step's turn. So the undo also withdraws the parked step.
 Without that, seed 17 fails; applying an overtaken turn fails seed 69. Both are planted bugs.
 

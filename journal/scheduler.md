@@ -56,7 +56,20 @@ To know what a start needs, its plan is run ahead with no results, and only whil
 Simulated turns, requests, writes and bytes now take time (`Costs`). `Overloads` measures a cluster's capacity flat out, offers half of it, then twice it, and
 then half again. A refusal costs a sixth of a checkout in this model, so about 80% is the most that can finish. One seed each:
 
-SWEEP
+| nodes | times slower | round trip, ms | p99 at half, ms | finished at twice, of the capacity | p99 of the accepted, ms | p99 two seconds later, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1 | 0.1 | 84 | 81% | 370 | 84 |
+| 3 | 4 | 1 | 75 | 82% | 386 | 73 |
+| 3 | 16 | 5 | 148 | 80% | 500 | 140 |
+| 3 | 8 | 20 | 387 | 158% | 1262 | 389 |
+| 3 | 8 | 20 | 414 | 80% | 767 | 415 |
+| 7 | 16 | 3 | 135 | 81% | 553 | 136 |
+| 12 | 16 | 1 | 89 | 79% | 566 | 86 |
+| 25 | 16 | 1 | 97 | 79% | 585 | 99 |
+| 50 | 32 | 1 | 112 | 84% | 784 | 112 |
+| 100 | 32 | 1 | 100 | 85% | 1020 | 102 |
+
+Nothing was refused at half the capacity, before or after. In the row with 158%, the flat-out phase understated the capacity, so that flood was milder; the next row is another seed.
 
 The simulated network reordered frames freely, which no TCP connection does. After a stall, a channel then sent hundreds of small parcels at once, the receiver kept the one or two that came in order, and
 the channel never caught up. We spent some time blaming the pacing of calls. These tests now keep each link in order. A receiver that buffered early parcels would remove the cause, and is not built.

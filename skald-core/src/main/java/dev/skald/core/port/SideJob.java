@@ -14,7 +14,10 @@ public interface SideJob {
   /** Runs on a thread of its own, and must not throw. */
   void run(LoopAccess loop);
 
-  /** On the loop: {@link #run} has returned. {@code nanos} leaves out its waits for the loop. */
+  /**
+   * On the loop: {@link #run} has returned. {@code nanos} leaves out its waits for the loop or a
+   * core.
+   */
   void ended(long nanos);
 
   /**

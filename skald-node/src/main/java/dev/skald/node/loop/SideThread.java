@@ -1,8 +1,13 @@
 package dev.skald.node.loop;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.sun.jna.Function;
 import com.sun.jna.Platform;
 import dev.skald.core.port.SideJob;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +17,8 @@ import org.slf4j.LoggerFactory;
 final class SideThread implements SideJob.LoopAccess {
   /** Linux's nice value. Slow code then gets about a tenth of a core that a loop also wants. */
   private static final int NICENESS = 10;
+
+  private static final String SCHEDULER_STATISTICS = "/proc/thread-self/schedstat";
 
   final LoopThread thread;
   private final Reactor loop;
@@ -26,13 +33,28 @@ final class SideThread implements SideJob.LoopAccess {
 
   private void run() {
     lowerPriority();
-    long began = System.nanoTime();
+    long began = ownNanos();
     LoopThread.enterUserCode();
     job.run(this);
-    long nanos = System.nanoTime() - began - waitedNanos;
+    long nanos = ownNanos() - began - waitedNanos;
     if (thread.leaveUserCode()) {
       loop.executeFromOutside(() -> job.ended(nanos));
     }
+  }
+
+  /**
+   * A clock that stands still while this thread waits for a core. At its low priority, quick code
+   * would otherwise seem slow on a busy machine, and so never return to the loop.
+   */
+  private static long ownNanos() {
+    long waitedForCore;
+    try (InputStream statistics = new FileInputStream(SCHEDULER_STATISTICS)) {
+      waitedForCore =
+          Long.parseLong(new String(statistics.readAllBytes(), US_ASCII).split(" ", -1)[1]);
+    } catch (IOException | RuntimeException notLinux) {
+      waitedForCore = 0;
+    }
+    return System.nanoTime() - waitedForCore;
   }
 
   private static void lowerPriority() {
@@ -48,13 +70,13 @@ final class SideThread implements SideJob.LoopAccess {
 
   @Override
   public <T extends @Nullable Object> T call(Supplier<T> use) {
-    long began = System.nanoTime();
+    long began = ownNanos();
     try {
       return CompletableFuture.supplyAsync(() -> attempt(use), loop::executeFromOutside)
           .join()
           .get();
     } finally {
-      waitedNanos += System.nanoTime() - began;
+      waitedNanos += ownNanos() - began;
     }
   }
 

@@ -113,7 +113,7 @@ public final class Trouble extends Scenario {
           for (Kind kind : kinds) {
             if (!kind.culprit.isEmpty()) {
               int named = evidence.indexOf(kind.culprit) < 0 ? 0 : 1;
-              card.atLeast("the nodes name the cause of  " + kind, named, "", 1);
+              card.atLeast("the nodes name the cause of " + kind, named, "", 1);
             }
           }
           ownScores.forEach(score -> score.accept(card));
