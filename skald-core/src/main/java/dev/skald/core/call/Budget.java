@@ -79,9 +79,9 @@ final class Budget {
     lastSecond.allowed(1);
   }
 
-  /** Calls that a stalled commit lets out all at once take the next moments' tokens too. */
-  void launched(long now, boolean afterStall) {
-    if (afterStall) {
+  /** Calls that an overdue commit lets out all at once take the next moments' tokens too. */
+  void launched(long now, boolean commitWasOverdue) {
+    if (commitWasOverdue) {
       bucket.take(DEBT_SECONDS * pace);
     }
     lastSecond.made(now, 1);

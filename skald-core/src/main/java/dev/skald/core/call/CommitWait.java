@@ -11,12 +11,12 @@ final class CommitWait {
   private long since;
 
   private double usualMillis;
-  private boolean lastStalled;
+  private boolean lastOverdue;
 
   void marked(long now) {
     if (waiting++ == 0) {
       since = now;
-      lastStalled = false;
+      lastOverdue = false;
     }
   }
 
@@ -25,15 +25,15 @@ final class CommitWait {
     long waited = now - since;
     // The other calls of the same commit follow at once, and say nothing more.
     if (waited > 1) {
-      lastStalled = stalled(now);
+      lastOverdue = overdue(now);
       usualMillis = Math.min((double) waited, usualMillis + USUAL_RISE * waited);
     }
     waiting--;
     since = now;
-    return lastStalled;
+    return lastOverdue;
   }
 
-  boolean stalled(long now) {
+  boolean overdue(long now) {
     return waiting > 0 && now - since > 2 * usualMillis + Lateness.LATE_MILLIS;
   }
 }

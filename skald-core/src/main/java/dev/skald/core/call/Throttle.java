@@ -150,7 +150,7 @@ final class Throttle {
     long now = context.loop.millis();
     boolean late = lateness.wasHeldUp(call, age, now);
     boolean held =
-        late || Math.abs(now - age - resumedAt) < Lateness.LATE_MILLIS || commits.stalled(now);
+        late || Math.abs(now - age - resumedAt) < Lateness.LATE_MILLIS || commits.overdue(now);
     // Under a declared limit there is always something to wait for, and purchases come first.
     boolean yields = permits != null && call.purpose() == Call.Purpose.UNDO;
     CallQueue queue =
@@ -202,8 +202,8 @@ final class Throttle {
     boolean heldMayGo =
         (fresh == null || owed)
             && (budget.roomForHeld() > 0 || (owed && (inSlowStart(now) || demand.surging())));
-    // Calls that were marked during a stalled commit would all leave at its end.
-    Choice held = mayGo && heldMayGo && !commits.stalled(now) ? firstHeld(now) : null;
+    // Calls that were marked during an overdue commit would all leave at its end.
+    Choice held = mayGo && heldMayGo && !commits.overdue(now) ? firstHeld(now) : null;
     return held != null ? held : mayGo ? fresh : null;
   }
 
