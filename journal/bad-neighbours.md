@@ -44,4 +44,16 @@ parked as they arrive. It is slowed as well only if it sends more than one messa
 
 A deletion scanned from the start of the collection each time, past all that it had removed. It now keeps a cursor, and runs in the background class.
 
-REAL
+## On real processes
+
+`BadNeighboursTest` holds each case to a p99 of 100 ms in virtual time. `bench trouble` was run only on a machine with about twice as many runnable threads as cores, where checkouts missed 100 ms with no trouble at all. So
+these runs show the behaviour, and not the target. All checkouts finished in each, every promise held, and the nodes named each culprit.
+
+| troubles, all at once | checkouts a second | p99 before the trouble, ms | p99 from 10 s on, ms | also |
+| --- | --- | --- | --- | --- |
+| Slow calls, a slow schedule, hangs, events that throw, a cycle | 5,000 | 725 | 410 | 30 threads lost; no turn of the cycle after `skald pause` |
+| Slow actions, 180,000 events that throw, 900,000 entries deleted and a queue paged | 1,500 | 151 | 154 | No page failed or was refused |
+| Slow calls, a slow schedule, hangs, 150,000 reminders | 1,500 | 177 | 224 | The last reminder fired after 0.9 s |
+| A cycle, and a node killed | 1,500 | 795 | 528 | A node's disk grew by 289 MiB in 25 s, with the checkouts |
+
+The first ten seconds are bad when a handler hangs: a p99 of 4 to 7 s, since every node's first hang stops one of its loops at about the same moment.

@@ -74,4 +74,7 @@ Nothing was refused at half the capacity, before or after. In the row with 158%,
 The simulated network reordered frames freely, which no TCP connection does. After a stall, a channel then sent hundreds of small parcels at once, the receiver kept the one or two that came in order, and
 the channel never caught up. We spent some time blaming the pacing of calls. These tests now keep each link in order. A receiver that buffered early parcels would remove the cause, and is not built.
 
-REAL
+## On real processes
+
+One run of `bench overload`, on three nodes of 4 cores with other work on the machine, finished 98.6% of a capacity of 36,522 a second when offered twice that, and dropped nothing that it had accepted. The
+p99 of those that finished was 1.2 s, and ten seconds later at half the capacity it was 162 ms, which misses the target.
