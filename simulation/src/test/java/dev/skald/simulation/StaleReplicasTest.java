@@ -6,6 +6,8 @@ import dev.skald.core.frame.Frames;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Tape;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.storage.SimStorage;
@@ -37,6 +39,26 @@ class StaleReplicasTest {
           assertThat(stage.marks("t")).isEqualTo(Stage.upTo(3));
           stage.append("t", 4, 5);
           assertThat(stage.marks("t")).isEqualTo(Stage.upTo(5));
+        });
+  }
+
+  @Test
+  void aLeaderThatHasBeenReplacedUnawaresAnswersNoRead() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.append("t", 1, 1);
+          Node old = stage.leader(0);
+          stage.time.runFor(200);
+          stage.network.isolate(List.of(old.index()));
+          List<Node> others = stage.others(old);
+          others.forEach(node -> node.suspect(old.index()));
+          stage.await(() -> others.stream().anyMatch(node -> node.host().leading() > 0));
+          Request write = stage.client.call("tape", "t", new Tape.Append(2, false, Flaw.NONE, ""));
+          assertThat(stage.cluster.ask(others.getFirst(), write).status()).isEqualTo(200);
+
+          assertThat(old.host().leading()).as("the shards that it believes it leads").isOne();
+          assertThat(stage.cluster.ask(old, Request.read("tape", "t")).status()).isEqualTo(503);
         });
   }
 
