@@ -67,3 +67,20 @@ The second look at the shards' ranges rests on the argument above. No bug is pla
 Three real nodes ran checkouts against a provider that failed one call in ten. A shard was split, two backups were taken,
 and all nodes were killed 3 s later. The restored cluster made no call until it was released. Clients then repeated all
 9,724 purchases, 8,754 completed, and the provider's net amount was exactly theirs.
+
+## Cost
+
+The outside driver ran the standard checkout mix on three nodes of four cores each, with backups one after another, 2 s
+apart, to the same disk. The machine was shared and had a load average of 50 to 100 on 32 cores, so these runs show no large
+cost, and can't show a small one.
+
+| Checkouts/s | Backups | p99 (ms) | p99.9 (ms) | CPU-ms a checkout |
+| --- | --- | --- | --- | --- |
+| 5,000 | none | 81 | 111 | 0.96 |
+| 5,000 | five in 25 s | 65 | 233 | 0.98 |
+| 5,000 | none | 68 | 87 | 0.91 |
+| 10,000 | none | 451 | 660 | 0.50 |
+| 10,000 | six in 40 s | 177 | 256 | 0.56 |
+
+A second run with backups at 5,000 was cut off during its audit, and gave no figures. At 5,000 the first backup copied 77 MB
+and each later one 19 to 21 MB, of a total that grew to 155 MB.
