@@ -30,10 +30,11 @@ The average is weighted by time. A process that is stopped for most of each peri
 | Three times the other's wait, plus 10 ms, for 2 s | Full rate | Not recorded | 103; 1,012; 391 ms |
 | Twice, plus 7 ms | Half rate | About 3 s | 67; 114; 74 ms |
 | The same for 1.2 s, with any one answer's weight capped | Full rate | About 1.5 s | 110; 222; 373 ms |
+| The same, on a later build | Full rate | About 1.5 s | 126; 232; 300 ms |
 
-None passed the limit of 100 ms. The two at full rate missed it before the fault began, so they say little about the rule. In the half-rate run the slow
-node answered in about 30 ms and the others in 2, for the whole fault, and its three shards had new leaders within 0.4 s of the verdict. In the last two runs
-it was found slow once and returned once, about 4 s after the fault ended, and no other node was ever found slow.
+None passed the limit of 100 ms. Those at full rate missed it before the fault began, so they can't settle whether the rule is
+enough. But the last two both had a p99 after the fault of about three times that before it, and gaps of 1.1 and 1.7 s against a limit of 1 s. We did not trace either. In the half-rate run the slow
+node answered in about 30 ms and the others in 2, for the whole fault, and its three shards had new leaders within 0.4 s of the verdict. In the last three runs it was found slow once and returned once, about 4 s after the fault ended, and no other node was ever found slow.
 
 An earlier run was overloaded throughout, and there the node returned while still slow, because the others had become slow too. It now takes much lag to become slow, and only some to stay so.
 
