@@ -19,13 +19,27 @@ Only the last was built. Neither end waits for a message to fill: the client's r
 round of its loop. Messages are limited to 64 KiB so that a connection's buffer needs no accounting, and larger inputs use `PUT`. A request on the stream has no timer of
 its own. The node answers each within its wait and five seconds, and its heartbeats show that the connection works.
 
+These runs used three nodes of 4 cores, on a machine that other work kept more than full. **None held a p99 of 100 ms, and they can't be ranked.** They show only that the
+path works, and that every audit passed.
+
+| `bench checkout` | offered a second | p50 and p99, ms | nodes' CPU µs each |
+| --- | --- | --- | --- |
+| `--java-client`, on the least busy machine and an earlier build | 30,000; 45,000; 60,000 | 79, 247; 116, 440; 479, 5,833 | 245; 203; 208 |
+| `--java-client --provider-http2` | 20,000 | 29, 165 | 346 |
+| Plain HTTP/1.1, straight afterwards | 20,000 | 126, 3,391 | 333 |
+| Three later sweeps through the Java client | 30,000 | p50 from 391 to 8,454 | 290 to 599 |
+
+In the two runs at 20,000, the server and its routes took 57 of 2,087 samples of Java code with the stream, and 105 of 2,042 without. Calls to the provider took 304 with HTTP/2,
+and 93 without. Those samples leave out system calls, which is where multiplexing should gain, so whether HTTP/2 pays for calls is still open.
+
 ## Silence
 
 A time-out can't tell a dead host from a slow saga. The client asks a quiet node for `/health`, and gives it up only if another node has answered meanwhile, and
 four times as quickly. Without that witness, a client whose own network is slow would give up every node in turn. Time is counted in ticks, for the same reason.
 
 Fourteen processes on one busy machine took 400 checkouts a second from the verifier's own driver and 400 through the Java client, and one got SIGSTOP. The p99 of those
-ten seconds was 999 and 1,065 ms, every checkout finished, and the audit passed. That is one run, on loopback, with a driver that now gives up too.
+ten seconds was 999 and 1,065 ms, every checkout finished, and the audit passed. That is on loopback, with a driver that now gives up too. In the same run the p99 was 6.7 s while the
+load climbed on cold nodes, for no known cause. A second run, with no priority on a machine whose load average reached 126, had a p99 of 4 s before the stop and 14 s around it. Its audit passed too.
 
 ## Connections at the limit
 
