@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,10 @@ import org.slf4j.LoggerFactory;
 /** Wires a node's parts together and starts them. */
 final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** For so many loops with shards, one more only serves clients, on the core that they leave. */
+  private static final int SHARD_LOOPS_A_CLIENT_LOOP = 3;
+
   private static final int EXIT_BROKEN = 70;
 
   /** Enough for the quick compiler, and too few to mislead the optimising one. */
@@ -96,12 +101,16 @@ final class Node {
     }
 
     reactors =
-        IntStream.range(0, config.loops()).mapToObj(i -> new Reactor(i, Node::halt)).toList();
+        IntStream.range(0, config.loops() + config.loops() / SHARD_LOOPS_A_CLIENT_LOOP)
+            .mapToObj(i -> new Reactor(i, Node::halt))
+            .toList();
+    List<Reactor> clientLoops = reactors.subList(config.loops(), reactors.size());
+    clientLoops.forEach(Reactor::paceRounds);
     cleanUp.push(new Watchdog(reactors, config.handlerTimeout())::close);
     cleanUp.push(this::stopLoops);
     ClusterMap clusterMap = config.clusterMap();
     Transport transport = new Transport(config, clusterMap, peerTls, reactors, new Frames());
-    int callsEach = Math.ceilDiv(config.outboundConnections(), reactors.size());
+    int callsEach = Math.ceilDiv(config.outboundConnections(), config.loops());
     List<NodeLoop> loops =
         reactors.stream()
             .map(r -> new NodeLoop(r, transport.port(r.index()), new HttpCaller(r, callsEach)))
@@ -115,12 +124,13 @@ final class Node {
             config.growth(),
             storage,
             loops,
+            config.loops(),
             observer);
     NodeViews views = new NodeViews(this);
     peerQueries = new PeerQueries(transport, views::answer);
     server =
         new HttpServer(
-            reactors,
+            httpShares(clientLoops),
             r -> new Api(r, coreOn(r), views, clusterMap::topology, guard, metrics.requests()),
             clientTls,
             HttpServer.Limits.of(http.maxConnections(), config.memory().requests()));
@@ -140,7 +150,7 @@ final class Node {
         config.name(),
         app.name(),
         uri,
-        reactors.size(),
+        config.loops(),
         config.memory().total() >> 20);
     if (alone(config)) {
       LOG.warn("This cluster has one node, so it keeps one copy: losing this disk loses the data");
@@ -186,6 +196,18 @@ final class Node {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
+  }
+
+  /**
+   * A loop for each equal share of the clients' connections. Loops without shards take half. If
+   * they took all, small requests could keep only a quarter of the cores busy.
+   */
+  private List<Reactor> httpShares(List<Reactor> clientLoops) {
+    List<Reactor> shares = new ArrayList<>(reactors);
+    for (int i = 1; i < SHARD_LOOPS_A_CLIENT_LOOP; i++) {
+      shares.addAll(clientLoops);
+    }
+    return shares;
   }
 
   private static boolean alone(NodeConfig config) {

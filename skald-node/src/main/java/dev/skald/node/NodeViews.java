@@ -123,7 +123,7 @@ final class NodeViews implements Views {
           view.putObject("stats")
               .put("time", System.currentTimeMillis())
               .put("uptimeMillis", ManagementFactory.getRuntimeMXBean().getUptime())
-              .put("loops", node.reactors.size())
+              .put("loops", node.config.loops())
               .put("cpuMillis", cpu.toMillis())
               .put("heapBytes", runtime.totalMemory() - runtime.freeMemory())
               .put("maxHeapBytes", runtime.maxMemory())

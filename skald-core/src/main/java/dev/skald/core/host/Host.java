@@ -40,6 +40,10 @@ public final class Host {
   private final Heartbeater heartbeater;
   private final NodeHealth health;
   private final List<Worker> workers = new ArrayList<>();
+
+  /** How many of the loops, from the first, hold shards. Any others only serve clients. */
+  private final int shardLoops;
+
   private final FailureDetector detector;
   private final List<FrameRouter> routers = new ArrayList<>();
 
@@ -52,7 +56,9 @@ public final class Host {
       Growth growth,
       Storage storage,
       List<? extends Loop> loops,
+      int shardLoops,
       Observer observer) {
+    this.shardLoops = shardLoops;
     env =
         new Environment(
             node,
@@ -84,7 +90,7 @@ public final class Host {
       RoutedLoop routed = routedLoops.get(i);
       ShardRunner shards =
           new ShardRunner(
-              env, routed, storage, slot -> slot % loops.size() == loop, map::saved, this::deliver);
+              env, routed, storage, slot -> slot % shardLoops == loop, map::saved, this::deliver);
       workers.add(new Worker(env, routed, i, routed.router(), shards, health, heartbeater));
     }
   }
@@ -107,7 +113,9 @@ public final class Host {
     Input in = new Input(frame);
     boolean forLoop = Frames.kind(in).forLoop();
     int target = in.i32();
-    return Math.floorMod(forLoop ? target : env.topology().shardOf(target).slot(), workers.size());
+    return forLoop
+        ? Math.floorMod(target, workers.size())
+        : Math.floorMod(env.topology().shardOf(target).slot(), shardLoops);
   }
 
   public NodeHealth health() {
@@ -147,7 +155,7 @@ public final class Host {
 
   /** Acts on an order, if this node leads its shard. */
   public void carryOut(Order order) {
-    Worker worker = workers.get(env.topology().shardOf(order.shard()).slot() % workers.size());
+    Worker worker = workers.get(env.topology().shardOf(order.shard()).slot() % shardLoops);
     worker.execute(() -> worker.shards().carryOut(order));
   }
 
@@ -172,7 +180,7 @@ public final class Host {
   }
 
   private void deliver(SplitChild splitChild, Store.@Nullable Export copy) {
-    Worker worker = workers.get(splitChild.child.slot() % workers.size());
+    Worker worker = workers.get(splitChild.child.slot() % shardLoops);
     worker.execute(() -> worker.shards().adopt(splitChild, copy));
   }
 

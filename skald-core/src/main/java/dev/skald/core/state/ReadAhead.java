@@ -1,5 +1,6 @@
 package dev.skald.core.state;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,14 @@ final class ReadAhead {
     long bytes;
   }
 
-  private final Map<Byte, Kept> tables = new HashMap<>();
+  private final @Nullable Kept[] tables = new Kept[256];
 
   /** Keeps a value. If its table is full, what has not been taken so far is forgotten. */
   void keep(Key key, byte[] value) {
-    Kept kept = tables.computeIfAbsent(key.bytes()[0], table -> new Kept());
+    Kept kept = tables[key.table()];
+    if (kept == null) {
+      kept = tables[key.table()] = new Kept();
+    }
     if (kept.bytes > BYTES_A_TABLE) {
       kept.values.clear();
       kept.bytes = 0;
@@ -33,7 +37,7 @@ final class ReadAhead {
 
   /** Gives a value once. */
   byte @Nullable [] take(Key key) {
-    Kept kept = tables.get(key.bytes()[0]);
+    Kept kept = tables[key.table()];
     byte[] value = kept == null ? null : kept.values.remove(key);
     if (kept != null && value != null) {
       kept.bytes -= weight(key, value);
@@ -43,7 +47,7 @@ final class ReadAhead {
 
   /** Must follow any change to the store. */
   void clear() {
-    tables.clear();
+    Arrays.fill(tables, null);
   }
 
   private static int weight(Key key, byte[] value) {

@@ -56,7 +56,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private static final int TASKS_A_ROUND = 4096;
 
   /** A commit lets out many writes to clients and services, and the next must not wait for all. */
-  private static final int CLOSING_TASKS_A_ROUND = 12;
+  private static final int CLOSING_TASKS_A_ROUND = 48;
 
   /** A longer queue of them shrinks by one part in this many each round. */
   private static final int CLOSING_ROUNDS = 8;
@@ -81,8 +81,11 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   final Queue<SideThread> unwatched = new ConcurrentLinkedQueue<>();
 
   private @Nullable Job job;
+  private RoundPacer pacer = RoundPacer.NONE;
   private boolean moreWork = true;
-  private long usualWorkNanos;
+
+  /** The longest work of the last few rounds. Turns come in runs, with short rounds between. */
+  private long recentWorkNanos;
 
   /**
    * A loop that has yet to start.
@@ -93,6 +96,11 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     this.index = index;
     this.fatal = fatal;
     io = Sockets.ioHandlers().newHandler(this);
+  }
+
+  /** Lets work gather between rounds as it gets busy. Call it before {@link #start}. */
+  public void paceRounds() {
+    pacer = new RoundPacer(RoundPacer.LONGEST_NANOS);
   }
 
   public int index() {
@@ -210,19 +218,20 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private void round(Job job) {
     Thread.interrupted(); // A handler may have set it, and a selector would then spin.
     rounds.setRelease(rounds.getPlain() + 1);
+    pacer.awaitRound();
     io.run(polling);
     long now = getCurrentTimeNanos();
     for (Runnable timer; (timer = pollScheduledTask(now)) != null; ) {
       timer.run();
     }
     runTasks();
-    if (usualWorkNanos > LONG_WORK_NANOS) {
+    if (recentWorkNanos > LONG_WORK_NANOS) {
       job.sendOutputs();
       flush(job);
     }
     long began = System.nanoTime();
     moreWork = job.work();
-    usualWorkNanos += (System.nanoTime() - began - usualWorkNanos) / 4;
+    recentWorkNanos = Math.max(System.nanoTime() - began, recentWorkNanos - recentWorkNanos / 8);
     moreWork |= flush(job);
     moreWork |= runClosingTasks();
   }

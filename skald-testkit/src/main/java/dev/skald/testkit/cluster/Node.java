@@ -140,6 +140,7 @@ public final class Node {
             layout.growth(),
             storage,
             loops,
+            loops.size(),
             Observer.NONE);
     for (int i = 0; i < loops.size(); i++) {
       loops.get(i).start(host.worker(i));
