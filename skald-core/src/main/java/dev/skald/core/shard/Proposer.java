@@ -104,7 +104,8 @@ final class Proposer {
             && !ended
             && !current.closing()
             && successor == Replica.NOBODY
-            && !checkpoints.backlogged();
+            && !checkpoints.backlogged()
+            && !(proposing && current.leader().gathering());
     return inRound && current != null ? current.leader().beginRound() : List.of();
   }
 
