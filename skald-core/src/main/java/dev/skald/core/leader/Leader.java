@@ -35,9 +35,6 @@ public final class Leader {
   /** The most rows that are looked at in a tick, to remove those that a split has taken away. */
   private static final int SWEPT_PER_TICK = 512;
 
-  /** Beyond this, turns run during a slow commit, so that they do not lengthen the next. */
-  private static final long GATHER_NANOS = 5_000_000;
-
   private final Context context;
   private final Outbox outbox;
   private final Inbox inbox;
@@ -56,8 +53,6 @@ public final class Leader {
   private List<Runnable> committedOutputs = List.of();
 
   private boolean maySweep = true;
-  private boolean workLeft = true;
-  private long ranAt;
 
   public Leader(Context context) {
     this.context = context;
@@ -190,24 +185,10 @@ public final class Leader {
 
     calls.dispatch(dispatcher);
     boolean turnsWait = context.slice.ranOut();
-    workLeft = turnsWait;
     for (int i = 0; i < tasks.size() && !turnsWait; i++) {
-      if (tasks.get(i).ready()) {
-        workLeft = true;
-        turnsWait = !tasks.get(i).workClass().deferrable();
-      }
+      turnsWait = !tasks.get(i).workClass().deferrable() && tasks.get(i).ready();
     }
-    ranAt = now;
     return turnsWait;
-  }
-
-  /**
-   * Whether new work should gather while a commit is under way. Its batch could not be sealed any
-   * sooner, and turns cost less in one long run than in a few at each round, since their code
-   * leaves the processor's cache in between.
-   */
-  public boolean gathering() {
-    return !workLeft && context.loop.nanos() - ranAt < GATHER_NANOS;
   }
 
   /** Whether to {@link #seal} the open batch. {@code turnsWait} is what {@link #endRound} gave. */

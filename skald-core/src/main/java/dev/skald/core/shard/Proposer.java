@@ -104,8 +104,7 @@ final class Proposer {
             && !ended
             && !current.closing()
             && successor == Replica.NOBODY
-            && !checkpoints.backlogged()
-            && !(proposing && current.leader().gathering());
+            && !checkpoints.backlogged();
     return inRound && current != null ? current.leader().beginRound() : List.of();
   }
 
