@@ -269,6 +269,46 @@ class BadNeighboursTest {
         .allMatch(shard -> shard.gauges().getOrDefault("nextWorkDue", 1L) > 0);
   }
 
+  @Test
+  void slowCodeAndFailingEventsAndACycleAllAtOnce() {
+    shop.run(5);
+    shop.stream(id -> call("one", new Pest.Work(100_000, 1), id)).rate(20);
+    ask(call("timed", new Pest.Repeat(1000, 400_000), "k"));
+    ask(call("s", new Pest.Spray(5000, Long.MAX_VALUE), "k"));
+    ask(call("b0", new Pest.Breed(1, 1000), "k"));
+    shop.run(10);
+
+    assertCheckoutsGoOn(2);
+    assertThat(restrained()).containsKeys("pest/work", "pest/breed");
+  }
+
+  @Test
+  void aRushOnOneItemWhileSchedulesFireAndAStepIsSlow() {
+    shop.stream(id -> poke(id, id, 100_000)).rate(20);
+    long at = shop.time.trueMillis() + 4000;
+    for (int i = 0; i < 20; i++) {
+      ask(call("r" + i, new Pest.Remind(1500, at), "k"));
+    }
+    shop.run((at - shop.time.trueMillis()) / 1000.0);
+    Shop.Stream rush = shop.checkouts(() -> "hot", shop::anyKey, 0.2).rate(1500);
+    Period period = assertCheckoutsGoOn(2);
+
+    assertThat(rush.sentIn(period)).allMatch(Shop.Visit::finished);
+    assertThat(total("schedulesFired")).isEqualTo(30_000);
+  }
+
+  @Test
+  void aNodeDiesWhileAHandlerHangsAndACycleRuns() {
+    shop.run(5);
+    ask(call("b0", new Pest.Breed(1, 1000), "k"));
+    shop.stream(id -> call(id, new Pest.Hangs(), id)).rate(30);
+    shop.run(3);
+    shop.cluster.node(0).crash();
+    shop.run(10);
+
+    assertCheckoutsGoOn(2);
+  }
+
   private Period assertCheckoutsGoOn(double seconds) {
     Period period = shop.run(seconds);
     shop.run(1);
