@@ -52,6 +52,7 @@ these runs show the behaviour, and not the target. All checkouts finished in eac
 | troubles, all at once | checkouts a second | p99 before the trouble, ms | p99 from 10 s on, ms | also |
 | --- | --- | --- | --- | --- |
 | Slow calls, a slow schedule, hangs, events that throw, a cycle | 5,000 | 725 | 410 | 30 threads lost; no turn of the cycle after `skald pause` |
+| Slow calls, slow actions, 3 million entries deleted and a queue paged | 5,000 | 124 | 185 | No page failed or was refused |
 | Slow actions, 180,000 events that throw, 900,000 entries deleted and a queue paged | 1,500 | 151 | 154 | No page failed or was refused |
 | Slow calls, a slow schedule, hangs, 150,000 reminders | 1,500 | 177 | 224 | The last reminder fired after 0.9 s |
 | A cycle, and a node killed | 1,500 | 795 | 528 | A node's disk grew by 289 MiB in 25 s, with the checkouts |

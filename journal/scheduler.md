@@ -74,6 +74,13 @@ Nothing was refused at half the capacity, before or after. In the row with 158%,
 The simulated network reordered frames freely, which no TCP connection does. After a stall, a channel then sent hundreds of small parcels at once, the receiver kept the one or two that came in order, and
 the channel never caught up. We spent some time blaming the pacing of calls. These tests now keep each link in order. A receiver that buffered early parcels would remove the cause, and is not built.
 
+## Clients that come back
+
+`bench overload` and the simulation both send each checkout once. The outside driver's clients repeat a refused one for ten seconds, and offered about twice the capacity in that way, a cluster finished
+only 15,000 a second of some 40,000. A model of such clients shows the likely reason: with `Retry-After: 1`, twice the capacity becomes **14 refusals for each success**. At an eighth of a checkout each, they cost more than the work.
+
+Refusing at the gateway would save two frames, but most of a refusal is the HTTP exchange, so it was not built. Instead each loop lengthens `Retry-After` with its ratio of refusals to other answers, up to 8 s. In the same model that gives 3.1.
+
 ## On real processes
 
 One run of `bench overload`, on three nodes of 4 cores with other work on the machine, finished 98.6% of a capacity of 36,522 a second when offered twice that, and dropped nothing that it had accepted. The

@@ -69,6 +69,7 @@ public final class Api implements Router {
   }
 
   private final List<Entry> entries = new ArrayList<>();
+  private final RetryAfter retryAfter = new RetryAfter(System.nanoTime());
   private final Executor loop;
   private final Core core;
   private final Views views;
@@ -236,8 +237,9 @@ public final class Api implements Router {
       action.run(
           body,
           answer -> {
-            meters.served(kind, answer.status(), System.nanoTime() - start);
-            done.accept(answer);
+            long end = System.nanoTime();
+            meters.served(kind, answer.status(), end - start);
+            done.accept(retryAfter.apply(answer, end));
           });
     };
   }
