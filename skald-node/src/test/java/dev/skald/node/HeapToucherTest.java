@@ -19,8 +19,8 @@ class HeapToucherTest {
   }
 
   @Test
-  void aHeapThatIsMeantToGrowIsLeftAlone() throws Exception {
-    assertThat(residentWith("-Xms" + (HEAP - HEAP / 8))).isLessThan(HEAP / 2);
+  void aHeapThatMayShrinkIsLeftAlone() throws Exception {
+    assertThat(residentWith("-XX:InitialHeapSize=" + HEAP)).isLessThan(HEAP / 2);
   }
 
   private static long residentWith(String initialHeap) throws Exception {
