@@ -53,6 +53,12 @@ We kept 10 s. The promise allows the peak, since those calls are fresh, but it i
 On real processes, `bench brown-out --scale 0.4` on a heavily loaded machine saw 1.17 times normal during the trouble and 2.46 afterwards, and so missed its limit of 1.5.
 A service that could not take such a rush needs a declared limit.
 
+`bench host-death --backlog charges`, at a load average of 90, kept every promise and missed no deadline, but the provider saw 3.89 times normal. It accepted 10,791 of the backlog
+where the target is 15,000, and a burst 10 s after the node's return had a p99 of 7.9 s. We could not tell how much of that last figure was the machine's.
+
+We also tried a cache of the hashes of refused sagas, whose calls then count as held back, in place of that slow start. The simulation then kept to the first design's limit of 1.5 in these cases, on one seed.
+`bench brown-out --scale 0.4` saw 1.41, in a run too disturbed to say anything of latency.
+
 ## On real processes
 
 These used the independent driver, with three nodes of 4 cores on a machine whose load average was about 50.
@@ -63,5 +69,6 @@ These used the independent driver, with three nodes of 4 cores on a machine whos
 | `late-steps` | Passed, with a peak of 1.35. |
 | `slow-provider` | Passed, with a p99 of 72 ms at 10,000 checkouts a second. |
 | `power-cut` | The peak was 1.95, within its limit of 2. The run missed its other limits: the cold nodes took 16 s to become healthy. |
+| `surge` | Missed its limits at a load average of 130, with the driver saturated. The provider dropped connections beyond its 9,000. |
 
 With 36 quiet shards that pause together, one seed in five gave 500 calls in a second where the test allows 499. Chance alone moves such a second by about 20.
