@@ -45,3 +45,11 @@ load climbed on cold nodes, for no known cause. A second run, with no priority o
 
 A new connection has shown no token, so it used to be the first to be evicted by the next. It now has two seconds. That alone would let a flood of such connections evict every
 idle client, so they may displace only half, and the rest wait, first in a short queue and then in the kernel's.
+
+## One start over HTTP/1.1
+
+An answer is now encoded into one buffer behind a ready-made head, in place of Netty's response objects and encoder. Together with a shorter way to read `Prefer: wait`, that took
+a start's allocation in the server and its routes from 5,420 to 4,383 bytes, measured over a core that answers at once. Its time, 16 to 22 µs both before and after, was lost in the noise.
+A gateway keeps its open requests in a ring, and a leader their ids in one array, which removes five objects for each request. That was not measured.
+
+Most of what is left is Netty's request decoder. A parser of our own would be quicker, but it would face the internet, so it was not written.

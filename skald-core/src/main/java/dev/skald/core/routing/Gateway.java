@@ -1,5 +1,7 @@
 package dev.skald.core.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
@@ -13,7 +15,6 @@ import dev.skald.core.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,7 @@ public final class Gateway {
   private static final long FIRST_ID = Topology.HASHES;
 
   /** A shard to which groups have been sent. */
-  private static final class Destination {
+  static final class Destination {
     final int shard;
     final LeaderClient leader;
     final List<Long> toInquire = new ArrayList<>(0);
@@ -75,19 +76,16 @@ public final class Gateway {
     }
   }
 
-  private record Attempt(RequestGroup group, Destination destination) {}
-
   private final Loop loop;
   private final int index;
   private final ClusterMap clusterMap;
   private final Leaders leaders;
 
   /** Each group's latest attempt, the oldest first. An answer to an earlier one is ignored. */
-  private final Map<Long, Attempt> sent = new LinkedHashMap<>();
+  private final SentGroups sent;
 
   private final Map<Integer, Destination> destinations = new LinkedHashMap<>();
 
-  private long nextId;
   private long nextSweep;
   private long pendingBytes;
 
@@ -98,7 +96,7 @@ public final class Gateway {
     this.clusterMap = clusterMap;
     this.leaders = leaders;
     // An answer meant for an earlier run of this process must match nothing.
-    nextId = FIRST_ID + (loop.random().nextLong() >>> 9);
+    sent = new SentGroups(FIRST_ID + (loop.random().nextLong() >>> 9));
     nextSweep = loop.millis();
   }
 
@@ -169,10 +167,11 @@ public final class Gateway {
   private void send(RequestGroup group, long now) {
     Destination destination = destinationOf(group, now);
     destination.openGroups++;
-    long id = nextId++;
+
     group.target = leaders.of(group.shard());
     group.sentAt = now;
-    sent.put(id, new Attempt(group, destination));
+    group.destination = destination;
+    long id = sent.add(group);
     loop.send(
         group.target,
         RequestFrames.requestFrame(
@@ -203,11 +202,10 @@ public final class Gateway {
       receiveInquiryAnswer(node, (int) id, frame);
       return;
     }
-    Attempt attempt = sent.get(id);
-    if (attempt == null) {
+    RequestGroup group = sent.get(id);
+    if (group == null) {
       return;
     }
-    RequestGroup group = attempt.group;
     switch (RequestFrames.readFate(frame)) {
       case ANSWERED -> {
         List<Response> responses = RequestFrames.readResponses(frame);
@@ -363,15 +361,19 @@ public final class Gateway {
   /** Gives up or inquires about the groups that have been open for a while. */
   private void sweep(long now) {
     List<Long> overdue = new ArrayList<>();
-    for (Map.Entry<Long, Attempt> entry : sent.entrySet()) {
-      RequestGroup group = entry.getValue().group;
-      Destination destination = entry.getValue().destination;
+    sent.trim();
+    for (long id = sent.oldestId(); id < sent.nextId(); id++) {
+      RequestGroup group = sent.get(id);
+      if (group == null) {
+        continue;
+      }
+      Destination destination = requireNonNull(group.destination);
       if (now - group.sentAt < OLD_MILLIS) {
         break;
       } else if (timedOut(group, now) || group.target != destination.leader.node()) {
-        overdue.add(entry.getKey());
+        overdue.add(id);
       } else if (now >= destination.nextInquiry) {
-        destination.toInquire.add(entry.getKey());
+        destination.toInquire.add(id);
       }
     }
     overdue.forEach(this::lostIfUnanswered);
@@ -401,22 +403,21 @@ public final class Gateway {
   }
 
   private @Nullable RequestGroup take(long id) {
-    Attempt attempt = sent.remove(id);
-    if (attempt == null) {
-      return null;
+    RequestGroup group = sent.get(id);
+    if (group != null) {
+      sent.remove(id);
+      requireNonNull(group.destination).openGroups--;
     }
-    attempt.destination.openGroups--;
-    return attempt.group;
+    return group;
   }
 
   private List<RequestGroup> takeAll(Predicate<RequestGroup> which) {
     List<RequestGroup> taken = new ArrayList<>();
-    for (Iterator<Attempt> each = sent.values().iterator(); each.hasNext(); ) {
-      Attempt attempt = each.next();
-      if (which.test(attempt.group)) {
-        each.remove();
-        attempt.destination.openGroups--;
-        taken.add(attempt.group);
+    for (long id = sent.oldestId(); id < sent.nextId(); id++) {
+      RequestGroup group = sent.get(id);
+      if (group != null && which.test(group)) {
+        take(id);
+        taken.add(group);
       }
     }
     return taken;

@@ -2,14 +2,12 @@ package dev.skald.core.routing;
 
 import dev.skald.core.port.Loop;
 import dev.skald.core.wire.Input;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.LongConsumer;
 
 /** The groups of requests that one leader has yet to answer, for gateways' inquiries. */
 public final class OpenRequests {
   /** Each gateway counts from a random number, so the ids alone tell the groups apart. */
-  private final Set<Long> unanswered = new HashSet<>();
+  private final IdSet unanswered = new IdSet();
 
   private final LongConsumer forget = unanswered::remove;
 

@@ -46,7 +46,9 @@ public final class RequestFrames {
 
     public void answer(Loop from, List<Response> responses) {
       Output frame = start(Fate.ANSWERED).varint(responses.size());
-      responses.forEach(response -> response.writeTo(frame));
+      for (int i = 0; i < responses.size(); i++) {
+        responses.get(i).writeTo(frame);
+      }
       from.send(node, frame.toBytes());
     }
 

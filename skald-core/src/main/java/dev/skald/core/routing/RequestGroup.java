@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One client's requests for one shard. They travel together, which keeps their order. */
 final class RequestGroup {
@@ -28,6 +29,7 @@ final class RequestGroup {
   int target;
 
   long sentAt;
+  Gateway.@Nullable Destination destination;
   int redirects;
 
   /** Whether an attempt went unanswered, and so may have run or may yet. */

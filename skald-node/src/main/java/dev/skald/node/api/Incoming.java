@@ -118,7 +118,12 @@ final class Incoming {
 
   /** From {@code Prefer: wait=SECONDS}, among any other preferences. */
   int waitMillis() throws Rejection {
-    for (String line : headers.getAll(PREFER)) {
+    for (Iterator<String> lines = headers.valueStringIterator(PREFER); lines.hasNext(); ) {
+      String line = lines.next();
+      long alone = line.startsWith("wait=") ? wholeNumber(line.substring(5)) : -1;
+      if (alone >= 0) { // The usual form needs no splitting.
+        return (int) Math.min(alone, MAX_WAIT_SECONDS) * 1000;
+      }
       for (String preference : line.split(",", -1)) {
         int equals = preference.indexOf('=');
         String name = equals < 0 ? preference : preference.substring(0, equals);

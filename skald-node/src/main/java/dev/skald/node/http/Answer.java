@@ -26,6 +26,10 @@ public record Answer(int status, byte[] body, Map<String, String> headers) {
     return with("retry-after", "1");
   }
 
+  static String usualType(int status) {
+    return status >= 400 ? "application/problem+json" : "application/json";
+  }
+
   /** Header names are in lower case. */
   public Answer with(String name, String value) {
     Map<String, String> more = new HashMap<>(headers);

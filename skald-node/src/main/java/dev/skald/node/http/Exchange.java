@@ -1,6 +1,5 @@
 package dev.skald.node.http;
 
-import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_ENCODING;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
@@ -9,12 +8,12 @@ import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import dev.skald.core.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMethod;
@@ -25,8 +24,8 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
-import io.netty.util.AsciiString;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,10 +35,9 @@ import org.slf4j.LoggerFactory;
  * One request and its answer. A rejected request is answered at once and its body is discarded. The
  * exchange ends when the body has been read and the answer written.
  */
-final class Exchange {
+final class Exchange implements Consumer<Answer>, Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
-  private static final AsciiString JSON = AsciiString.cached("application/json");
-  private static final AsciiString PROBLEM = AsciiString.cached("application/problem+json");
+
   private static final HttpHeadersFactory HEADERS =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
@@ -55,10 +53,11 @@ final class Exchange {
   private final Connection client;
   private final ChannelHandlerContext context;
   private final boolean stream;
-  private final Consumer<Boolean> ended;
+  private final RequestPipeline pipeline;
   private final boolean headOnly;
   private final boolean oldVersion;
   private Router.@Nullable Route route;
+  private @Nullable Answer unwritten;
   private byte[] body = Bytes.EMPTY;
   private int length;
   private long held;
@@ -76,12 +75,12 @@ final class Exchange {
       ChannelHandlerContext context,
       HttpRequest head,
       boolean stream,
-      Consumer<Boolean> ended) {
+      RequestPipeline pipeline) {
     this.connections = connections;
     this.client = client;
     this.context = context;
     this.stream = stream;
-    this.ended = ended;
+    this.pipeline = pipeline;
     headOnly = head.method().equals(HttpMethod.HEAD);
     oldVersion = !head.protocolVersion().isKeepAliveDefault();
     keepAlive = stream || HttpUtil.isKeepAlive(head);
@@ -106,7 +105,10 @@ final class Exchange {
       }
       route = found;
       if (asksFirst) {
-        context.writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
+        context.writeAndFlush(
+            stream
+                ? new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE)
+                : Http1Answers.continuing());
       }
     } catch (Rejection rejection) {
       keepAlive &= !asksFirst; // Its body may or may not follow.
@@ -130,7 +132,7 @@ final class Exchange {
     if (received && route != null) {
       Router.Action action = route.action();
       route = null;
-      run(action);
+      perform(action);
     } else if (written && (received || !keepAlive)) {
       end();
     }
@@ -202,7 +204,7 @@ final class Exchange {
     connections.account(bytes);
   }
 
-  private void run(Router.Action action) {
+  private void perform(Router.Action action) {
     if (action instanceof WebSocket.Upgrade upgrade && !stream) {
       upgrade(upgrade);
       return;
@@ -211,7 +213,7 @@ final class Exchange {
     body = Bytes.EMPTY;
     running = true;
     try {
-      action.run(whole, this::answer);
+      action.run(whole, this);
     } catch (Rejection rejection) {
       reject(rejection);
     } catch (RuntimeException e) {
@@ -244,11 +246,13 @@ final class Exchange {
     body = Bytes.EMPTY;
     if (!answered && !over) {
       connections.router.rejected(rejection.answer().status());
-      answer(rejection.answer());
+      accept(rejection.answer());
     }
   }
 
-  private void answer(Answer given) {
+  /** Takes the answer, which is written at the end of the round. */
+  @Override
+  public void accept(Answer given) {
     Answer answer =
         given.body().length > LARGE_ANSWER && connections.answersPiledUp(held)
             ? Answer.problem(503, "This node has no room for the answer")
@@ -257,34 +261,47 @@ final class Exchange {
     answered = true;
     since = connections.seconds;
     account(answer.body().length - held);
-    connections.loop.atEndOfRound(() -> write(answer));
+    unwritten = answer;
+    connections.loop.atEndOfRound(this);
   }
 
-  private void write(Answer answer) {
+  /** Writes the answer. */
+  @Override
+  public void run() {
+    Answer answer = Objects.requireNonNull(unwritten);
     keepAlive &= !connections.draining;
+    String connection = !keepAlive ? "close" : oldVersion ? "keep-alive" : "";
+    ChannelFuture write =
+        context.writeAndFlush(
+            stream
+                ? forHttp2(answer)
+                : Http1Answers.encode(context.alloc(), answer, connection, headOnly));
+    if (write.isDone()) {
+      wrote(write.isSuccess());
+    } else {
+      write.addListener(done -> wrote(done.isSuccess()));
+    }
+  }
+
+  private DefaultFullHttpResponse forHttp2(Answer answer) {
     HttpHeaders headers = HEADERS.newHeaders();
-    headers.add(CONTENT_TYPE, answer.status() >= 400 ? PROBLEM : JSON);
+    headers.add(CONTENT_TYPE, Answer.usualType(answer.status()));
     headers.addInt(CONTENT_LENGTH, answer.body().length);
     answer.headers().forEach(headers::set);
-    if (!stream && (!keepAlive || oldVersion)) {
-      headers.add(CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+    return new DefaultFullHttpResponse(
+        HTTP_1_1,
+        HttpResponseStatus.valueOf(answer.status()),
+        headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(answer.body()),
+        headers,
+        EmptyHttpHeaders.INSTANCE);
+  }
+
+  private void wrote(boolean succeeded) {
+    written = true;
+    keepAlive &= succeeded;
+    if (received || !keepAlive) {
+      end();
     }
-    context
-        .writeAndFlush(
-            new DefaultFullHttpResponse(
-                HTTP_1_1,
-                HttpResponseStatus.valueOf(answer.status()),
-                headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(answer.body()),
-                headers,
-                EmptyHttpHeaders.INSTANCE))
-        .addListener(
-            done -> {
-              written = true;
-              keepAlive &= done.isSuccess();
-              if (received || !keepAlive) {
-                end();
-              }
-            });
   }
 
   private void end() {
@@ -296,7 +313,7 @@ final class Exchange {
     client.openRequests--;
     client.activeAt = connections.seconds;
     connections.openRequests.decrementAndGet();
-    ended.accept(keepAlive);
+    pipeline.ended(context, keepAlive);
     if (keepAlive || !context.channel().isActive()) {
       return;
     }

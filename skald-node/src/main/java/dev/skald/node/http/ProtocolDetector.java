@@ -8,7 +8,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
@@ -52,10 +51,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
               .setMaxChunkSize(64 << 10);
       context
           .pipeline()
-          .addLast(
-              new HttpRequestDecoder(sizes),
-              new HttpResponseEncoder(),
-              new RequestPipeline(connections, client, false));
+          .addLast(new HttpRequestDecoder(sizes), new RequestPipeline(connections, client, false));
     }
     context.pipeline().remove(this);
   }

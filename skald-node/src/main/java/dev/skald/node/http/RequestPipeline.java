@@ -71,8 +71,7 @@ final class RequestPipeline extends ChannelInboundHandlerAdapter implements Conn
   private void take(ChannelHandlerContext context, HttpObject part) {
     try {
       if (part instanceof HttpRequest head) {
-        current =
-            new Exchange(connections, client, context, head, stream, keep -> ended(context, keep));
+        current = new Exchange(connections, client, context, head, stream, this);
         current.begin(head);
       }
       if (part instanceof HttpContent content && current != null) {
@@ -83,7 +82,7 @@ final class RequestPipeline extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  private void ended(ChannelHandlerContext context, boolean keepAlive) {
+  void ended(ChannelHandlerContext context, boolean keepAlive) {
     current = null;
     closing |= !keepAlive;
     if (!pipelined.isEmpty()) {
