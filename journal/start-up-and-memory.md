@@ -4,6 +4,8 @@ Figures are from one 32-core virtual machine on JDK 25, with builds and tests on
 unless several are given. The load was a small open-loop checkout driver that stayed warm while the cluster restarted.
 "116/521" is a p50 and a p99 in milliseconds.
 
+[Warm start](warm-start.md) later replaced the verdicts here on the AOT cache and on touching the heap.
+
 ## Memory
 
 The setting used to be the heap, with caches and buffers on top: 22 GB resident for 16 GiB. Half of the heap was touched at

@@ -95,15 +95,15 @@ public final class Skald implements AutoCloseable {
     if (args.length != 1 || args[0].startsWith("-")) {
       throw new ConfigException("Give one argument: the path of this node's node.toml");
     }
-    if (System.getProperty(MANIFEST_PROPERTY) == null) {
-      HeapToucher.touchSoon();
-    }
     NodeConfig config = NodeConfig.loadOwn(Path.of(args[0]));
     warnOfLargeHeap(config.memory());
     if (Thread.getDefaultUncaughtExceptionHandler() == null) {
       Thread.setDefaultUncaughtExceptionHandler(Node::haltIfOutOfMemory);
     }
     FileTable.growSoon();
+    if (System.getProperty(MANIFEST_PROPERTY) == null) {
+      HeapToucher.touchSoon();
+    }
     return start(config, app.apply(config));
   }
 
