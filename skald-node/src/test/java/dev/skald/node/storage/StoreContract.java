@@ -68,9 +68,10 @@ abstract class StoreContract {
     model.map.values().removeIf(value -> value == null);
     assertThat(scan(store, START, END)).isEqualTo(text(model.map));
     byte[] from = journalKey(0, 10);
-    byte[] to = key(4, 7);
-    assertThat(scan(store, from, to)).isEqualTo(text(model.map.subMap(from, to)));
-    assertThat(scan(store, to, from)).isEmpty();
+    for (byte[] to : List.of(key(3, 7), key(4, 7))) {
+      assertThat(scan(store, from, to)).isEqualTo(text(model.map.subMap(from, to)));
+      assertThat(scan(store, to, from)).isEmpty();
+    }
     List<byte[]> visited = new ArrayList<>();
     store.scan(START, END, (key, value) -> !visited.add(key));
     assertThat(visited).hasSize(1);
@@ -101,6 +102,7 @@ abstract class StoreContract {
       save(store, new Rows(), 1000);
     }
     assertThat(expiring.map.keySet()).allMatch(key -> store.get(key) != null);
+    assertThat(scan(store, START, END)).hasSize(lasting.map.size() + expiring.map.size());
 
     Rows renewed = new Rows();
     for (int i = 0; i < 300; i += 3) {
@@ -112,6 +114,7 @@ abstract class StoreContract {
     }
     lasting.map.putAll(renewed.map);
     lasting.map.forEach((key, value) -> assertThat(store.get(key)).isEqualTo(value));
+    assertThat(scan(store, START, END)).isEqualTo(text(lasting.map));
     expiring.map.keySet().removeAll(renewed.map.keySet());
     assertThat(expiring.map.keySet()).allMatch(key -> store.get(key) == null);
   }
