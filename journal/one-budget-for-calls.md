@@ -59,6 +59,9 @@ where the target is 15,000, and a burst 10 s after the node's return had a p99 o
 We also tried a cache of the hashes of refused sagas, whose calls then count as held back, in place of that slow start. The simulation then kept to the first design's limit of 1.5 in these cases, on one seed.
 `bench brown-out --scale 0.4` saw 1.41, in a run too disturbed to say anything of latency.
 
+Three tests of the first design now promise less. Fresh demand that lasts beyond 10 s after an outage, or that rises beside a backlog, is served in full, where it used to be held to the old rate.
+And sagas that were never refused now share a slow start with returning clients, so they are back to normal 10 s after a backlog has drained, and not 5 s after the crash.
+
 ## On real processes
 
 These used the independent driver, with three nodes of 4 cores on a machine whose load average was about 50.

@@ -105,6 +105,7 @@ final class Market {
   final List<Visit> visits = new ArrayList<>();
   final List<Visit> flood = new ArrayList<>();
   final List<Long> calls = new ArrayList<>();
+  final List<Long> failedRetries = new ArrayList<>();
 
   /** When each start was sent that was not refused, by its shard. */
   private final Map<Integer, List<Long>> taken = new HashMap<>();
@@ -130,6 +131,7 @@ final class Market {
 
   private final RandomGenerator random;
   private final Set<String> keysInProgress = new HashSet<>();
+  private final Set<String> keysSeen = new HashSet<>();
   private final Set<String> brokenKeys = new HashSet<>();
   private final Map<String, Long> heldMillis = new HashMap<>();
   private int ids;
@@ -327,6 +329,9 @@ final class Market {
       keysToBreak--;
     }
     boolean fails = random.nextDouble() < failingShare || brokenKeys.contains(key) || failingRefund;
+    if (!keysSeen.add(key) && fails) {
+      failedRetries.add(now());
+    }
     long millis =
         (long)
             ((failingRefund ? refundsFailAfterMillis : latencyMillis)

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that fail, sleep or queue hold up no others, and the window follows the service. */
 @ParameterizedClass
@@ -83,6 +84,26 @@ class TroubledCallsTest {
     assertThat(market.visits).noneMatch(visit -> visit.refused);
     assertThat(market.refunds).isBetween(3000, loans.size() - 1);
     assertThat(market.peak(0)).isLessThanOrEqualTo(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 0.6, 0.9, 1})
+  void failedRetriesAddAtMostAQuarterOfTheNormalRateAndATrickle(double failingShare) {
+    Market market = new Market(seed, 1, 1, DEADLINE, 0, 0);
+    market.rate = 333;
+    market.run(5);
+    market.failingShare = failingShare;
+    long began = market.run(20);
+
+    for (long from = began; from <= began + 10_000; from += 1000) {
+      long start = from;
+      assertThat(
+              market.failedRetries.stream()
+                  .filter(at -> at >= start && at < start + 10_000)
+                  .count())
+          .as("%s", market)
+          .isBetween(1L, 11 * (333 / 4 + 5L));
+    }
   }
 
   @Test
