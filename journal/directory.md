@@ -60,7 +60,7 @@ zones. It now looks at a few specimens of each zone first.
 
 ## Cost against size
 
-The figures are in [the manual](../docs/cluster.md#cost-against-size). Idle cost is flat, except at the directory's leader,
+The figures are in [their own entry](growing-measured.md#cost-against-size). Idle cost is flat, except at the directory's leader,
 which gets one report a second from each node, bundled by its neighbours. Under load every node once came to dial every other. It now dials its row and
 column of the [grid](relaying.md).
 

@@ -1,0 +1,106 @@
+# The design journal
+
+Each entry records one decision: the problem, the options that were tried, their numbers, and what we got wrong. Entries describe the
+code as it was when they were written, so some of their class names are gone. For the present design, read
+[Architecture](../docs/architecture.md).
+
+## The programming model
+
+| entry | what it taught |
+| --- | --- |
+| [The public API](api.md) | A declared plan lets the compiler ask for every undo, and needs no rules about determinism. |
+| [A second application](second-example.md) | Writing an application from the manual alone shows what the API had assumed. |
+| [Reading JSON](json.md) | Clients' input, stored state and services' answers each need a different strictness. |
+| [Cron expressions](cron.md) | A small parser of our own was safer than a library that depended on the locale. |
+| [Deleting](deleting.md) | A deletion must wait while a saga could still undo a step on that object. |
+| [Waiting for people](waiting-for-people.md) | A plan should name the results that clients may see, since others can be secrets. |
+| [Deploys](deploys.md) | "This build can't do it" must never be read as "the application said no". |
+| [Finding things](finding-things.md) | Scans make searches slow, but cost a checkout no index rows. |
+| [Mistakes that stopped a node](application-mistakes.md) | A stored message that halts one leader halts the next as well. |
+
+## Doing things once
+
+| entry | what it taught |
+| --- | --- |
+| [De-duplication](deduplication.md) | Records that prevent repeats must be freed by a message, because freeing them by age lets a late step run again. |
+| [Repeating an outside call](repeating-calls.md) | One key is not enough: the repeat needs the same body, and its refusal may say nothing of the first attempt. |
+| [An error after a repeat](errors-after-repeats.md) | An error proves nothing while an earlier copy of the request may still arrive. |
+| [A client's send order](client-ordering.md) | Naming the previous call's key gives order with no new state on the server. |
+| [Clocks](clocks.md) | Ending a wait safely is easy, and choosing its start is the hard part. |
+| [Backup](backup.md) | Stamping messages with the last cut gives a consistent backup with no pause. |
+
+## Replication and membership
+
+| entry | what it taught |
+| --- | --- |
+| [The replication library](replication-library.md) | Being able to simulate a library decided the choice. It was later replaced. |
+| [A Raft of our own](own-raft.md) | Once we had replaced most of the library, its tests said nothing about our use of it. |
+| [The restart guard](restart-guard.md) | A node can't tell an old disk from its own, so every start must ask its peers. |
+| [Leaving a member out](leaving-a-member-out.md) | Logging that a member is out lets the other two restart without it. |
+| [Moving a replica](moving-replicas.md) | Ending one group and starting another keeps the restart guard sure of whom to ask. |
+| [Splitting a shard](splitting.md) | Both halves can start from hard links to the same files, so nothing is copied. |
+| [The directory](directory.md) | As a table in the first shard, it needs no replication of its own. |
+| [Founding in containers](founding-by-command.md) | A new cluster needs a one-off command, because empty volumes may also mean lost data. |
+| [Leaving and returning](leaving-and-returning.md) | Only a returning node knows when it is ready to lead again. |
+| [Health](health.md) | Load balancers and operators ask different questions, and need different answers. |
+| [A slow host](slow-hosts.md) | A slow host costs more than a dead one, and comparing two followers finds it. |
+
+## Overload
+
+| entry | what it taught |
+| --- | --- |
+| [One scheduler](scheduler.md) | Charging work its real time, and refusing by queueing delay, replaces a pile of quotas. |
+| [Bad neighbours](bad-neighbours.md) | Fair shares can't protect others from a slow handler, which has to leave the loop. |
+| [One budget for calls](one-budget-for-calls.md) | Each kind of call needs its own queue, and pacing must not feed on its own backlog. |
+| [The protections, switched off](protections-off.md) | At twice the capacity, they cut an undo's p99 from seconds to tens of milliseconds. |
+| [The bad days](bad-days.md) | A benchmark can flatter: ours would have passed a cluster that refused everything. |
+| [Admission by quotas](admission.md) | A collapse that a fast machine hides shows on one that is slowed on purpose. These rules were replaced. |
+| [Pacing by modes](pacing-by-modes.md) | Guessing at stalls took about forty constants. This design was replaced. |
+
+## Storage
+
+| entry | what it taught |
+| --- | --- |
+| [Rows and batches](rows-and-batches.md) | Most rows live for milliseconds, so they should never reach RocksDB. |
+| [The write-ahead log](write-ahead-log.md) | Direct writes to files that were zeroed first were the best way to sync. |
+| [The store's layout](store-layout.md) | Build files and ingest them, and answer for absent keys from a filter in memory. |
+| [More data than memory](more-data-than-memory.md) | Expire keys by dropping whole groups, and read cold rows off the loop. |
+| [Background work](background-work.md) | The long tail came from compaction, a shrinking heap and stalled syncs, not from cold reads. |
+| [Erasure](erasure.md) | Deleted bytes stay in many places unless a regular pass removes them. |
+| [Assumptions about libraries](library-assumptions.md) | Our assumptions held on the normal path, and failed on the paths after an error. |
+
+## Speed and the network
+
+| entry | what it taught |
+| --- | --- |
+| [The speed of a checkout](speed.md) | What each optimisation gained by itself, and where the floor lies. |
+| [Threading](threading.md) | Waking a thread costs so much that one thread should do both sockets and shards. |
+| [Messages that stay on a shard](own-messages.md) | Hashing the key alone puts a saga beside its order, and saves two commits. |
+| [Four trade-offs](trade-offs.md) | Sending a step before its commit gains too little for the recovery that it would need. |
+| [Time between machines](waits-between-machines.md) | A second batch in flight gave nothing, against our expectation. |
+| [The peer transport](transport.md) | Connecting each loop to its counterpart avoids both hand-offs and extra writes. |
+| [Relaying through a grid](relaying.md) | Writes carry less as a cluster grows, unless frames are gathered. The grid was replaced. |
+| [Peers and liveness](peers-and-liveness.md) | One way to send and one failure detector can serve every size of cluster. |
+| [Routing in the client](client-routing.md) | Going straight to the leader helps batched events, but not checkouts. |
+| [Streaming and silence](streaming-and-silence.md) | Waiting sagas should share a connection, and a client must notice a host that has gone silent. |
+| [Start-up and memory](start-up-and-memory.md) | The memory setting should bound the whole process, since that is the number that an operator has. |
+| [Warm start](warm-start.md) | A made-up application trains the JVM well enough, but the JVM must be made to check its cache. |
+
+## Operating
+
+| entry | what it taught |
+| --- | --- |
+| [The launcher](launcher.md) | A running node's jars must never be rewritten, so every build is a new copy. |
+| [Alerts](alerts.md) | Alerts must watch unfinished work, and must be tested like code. |
+| [Scoped tokens](scoped-tokens.md) | Tokens in files still work when the cluster is broken. |
+
+## Checking
+
+| entry | what it taught |
+| --- | --- |
+| [The simulation](simulation.md) | An append-only list makes linearizability cheap to check. |
+| [Checking from outside](checking-from-outside.md) | A benchmark that does not audit its answers can't tell a fast system from a wrong one. |
+| [Separate machines](separate-machines.md) | One machine can't show a missing sync, a wrong clock or the cost of a real network. |
+| [Growing, measured](growing-measured.md) | An idle node's traffic stays level from 10 to 1,000 simulated nodes. |
+| [The final check of 0.1.0](final-check.md) | Safety held, but service was slow to return after some faults. |
+| [A stranger's reading](a-strangers-reading.md) | The manual stated every rule, but never followed one request through them. |
