@@ -38,6 +38,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  @Option(names = "--minutes", paramLabel = "N", description = "Start no seed after this long.")
+  @Nullable Integer minutes;
+
   @Option(names = "--keep-going", description = "Don't stop at the first failure.")
   boolean keepGoing;
 
@@ -105,14 +108,14 @@ public final class Simulate implements Callable<Integer> {
     if (!peak.isEmpty()) {
       return measurePeak();
     }
-    if (seeds < 1 || threads < 1) {
-      System.err.println("--seeds and --threads must be at least 1");
+    if (seeds < 1 || threads < 1 || (minutes != null && minutes < 1)) {
+      System.err.println("--seeds, --threads and --minutes must be at least 1");
       return CommandLine.ExitCode.USAGE;
     }
     long start = System.nanoTime();
     List<Thread> workers = new ArrayList<>();
     for (int i = 0; i < Math.min(threads, seeds); i++) {
-      workers.add(Thread.ofPlatform().start(this::work));
+      workers.add(Thread.ofPlatform().start(() -> work(start)));
     }
     for (Thread worker : workers) {
       worker.join();
@@ -159,9 +162,13 @@ public final class Simulate implements Callable<Integer> {
     return 0;
   }
 
-  private void work() {
+  private void work(long startNanos) {
     boolean more = true;
-    for (long n = started.getAndIncrement(); more && n < seeds; n = started.getAndIncrement()) {
+    while (more && (minutes == null || System.nanoTime() - startNanos < minutes * 60e9)) {
+      long n = started.getAndIncrement();
+      if (n >= seeds) {
+        return;
+      }
       long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       Run.Verdict verdict = Run.of(first + n, null);
       more = count(verdict, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - before);
@@ -176,6 +183,9 @@ public final class Simulate implements Callable<Integer> {
     Violation violation = verdict.violation();
     if (violation != null) {
       failures.put(verdict.seed(), violation);
+      if (keepGoing && failures.size() <= FAILURES_SHOWN) {
+        System.out.printf("Seed %d failed, and the sweep goes on%n", verdict.seed());
+      }
     }
     if (++finished % 10_000 == 0) {
       System.out.printf("%d seeds, %d failed%n", finished, failures.size());
@@ -198,7 +208,7 @@ public final class Simulate implements Callable<Integer> {
       System.out.println("See what happened with: bin/simulate --replay " + failures.firstKey());
     }
     // A thread that died, as of lack of memory, leaves seeds that neither passed nor failed.
-    return failures.isEmpty() && finished == seeds ? 0 : 1;
+    return failures.isEmpty() && finished == Math.min(started.get(), seeds) ? 0 : 1;
   }
 
   private static String headline(Violation violation) {
