@@ -30,6 +30,8 @@ Without that, seed 17 fails; applying an overtaken turn fails seed 69. Both are 
 After one hang the handler counts as slow, so further hangs cost a side thread and not the loop. At first that took three hangs, as slowness does, and the three
 standstills cost elections. Eight keys that hang pause the handler. We first counted them for ever, which would have paused a sound handler for one bad key a day, so a thousand good runs now clear the count.
 
+Code that returns late is retried once in ten minutes. The loop and the side threads at first remembered that separately, so a handler that ran first on one and then on the other got two retries.
+
 ## Events that throw, and events that multiply
 
 A low weight is not enough for either, since the scheduler hands out all spare time, and such work turns spare time into disk. Resting the whole background class would have

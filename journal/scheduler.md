@@ -85,3 +85,12 @@ Refusing at the gateway would save two frames, but most of a refusal is the HTTP
 
 One run of `bench overload`, on three nodes of 4 cores with other work on the machine, finished 98.6% of a capacity of 36,522 a second when offered twice that, and dropped nothing that it had accepted. The
 p99 of those that finished was 1.2 s, and ten seconds later at half the capacity it was 162 ms, which misses the target.
+
+The outside driver was run once on each workload while the machine had two to three times as many runnable threads as cores, and the nodes got 5 to 8 of their 12. Every promise held.
+
+| workload | result |
+| --- | --- |
+| `flash-sale` | Passed: p99 120 ms, sold out exactly, nothing refused. |
+| `reminders --scale 10` | Missed: the last of two million fired after 16.8 s. No checkout was refused. |
+| `peak --scale 2` | Missed: all finished, and the last reminder fired after 7.8 s, but checkouts' p99 was 1.3 s and events' 3.7 s. |
+| `surge`, with the longer `Retry-After` | Missed: 92% finished, with a p99 of 16 s in the threefold burst. The driver was saturated too. |

@@ -30,6 +30,8 @@ public final class SlowCode {
   /** Its hangs are forgotten after this many sound runs, so that rare bad keys pause nothing. */
   private static final int SOUND_RUNS = 1000;
 
+  private static final long LATE_RETRY_GAP_MILLIS = 600_000;
+
   /** Loops may race on the score, which only makes it a little less exact. */
   private static final class History {
     volatile int score;
@@ -43,6 +45,7 @@ public final class SlowCode {
 
   private final Map<CodeName, History> histories = new ConcurrentHashMap<>();
 
+  private final Map<Address, Long> retriedAt = new ConcurrentHashMap<>();
   private volatile boolean anyHung;
 
   /** Takes the time of one run. */
@@ -104,6 +107,16 @@ public final class SlowCode {
   private int hangs(CodeName code) {
     History history = anyHung ? histories.get(code) : null;
     return history == null ? 0 : history.hung.size();
+  }
+
+  /**
+   * Whether to retry, without an operator, an owner whose abandoned code has returned after all.
+   * Each try may cost a thread, so it gets one in a long while, whether it ran on a loop or beside
+   * one.
+   */
+  public boolean takeLateRetry(Address owner, long nowMillis) {
+    retriedAt.values().removeIf(at -> nowMillis - at > LATE_RETRY_GAP_MILLIS);
+    return retriedAt.putIfAbsent(owner, nowMillis) == null;
   }
 
   void forgetHangs(CodeName code) {

@@ -19,9 +19,7 @@ import dev.skald.core.shard.ShardRunner;
 import dev.skald.core.shard.Willingness;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,15 +29,12 @@ import org.slf4j.LoggerFactory;
 public final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
-  private static final long RETRY_GAP_MILLIS = 600_000;
-
   private final Environment env;
   private final Loop loop;
   private final int index;
   private final FrameRouter router;
   private final ShardRunner shards;
   private final NodeHealth health;
-  private final Map<Address, Long> retriedAt = new HashMap<>();
 
   /** It runs on the first loop, and the directory's frames come there. */
   private final Heartbeater heartbeater;
@@ -176,9 +171,7 @@ public final class Worker {
    * since each try costs a thread.
    */
   private void liftQuarantine(Address owner) {
-    long now = loop.millis();
-    retriedAt.values().removeIf(at -> now - at > RETRY_GAP_MILLIS);
-    if (retriedAt.putIfAbsent(owner, now) == null) {
+    if (env.slowCode().takeLateRetry(owner, loop.millis())) {
       LOG.warn("The code for an instance of {} returned late, and is tried again.", owner.type());
       shards.forgetHang(owner);
       submit(List.of(Request.retry(owner.type(), owner.key())), answers -> {});

@@ -8,7 +8,6 @@ import dev.skald.core.context.UserCode;
 import dev.skald.core.model.Address;
 import dev.skald.core.scheduler.Congestion;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -36,11 +35,6 @@ final class SlowTurns implements SideTurn.Listener {
 
   /** A turn that has been overtaken this often runs on the loop, or it might never end. */
   private static final int MAX_RUNS_ASIDE = 3;
-
-  /**
-   * An object whose handler returned late is retried without an operator only once in this time.
-   */
-  private static final long LATE_RETRY_GAP_MILLIS = 600_000;
 
   /** Unwinds an attempt whose handler has been started off the loop. */
   private static final class Suspended extends RuntimeException {
@@ -80,7 +74,6 @@ final class SlowTurns implements SideTurn.Listener {
   private final Map<CodeName, Usage> usages = new LinkedHashMap<>();
   private final ArrayDeque<Line> ready = new ArrayDeque<>();
   private final ArrayDeque<Address> returnedLate = new ArrayDeque<>();
-  private final Map<Address, Long> retriedAt = new HashMap<>();
 
   /** The line whose first waiter is being attempted. */
   private @Nullable Line attempting;
@@ -173,9 +166,7 @@ final class SlowTurns implements SideTurn.Listener {
 
   @Override
   public void returnedLate(Address object) {
-    long now = context.loop.millis();
-    retriedAt.values().removeIf(at -> now - at > LATE_RETRY_GAP_MILLIS);
-    if (retriedAt.putIfAbsent(object, now) == null) {
+    if (context.slowCode.takeLateRetry(object, context.loop.millis())) {
       returnedLate.add(object);
     }
   }

@@ -86,12 +86,19 @@ public final class Gateway {
 
   private final Map<Integer, Destination> destinations = new LinkedHashMap<>();
 
+  private long tickedAt;
+
+  // When this loop's last pause ended, and how long it was.
+  private long resumedAt;
+  private long pausedMillis;
+
   private long nextSweep;
   private long pendingBytes;
 
   /** {@code index} is the loop's number on its node. */
   public Gateway(Loop loop, int index, ClusterMap clusterMap, Leaders leaders) {
     this.loop = loop;
+    tickedAt = resumedAt = loop.millis();
     this.index = index;
     this.clusterMap = clusterMap;
     this.leaders = leaders;
@@ -305,6 +312,11 @@ public final class Gateway {
 
   public void tick() {
     long now = loop.millis();
+    if (now - tickedAt > OLD_MILLIS) {
+      pausedMillis = now - tickedAt;
+      resumedAt = now;
+    }
+    tickedAt = now;
     destinations.values().removeIf(Destination::idle);
     followLeaders(now);
     if (now >= nextSweep) {
@@ -398,8 +410,12 @@ public final class Gateway {
     expired.forEach(group -> giveUp(group, destination));
   }
 
-  private static boolean timedOut(RequestGroup group, long now) {
-    return now - group.submittedAt >= group.waitMillis + TIMEOUT_MILLIS;
+  /**
+   * The time in which this loop stood still does not count, since no answer could be read in it.
+   */
+  private boolean timedOut(RequestGroup group, long now) {
+    long paused = Math.clamp(resumedAt - group.submittedAt, 0, pausedMillis);
+    return now - group.submittedAt - paused >= group.waitMillis + TIMEOUT_MILLIS;
   }
 
   private @Nullable RequestGroup take(long id) {
