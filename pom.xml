@@ -162,6 +162,7 @@
       <modules>
         <module>examples/bank</module>
         <module>examples/spring</module>
+        <module>examples/tickets</module>
       </modules>
     </profile>
     <profile>

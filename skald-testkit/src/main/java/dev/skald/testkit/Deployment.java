@@ -30,6 +30,7 @@ public final class Deployment {
   private final Caller caller;
   private final App app;
   private final Deque<Node> waiting;
+  private boolean finished;
 
   Deployment(Cluster cluster, Caller caller, App app) {
     this.cluster = cluster;
@@ -73,6 +74,12 @@ public final class Deployment {
         view = operator.ask("builds", Bytes.EMPTY)) {
       operator.sleep(250);
     }
+    finished = true;
+  }
+
+  /** Until this holds, clients may get either build's plans, even if every node has restarted. */
+  boolean finished() {
+    return finished;
   }
 
   private final class Operator implements UpgradeCheck.Cluster {

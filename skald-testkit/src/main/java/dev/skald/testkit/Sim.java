@@ -64,6 +64,7 @@ public final class Sim {
 
   /** Every build that has been deployed, the latest first. */
   private final List<Build> builds = new ArrayList<>();
+  private @Nullable Deployment deployment;
 
   private long calls;
 
@@ -203,7 +204,7 @@ public final class Sim {
     SagaModel highest = latest.catalog().saga(saga.name());
     if (highest != null
         && highest.saga().version() != saga.version()
-        && cluster.nodes().stream().allMatch(node -> node.app().equals(latest.app()))) {
+        && (deployment == null || deployment.finished())) {
       throw new IllegalArgumentException(
           "Clients start version %d of %s, not version %d. To have a saga of an older version running, start it on the older build, and then call upgrade."
               .formatted(highest.saga().version(), saga.name(), saga.version()));
@@ -244,10 +245,11 @@ public final class Sim {
 
   private Deployment deploy(App app, boolean force) {
     Build build = new Build(app, new Catalog(app));
-    Deployment deployment = new Deployment(cluster, caller, app);
-    deployment.check(build.catalog().manifest(), force);
+    Deployment next = new Deployment(cluster, caller, app);
+    next.check(build.catalog().manifest(), force);
     builds.addFirst(build);
-    return deployment;
+    deployment = next;
+    return next;
   }
 
   /** What {@code skald stalled} would list, a line each: the type and key, the work, and why. */
