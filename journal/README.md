@@ -10,6 +10,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | --- | --- |
 | [The public API](api.md) | A declared plan lets the compiler ask for every undo, and needs no rules about determinism. |
 | [A second application](second-example.md) | Writing an application from the manual alone shows what the API had assumed. |
+| [A third application](third-example.md) | Following the manual through a restore and a rollback found recipes that nobody had run. |
 | [Reading JSON](json.md) | Clients' input, stored state and services' answers each need a different strictness. |
 | [Cron expressions](cron.md) | A small parser of our own was safer than a library that depended on the locale. |
 | [Deleting](deleting.md) | A deletion must wait while a saga could still undo a step on that object. |

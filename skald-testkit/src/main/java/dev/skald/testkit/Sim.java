@@ -64,6 +64,7 @@ public final class Sim {
 
   /** Every build that has been deployed, the latest first. */
   private final List<Build> builds = new ArrayList<>();
+
   private @Nullable Deployment deployment;
 
   private long calls;

@@ -2,14 +2,15 @@ package dev.skald.tickets;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.skald.api.App;
 import dev.skald.api.Refusal;
 import dev.skald.testkit.Deployment;
 import dev.skald.testkit.SagaRun;
-import dev.skald.testkit.Sim;
 import dev.skald.testkit.SagaRun.Status;
+import dev.skald.testkit.Sim;
 import dev.skald.tickets.loyalty.LoyaltyBoxOffice;
 import java.net.URI;
 import java.time.Duration;
@@ -65,7 +66,8 @@ class BoxOfficeTest {
     SagaRun<Void> sale = buy(sim, "s1", 1, "3ds");
     sim.advance(Duration.ofMinutes(5));
 
-    assertEquals(Optional.of("https://bank.example/s1"), sale.published("challengeUrl", String.class));
+    assertEquals(
+        Optional.of("https://bank.example/s1"), sale.published("challengeUrl", String.class));
     assertEquals(Status.COMPENSATED, buy(sim, "rival", 1, "plain").await());
     provider.challenge("s1", true);
     assertTrue(sale.signal("challenged", new Sale.Challenged()));
@@ -146,6 +148,22 @@ class BoxOfficeTest {
           sim.upgrade(LoyaltyBoxOffice.app(PROVIDER));
           assertEquals(points, points(sim), "the old build kept the field that it can't see");
         });
+  }
+
+  @Test
+  void aRollbackIsRefusedWhileASaleOfTheNewPlanIsAtTheBank() throws Refusal {
+    Sim sim = Sim.of(LoyaltyBoxOffice.app(PROVIDER));
+    FakeProvider provider = open(sim);
+    SagaRun<Void> sale =
+        sim.start(LoyaltyBoxOffice.SALE, "s1", new Sale("hamlet", 1, "ada", "3ds"));
+
+    String why = assertThrows(RuntimeException.class, () -> sim.upgrade(app())).toString();
+    assertTrue(why.contains("sale"), why);
+
+    provider.challenge("s1", true);
+    assertEquals(Status.COMPLETED, sale.await());
+    sim.upgrade(app());
+    assertSold(1, sim, provider);
   }
 
   private static int completed(List<SagaRun<Void>> sales) {

@@ -38,7 +38,8 @@ final class FakeProvider implements FakeService {
         switch (path[3]) {
           case "capture" -> statuses.replace(id, Status.AUTHORIZED, Status.CAPTURED);
           case "refund" -> statuses.replace(id, Status.CAPTURED, Status.REFUNDED);
-          case "cancel" -> status(id) != Status.CAPTURED && statuses.replace(id, status(id), Status.CANCELLED);
+          case "cancel" ->
+              status(id) != Status.CAPTURED && statuses.replace(id, status(id), Status.CANCELLED);
           default -> throw new AssertionError(request.path());
         };
     return applied
@@ -79,6 +80,9 @@ final class FakeProvider implements FakeService {
   }
 
   private long cents(Status status) {
-    return amounts.keySet().stream().filter(id -> status(id) == status).mapToLong(amounts::get).sum();
+    return amounts.keySet().stream()
+        .filter(id -> status(id) == status)
+        .mapToLong(amounts::get)
+        .sum();
   }
 }

@@ -133,12 +133,21 @@ final class BackupFolder implements AutoCloseable {
   /** Completes a backup whose files are all there, and gives its name. */
   String write(Instant time, Contents contents) throws IOException {
     Folders.sync(root.resolve("files"));
-    String name = NAMES.format(time);
+    String name = nextName(time);
     Signed signed = new Signed(contents.format(), checksum(contents), contents);
     Secrets.write(
         root.resolve("backups").resolve(name + ".json"),
         Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsString(signed) + "\n");
     return name;
+  }
+
+  /** Names give the order in which backups are restored and pruned, so they never go back. */
+  private String nextName(Instant time) throws IOException {
+    String name = NAMES.format(time);
+    List<String> earlier = names();
+    return earlier.isEmpty() || name.compareTo(earlier.getLast()) > 0
+        ? name
+        : NAMES.format(NAMES.parse(earlier.getLast(), Instant::from).plusMillis(1));
   }
 
   Path file(String name) {

@@ -105,7 +105,8 @@ final class Finding {
   Action list(Incoming in, Listing.Part part, String field) throws Rejection {
     Listing page = new Listing(topology.get(), part, field, in.parameter("cursor"), in.pageSize());
     return (body, done) ->
-        core.submit(List.copyOf(page.requests), parts -> done.accept(page.answer(parts)));
+        core.submit(
+            List.copyOf(page.requests), parts -> done.accept(page.answer(parts, in.caller)));
   }
 
   private Action ask(Request request) {

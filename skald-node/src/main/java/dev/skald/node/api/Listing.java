@@ -10,6 +10,8 @@ import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
+import dev.skald.node.security.Caller;
+import dev.skald.node.security.Scope.Verb;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
@@ -51,7 +53,7 @@ final class Listing {
     }
   }
 
-  Answer answer(List<Response> responses) {
+  Answer answer(List<Response> responses, Caller caller) {
     ObjectNode page = Json.mapper().createObjectNode();
     ArrayNode rows = page.putArray(field);
     ArrayNode unavailable = page.putArray("unavailable");
@@ -63,7 +65,7 @@ final class Listing {
         if (!rows.isEmpty() && rows.size() + part.path(field).size() > limit) {
           break;
         }
-        part.path(field).forEach(rows::add);
+        part.path(field).forEach(row -> rows.add(visibleTo(caller, row)));
         next = part.hasNonNull("next") ? part.get("next").asString() : "";
       } else if (response.status() == 400 || response.status() == 404) {
         return Answer.of(response);
@@ -73,6 +75,17 @@ final class Listing {
       }
     }
     return Answer.json(page.put("next", next.isEmpty() ? null : next));
+  }
+
+  /** A refused message's body is its receiver's data, which the scope inspect does not open. */
+  private static JsonNode visibleTo(Caller caller, JsonNode row) {
+    if (row instanceof ObjectNode fields && fields.has("body")) {
+      String type = row.path("type").asString();
+      if (!caller.may(Verb.READ, type) && !caller.may(Verb.LIST, type)) {
+        fields.remove("body");
+      }
+    }
+    return row;
   }
 
   /** Empty at the end of all hashes. */

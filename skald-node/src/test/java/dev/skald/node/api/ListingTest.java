@@ -11,6 +11,7 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.node.http.Rejection;
+import dev.skald.node.security.Caller;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Reshaper;
@@ -62,7 +63,10 @@ class ListingTest {
       Listing listing =
           new Listing(beforeEachPage.get(), Request.ListRunning::new, "sagas", cursor, limit);
       JsonNode page =
-          Json.tree(listing.answer(listing.requests.stream().map(this::ask).toList()).body());
+          Json.tree(
+              listing
+                  .answer(listing.requests.stream().map(this::ask).toList(), Caller.ADMIN)
+                  .body());
       assertThat(page.get("unavailable")).isEmpty();
       assertThat(page.get("sagas")).hasSizeLessThanOrEqualTo(limit);
       page.get("sagas").forEach(saga -> ids.add(saga.get("id").asString()));

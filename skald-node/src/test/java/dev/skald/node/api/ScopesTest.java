@@ -27,6 +27,8 @@ class ScopesTest extends ApiFixture {
           "start:checkout cancel:checkout call:wallet/*",
           "support",
           "read:* inspect",
+          "oncall",
+          "read:wallet inspect",
           "warehouse",
           "list:wallet",
           "prometheus",
@@ -52,17 +54,17 @@ class ScopesTest extends ApiFixture {
       POST /v1/sagas/refund/c/signals/paid    | client
       POST /v1/sagas/checkout/c/cancel        | client shop
       POST /v1/objects/%2A/c/%2A              | client
-      GET /v1/openapi.json                    | client marketing psp shop support prometheus warehouse
-      GET /v1/objects/wallet/c/schedules      | client support
+      GET /v1/openapi.json                    | client marketing psp shop support prometheus warehouse oncall
+      GET /v1/objects/wallet/c/schedules      | client support oncall
       GET /v1/objects/wallet                  | warehouse
       GET /v1/changes/wallet                  | warehouse
       GET /v1/objects/customer                |
       GET /v1/changes/customer                |
       GET /v1/sagas/checkout                  |
       GET /metrics                            | prometheus
-      GET /v1/admin/cluster                   | support
-      GET /v1/admin/nodes                     | support
-      GET /v1/admin/stalled                   | support
+      GET /v1/admin/cluster                   | support oncall
+      GET /v1/admin/nodes                     | support oncall
+      GET /v1/admin/stalled                   | support oncall
       POST /v1/admin/retry/checkout/c         |
       POST /v1/admin/resolve/checkout/c/k     |
       POST /v1/admin/nodes/n1/drain           |
@@ -102,6 +104,19 @@ class ScopesTest extends ApiFixture {
         assertThat(status == 200 || seen.isEmpty()).isTrue();
       }
     }
+  }
+
+  @Test
+  void aRefusedMessagesBodyIsListedOnlyToThoseWhoMayReadItsType() throws IOException {
+    String row = "{\"type\":\"%s\",\"key\":\"k\",\"reason\":\"closed\",\"body\":\"%s\"}";
+    String rows = row.formatted("wallet", "coins") + "," + row.formatted("customer", "address");
+    core = request -> ok("{\"stalled\":[" + rows + "]}");
+
+    assertThat(ask("GET /v1/admin/stalled", tokenOf("oncall"), "").body())
+        .contains("customer", "closed", "coins")
+        .doesNotContain("address");
+    assertThat(ask("GET /v1/admin/stalled", tokenOf("admin"), "").body())
+        .contains("coins", "address");
   }
 
   @Test
