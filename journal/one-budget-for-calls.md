@@ -49,18 +49,19 @@ The first design remembered refused sagas in a Bloom filter. Without it, a clien
 | A slow start of 10 s | about 10 times, for a second | 9 s after the provider recovers |
 | A slow start of 30 s | not measured; after a host's death, 2.8 times against 6.4 | not within 15 s |
 
-We kept 10 s. The promise allows the peak, since those calls are fresh, but it is a real loss: the first design held this case to 1.4 times.
+We first kept 10 s. The promise allows the peak, since those calls are fresh, but it is a real loss: the first design held this case to 1.4 times.
 On real processes, `bench brown-out --scale 0.4` on a heavily loaded machine saw 1.17 times normal during the trouble and 2.46 afterwards, and so missed its limit of 1.5.
 A service that could not take such a rush needs a declared limit.
 
 `bench host-death --backlog charges`, at a load average of 90, kept every promise and missed no deadline, but the provider saw 3.89 times normal. It accepted 10,791 of the backlog
 where the target is 15,000, and a burst 10 s after the node's return had a p99 of 7.9 s. We could not tell how much of that last figure was the machine's.
 
-We also tried a cache of the hashes of refused sagas, whose calls then count as held back, in place of that slow start. The simulation then kept to the first design's limit of 1.5 in these cases, on one seed.
+**We took a cache of the hashes of refused sagas, whose calls then count as held back, in place of that slow start.** It is one fixed table and no mode. The simulation then kept to the first design's limit of 1.5 in these cases, on one seed.
 `bench brown-out --scale 0.4` saw 1.41, in a run too disturbed to say anything of latency.
 
-Three tests of the first design now promise less. Fresh demand that lasts beyond 10 s after an outage, or that rises beside a backlog, is served in full, where it used to be held to the old rate.
-And sagas that were never refused now share a slow start with returning clients, so they are back to normal 10 s after a backlog has drained, and not 5 s after the crash.
+That run also had 24,925 missed deadlines against 7,307 without the cache, at a load average of 98, so the choice rests on the simulation.
+
+Some tests of the first design now promise less. Fresh demand that lasts beyond 10 s after an outage, or that rises beside a backlog, is served in full, where it used to be held to the old rate.
 
 ## On real processes
 

@@ -90,7 +90,7 @@ class PacingTest {
     market.run(10);
 
     assertNormal(market);
-    assertLittleIsAddedToDemand(market, crash, RATE);
+    assertNoSurge(market, crash);
     assertThat(market.flood.stream().filter(visit -> visit.accepted).count()).isGreaterThan(1000);
     assertThat(market.flood).noneMatch(visit -> visit.missedDeadline);
     assertThat(market.visits).noneMatch(visit -> visit.missedDeadline);
@@ -148,7 +148,7 @@ class PacingTest {
     market.run(15);
 
     assertNormal(market);
-    assertLittleIsAddedToDemand(market, began, RATE);
+    assertNoSurge(market, began);
     assertThat(market.refunds).isLessThan(1500);
   }
 
@@ -164,7 +164,7 @@ class PacingTest {
     market.run(45);
 
     assertThat(market.refunds).isGreaterThan(leastRefunds);
-    assertLittleIsAddedToDemand(market, began, 600);
+    assertThat(market.peak(began)).as("%s", market).isLessThanOrEqualTo(900);
   }
 
   @Test

@@ -139,7 +139,7 @@ class ManualTest {
   @Test
   void itsLinksAndThoseOfTheAlertsLeadSomewhere() throws IOException {
     List<String> broken = new ArrayList<>();
-    for (Path page : Manual.pages().stream().filter(each -> each.startsWith("../docs")).toList()) {
+    for (Path page : Manual.pages()) {
       for (MatchResult link : LINK.matcher(Manual.prose(page)).results().toList()) {
         Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
         if (!Files.exists(target)

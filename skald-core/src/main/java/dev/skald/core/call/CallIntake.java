@@ -14,9 +14,12 @@ public interface CallIntake {
   /** Removes a step if it was certainly never made, and says whether it did. */
   boolean drop(String service, long ticket, StepKey key);
 
-  /** Whether a saga that starts now, and needs that service, can expect to meet its deadline. */
-  boolean admits(String service, long deadlineMillis);
+  /**
+   * Whether a saga with that hash that starts now, and needs that service, can expect to meet its
+   * deadline.
+   */
+  boolean admits(String service, int saga, long deadlineMillis);
 
   /** Whether every service that this shard has called {@link #admits} such a saga. */
-  boolean allAdmit(long deadlineMillis);
+  boolean allAdmit(int saga, long deadlineMillis);
 }

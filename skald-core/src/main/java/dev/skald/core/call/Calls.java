@@ -131,15 +131,15 @@ public final class Calls implements CallIntake {
   }
 
   @Override
-  public boolean admits(String service, long deadlineMillis) {
+  public boolean admits(String service, int saga, long deadlineMillis) {
     Throttle throttle = services.get(service);
-    return throttle == null || throttle.admits(deadlineMillis);
+    return throttle == null || throttle.admits(saga, deadlineMillis);
   }
 
   @Override
-  public boolean allAdmit(long deadlineMillis) {
+  public boolean allAdmit(int saga, long deadlineMillis) {
     for (Throttle throttle : services.values()) {
-      if (!throttle.admits(deadlineMillis)) {
+      if (!throttle.admits(saga, deadlineMillis)) {
         return false;
       }
     }

@@ -26,9 +26,6 @@ final class Throttle {
   /** The longest slow start after a time without a leader. */
   private static final long AFTER_OUTAGE_MILLIS = 10_000;
 
-  /** The slow start after a congested service has had sagas refused, whose clients will be back. */
-  private static final long AFTER_REFUSALS_MILLIS = 10_000;
-
   // The first size of the window for an action's new calls, and for each other queue.
   private static final int NEW_WINDOW = 512;
   private static final int HELD_WINDOW = 64;
@@ -54,6 +51,7 @@ final class Throttle {
   private final Context context;
   private final Demand demand;
   private final Lateness lateness;
+  private final RefusedStarts refused = new RefusedStarts();
   private final Budget budget;
   private final ServiceAdmission admission;
   private final CommitWait commits = new CommitWait();
@@ -95,7 +93,7 @@ final class Throttle {
     admission = new ServiceAdmission(calls, perSecond * context.shard.share(), budget.pace(), now);
     slowStartUntil = now;
     heldBackAt = resumedAt = now - AFTER_OUTAGE_MILLIS;
-    startSlowly(Math.min(calls.slowStartUntil() - context.passed(), AFTER_REFUSALS_MILLIS));
+    startSlowly(Math.min(calls.slowStartUntil() - context.passed(), AFTER_OUTAGE_MILLIS));
     if (context.time.idleMillis() > Lateness.LATE_MILLIS) {
       // Long enough to make up for the time without a leader.
       startSlowly(
@@ -148,7 +146,7 @@ final class Throttle {
   /** Queues a call whose cause arose {@code age} milliseconds ago, and returns its due time. */
   long add(Call call, long age) {
     long now = context.loop.millis();
-    boolean late = lateness.wasHeldUp(call, age, now);
+    boolean late = refused.contains(call.owner().hash(), now) || lateness.wasHeldUp(call, age, now);
     boolean held =
         late || Math.abs(now - age - resumedAt) < Lateness.LATE_MILLIS || commits.overdue(now);
     // Under a declared limit there is always something to wait for, and purchases come first.
@@ -160,7 +158,7 @@ final class Throttle {
   }
 
   /** Whether a saga that starts now can expect its call to be made within that deadline. */
-  boolean admits(long deadlineMillis) {
+  boolean admits(int saga, long deadlineMillis) {
     if (!admission.hasBacklog()) {
       return true;
     }
@@ -169,13 +167,14 @@ final class Throttle {
         actionWindows.values().stream()
             .anyMatch(window -> window.closed() || window.congested(now));
     boolean wouldBeHeld =
-        congested || inSlowStart(now) || (permits != null && now - heldBackAt < 1000);
+        congested
+            || inSlowStart(now)
+            || (budget.applies() && refused.contains(saga, now))
+            || (permits != null && now - heldBackAt < 1000);
     if (admission.admits(deadlineMillis, inFlight, wouldBeHeld, permits != null)) {
       return true;
     }
-    if (congested) {
-      startSlowly(AFTER_REFUSALS_MILLIS);
-    }
+    refused.add(saga, now);
     return false;
   }
 

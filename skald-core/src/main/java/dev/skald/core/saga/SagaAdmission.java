@@ -36,12 +36,12 @@ final class SagaAdmission {
       throw new Failure(ResultCode.BUSY, "the shard has too many messages still to deliver");
     }
     long deadline = model.terms().deadlineMillis();
-    if (!outbox.anyBehind() && calls.allAdmit(deadline)) {
+    if (!outbox.anyBehind() && calls.allAdmit(saga.address.hash(), deadline)) {
       return;
     }
     for (Branch need : planner.forecast(saga, model, input, step -> usual(model, step))) {
       String type = need.target.type();
-      if (need.kind == Branch.Kind.CALL && !calls.admits(type, deadline)) {
+      if (need.kind == Branch.Kind.CALL && !calls.admits(type, saga.address.hash(), deadline)) {
         throw new Failure(
             ResultCode.BUSY,
             "calls to " + type + " are too far behind for it to meet its deadline");

@@ -93,12 +93,12 @@ public class SagaEngineTest {
     }
 
     @Override
-    public boolean admits(String service, long deadlineMillis) {
+    public boolean admits(String service, int saga, long deadlineMillis) {
       return !behind;
     }
 
     @Override
-    public boolean allAdmit(long deadlineMillis) {
+    public boolean allAdmit(int saga, long deadlineMillis) {
       return !behind;
     }
   }
