@@ -62,6 +62,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 
 | entry | what it taught |
 | --- | --- |
+| [Scanning keys in order](ordered-scans.md) | Remembering empty ranges skips the tombstones of every layer at once. |
 | [Rows and batches](rows-and-batches.md) | Most rows live for milliseconds, so they should never reach RocksDB. |
 | [The write-ahead log](write-ahead-log.md) | Direct writes to files that were zeroed first were the best way to sync. |
 | [The store's layout](store-layout.md) | Build files and ingest them, and answer for absent keys from a filter in memory. |
@@ -74,6 +75,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 
 | entry | what it taught |
 | --- | --- |
+| [What a checkout costs](cost-of-a-checkout.md) | Cache misses set the cost, not allocation, and no single part can halve it. |
 | [The speed of a checkout](speed.md) | What each optimisation gained by itself, and where the floor lies. |
 | [Threading](threading.md) | Waking a thread costs so much that one thread should do both sockets and shards. |
 | [Messages that stay on a shard](own-messages.md) | Hashing the key alone puts a saga beside its order, and saves two commits. |
