@@ -2,6 +2,7 @@ package dev.skald.cli.local;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.Restore;
+import dev.skald.core.json.Json;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.Folders;
@@ -128,7 +129,8 @@ public final class RestoreCommand extends FolderCommand {
         new Restore(
             saved.stream().map(BackupFolder.Shard::cut).toList(),
             config.founders(),
-            config.topology());
+            config.topology(),
+            Json.fingerprint(Json.write(config.cluster())));
     List<ShardSpec> shards = restore.shards();
     try (RestoredFolder data =
         new RestoredFolder(

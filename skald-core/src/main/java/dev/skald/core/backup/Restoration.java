@@ -13,8 +13,10 @@ import dev.skald.core.wire.Output;
  *
  * @param backupAt when the backup was taken, or 0 if the shard was never restored
  * @param releasedAt when an operator let outside calls go on
+ * @param history tells the restored cluster from every other with the same past, or 0 if the shard
+ *     was never restored
  */
-public record Restoration(long backupAt, long releasedAt) implements Row {
+public record Restoration(long backupAt, long releasedAt, long history) implements Row {
   /** Why a held call is listed as stalled. */
   public static final String HELD =
       "it is held since a restore, and may have been made after the backup; skald release-calls sends it under its old key";
@@ -27,24 +29,25 @@ public record Restoration(long backupAt, long releasedAt) implements Row {
 
   public static Restoration load(Rows rows) {
     Restoration stored = rows.get(KEY, Restoration::read);
-    return stored == null ? new Restoration(0, 0) : stored;
+    return stored == null ? new Restoration(0, 0, 0) : stored;
   }
 
   /** Marks a shard as just restored. One that was still held stays in doubt from its own backup. */
-  public static void begin(Rows rows, long backupAt) {
+  public static void begin(Rows rows, long backupAt, long history) {
     Restoration earlier = load(rows);
     rows.put(
         KEY,
-        new Restoration(earlier.holdsCalls() ? earlier.backupAt : Math.max(1, backupAt), NOT_YET));
+        new Restoration(
+            earlier.holdsCalls() ? earlier.backupAt : Math.max(1, backupAt), NOT_YET, history));
   }
 
   private static Restoration read(Input in) {
-    return new Restoration(in.varlong(), in.varlong());
+    return new Restoration(in.varlong(), in.varlong(), in.i64());
   }
 
   @Override
   public void writeTo(Output out) {
-    out.varint(backupAt).varint(releasedAt);
+    out.varint(backupAt).varint(releasedAt).i64(history);
   }
 
   public boolean holdsCalls() {
@@ -66,7 +69,7 @@ public record Restoration(long backupAt, long releasedAt) implements Row {
     if (!holdsCalls()) {
       return this;
     }
-    Restoration released = new Restoration(backupAt, now);
+    Restoration released = new Restoration(backupAt, now, history);
     rows.put(KEY, released);
     return released;
   }

@@ -20,12 +20,15 @@ import java.util.List;
 public final class Restore {
   private final List<ShardSpec> shards = new ArrayList<>();
   private final long backupAt;
+  private final long history;
 
   /**
    * @param founding the new cluster's shards by its configuration. They must be as many as the old
    *     cluster was founded with, so that the backup's shards are these or parts of them.
+   * @param history the same for all of the new cluster's nodes, and for no other cluster
    */
-  public Restore(List<ShardCut> cuts, int nodes, Topology founding) {
+  public Restore(List<ShardCut> cuts, int nodes, Topology founding, long history) {
+    this.history = history;
     List<ShardSpec> spread = Topology.even(nodes, cuts.size()).shards();
     for (int i = 0; i < cuts.size(); i++) {
       ShardCut cut = cuts.get(i);
@@ -64,7 +67,7 @@ public final class Restore {
     Rows rows = new Rows(state);
     rows.keys(Table.DIRECTORY.key(), Integer.MAX_VALUE).forEach(rows::delete);
     Placement.put(rows, shard);
-    Restoration.begin(rows, backupAt);
+    Restoration.begin(rows, backupAt, history);
     state.apply(new Position(cut.term(), cut.index() + 2), rows.seal(state.time()));
     state.checkpointNow(index -> done.run());
   }

@@ -28,8 +28,11 @@ public final class ChangeFeed {
 
   private final BatchContext context;
   private final Journal journal;
+  private final long history;
 
-  public ChangeFeed(BatchContext context, Journal journal) {
+  /** {@code history} changes at each restore. */
+  public ChangeFeed(BatchContext context, Journal journal, long history) {
+    this.history = history;
     this.context = context;
     this.journal = journal;
   }
@@ -74,7 +77,7 @@ public final class ChangeFeed {
       kept = Math.min(kept, cursor.retentionMillis());
     }
     List<String> next = new ArrayList<>();
-    next.add(new FeedCursor(cursor.from(), end, batch, time, kept).encode());
+    next.add(new FeedCursor(cursor.from(), end, batch, time, kept, history).encode());
     if (end < cursor.to()) { // The shard has split, and the upper half needs a cursor of its own.
       next.add(cursor.startingAt(end).encode());
     }
@@ -93,6 +96,9 @@ public final class ChangeFeed {
       cursor = FeedCursor.decode(text);
     } catch (MalformedException notOurs) {
       throw new Failure(ResultCode.INVALID, "the cursor is not one of this feed's");
+    }
+    if (cursor.batch() != FeedCursor.NOW && cursor.history() != history) {
+      throw new Failure(ResultCode.GONE, "the cursor is from before a restore; export again");
     }
     long kept = Math.min(cursor.retentionMillis(), retention.toMillis());
     if (cursor.batch() != FeedCursor.NOW && context.passed() - cursor.time() >= kept) {

@@ -29,7 +29,7 @@ public final class ObjectReader {
   private final ScheduleBook schedules;
 
   ObjectReader(TurnContext context, Journal journal, ScheduleBook schedules) {
-    feed = new ChangeFeed(context, journal);
+    feed = new ChangeFeed(context, journal, context.restoration().history());
     this.context = context;
     this.schedules = schedules;
   }

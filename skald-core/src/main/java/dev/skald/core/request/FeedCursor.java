@@ -14,20 +14,23 @@ import dev.skald.core.wire.Output;
  * @param batch the first batch that has not been read, or {@link #NOW}
  * @param time no unread entry is older than this
  * @param retentionMillis how long entries were being kept when the cursor was made
+ * @param history whose batches these are, since a restored cluster uses the numbers again
  */
-public record FeedCursor(int from, int to, long batch, long time, long retentionMillis) {
+public record FeedCursor(
+    int from, int to, long batch, long time, long retentionMillis, long history) {
   /** Stands for whichever batch is being filled. */
   public static final long NOW = 0;
 
   public static FeedCursor atNow(ShardSpec shard) {
-    return new FeedCursor(shard.id(), shard.end(), NOW, 0, 0);
+    return new FeedCursor(shard.id(), shard.end(), NOW, 0, 0, 0);
   }
 
   /** Throws MalformedException unless {@link #encode} could have given this. */
   public static FeedCursor decode(String text) {
     Input in = new Input(Cursors.decode(text));
     FeedCursor cursor =
-        new FeedCursor(in.varint(), in.varint(), in.varlong(), in.varlong(), in.varlong());
+        new FeedCursor(
+            in.varint(), in.varint(), in.varlong(), in.varlong(), in.varlong(), in.i64());
     if (in.remaining() > 0
         || cursor.from >= cursor.to
         || cursor.to > Topology.HASHES
@@ -39,11 +42,11 @@ public record FeedCursor(int from, int to, long batch, long time, long retention
 
   public String encode() {
     Output out = new Output(32).varint(from).varint(to).varint(batch).varint(time);
-    return Cursors.encode(out.varint(retentionMillis).toBytes());
+    return Cursors.encode(out.varint(retentionMillis).i64(history).toBytes());
   }
 
   /** The same place, for the hashes from {@code hash} on. */
   public FeedCursor startingAt(int hash) {
-    return new FeedCursor(hash, to, batch, time, retentionMillis);
+    return new FeedCursor(hash, to, batch, time, retentionMillis, history);
   }
 }

@@ -27,9 +27,11 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.testkit.cluster.Snapshot;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -269,6 +271,23 @@ class FindingTest {
 
     submit(IntStream.range(0, 20).mapToObj(i -> add("t" + i, 1)).toList());
     assertThat(changes(kept).path("entries")).isNotEmpty();
+  }
+
+  @Test
+  void aCursorFromBeforeARestoreIsRefusedEvenOnceTheNewJournalIsLonger() throws IOException {
+    Snapshot backup = new Snapshot.Taker(cluster).take();
+    for (int seed = 2; seed <= 3; seed++) { // The same backup is restored twice.
+      String old = firstCursors().getFirst();
+      cluster = new Cluster(APP, cluster.layout(), seed, null, backup);
+      cluster.time().runUntil(cluster::healthy, 60_000);
+      String fresh = firstCursors().getFirst();
+      for (int i = 0; i < 50 * seed; i++) {
+        submit(List.of(add("t" + i, 1)));
+      }
+
+      assertThat(get(finding::changes, "changes/till?cursor=" + old).status()).isEqualTo(410);
+      assertThat(changes(fresh).path("entries")).isNotEmpty();
+    }
   }
 
   @Test

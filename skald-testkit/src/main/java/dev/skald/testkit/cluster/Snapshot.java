@@ -23,6 +23,7 @@ public final class Snapshot {
 
   private final List<ShardCut> cuts;
   private final List<byte[]> stores = new ArrayList<>();
+  private int restores;
 
   private Snapshot(List<ShardCut> cuts) {
     this.cuts = cuts;
@@ -98,7 +99,8 @@ public final class Snapshot {
 
   /** Fills the disks of a cluster whose nodes have not started. */
   void restoreInto(Cluster cluster) {
-    Restore restore = new Restore(cuts, cluster.nodes().size(), cluster.topology());
+    long history = cuts.getFirst().time() + ++restores;
+    Restore restore = new Restore(cuts, cluster.nodes().size(), cluster.topology(), history);
     int[] unfinished = {0};
     for (Node node : cluster.nodes()) {
       node.disk().wipe();
