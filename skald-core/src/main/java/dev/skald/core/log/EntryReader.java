@@ -21,7 +21,7 @@ final class EntryReader {
 
   /** Gives the entries at {@code places}, the first being {@code from}, up to any damage. */
   static List<Log.Entry> read(
-      Catalog catalog, ShardIndex shard, long from, List<ShardIndex.Place> places) {
+      SegmentCatalog catalog, ShardIndex shard, long from, List<ShardIndex.Place> places) {
     List<Log.Entry> entries = new ArrayList<>(places.size());
     byte[] span = Bytes.EMPTY;
     int spanStart = 0;

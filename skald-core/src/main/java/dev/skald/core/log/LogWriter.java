@@ -21,7 +21,7 @@ final class LogWriter {
 
   private final Disk disk;
   private final LogThreads threads;
-  private final Catalog catalog;
+  private final SegmentCatalog catalog;
   private final SegmentPool pool;
   private final Runnable onSynced;
   private final Runnable nextFrame = this::nextFrame;
@@ -41,7 +41,8 @@ final class LogWriter {
   private @Nullable Segment segment;
   private ByteBuffer buffer;
 
-  LogWriter(Disk disk, LogThreads threads, Catalog catalog, SegmentPool pool, Runnable onSynced) {
+  LogWriter(
+      Disk disk, LogThreads threads, SegmentCatalog catalog, SegmentPool pool, Runnable onSynced) {
     this.disk = disk;
     this.threads = threads;
     this.catalog = catalog;

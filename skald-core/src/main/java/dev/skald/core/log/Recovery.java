@@ -17,7 +17,7 @@ final class Recovery {
   private static final String SET_ASIDE = ".damaged";
 
   /** A segment that has been written to. */
-  private record Used(Segment segment, Catalog.Opening opening) {}
+  private record Used(Segment segment, SegmentCatalog.Opening opening) {}
 
   private final Disk disk;
   private final boolean onlyCopy;
@@ -32,7 +32,7 @@ final class Recovery {
   }
 
   /** Fills the catalog, and describes any damage that cost part of the log. */
-  @Nullable String recoverInto(Catalog catalog) throws IOException {
+  @Nullable String recoverInto(SegmentCatalog catalog) throws IOException {
     try {
       List<String> names =
           disk.list().stream().filter(SEGMENT_NAME.asMatchPredicate()).sorted().toList();
@@ -68,7 +68,7 @@ final class Recovery {
     SegmentScanner scanner = new SegmentScanner(segment, disk.blockSize());
     List<Write> first = scanner.next();
     if (first != null) {
-      used.add(new Used(segment, Catalog.Opening.of(first.getFirst().payload())));
+      used.add(new Used(segment, SegmentCatalog.Opening.of(first.getFirst().payload())));
     } else if (!scanner.findsLaterFrame()) {
       unused.add(name);
     }
@@ -125,7 +125,7 @@ final class Recovery {
     return false;
   }
 
-  private void replay(Catalog catalog) throws IOException {
+  private void replay(SegmentCatalog catalog) throws IOException {
     used.forEach(each -> catalog.restore(each.segment(), each.opening()));
     Segment newest = used.getLast().segment();
     SegmentScanner scanner = new SegmentScanner(newest, disk.blockSize());

@@ -1,6 +1,6 @@
 package dev.skald.core.log;
 
-/** One file of the log. What changes in it is guarded by the {@link Catalog}. */
+/** One file of the log. What changes in it is guarded by the {@link SegmentCatalog}. */
 final class Segment {
   static final String SUFFIX = ".log";
 

@@ -24,7 +24,7 @@ final class SegmentPool {
   private final LogLimits limits;
   private final LogThreads threads;
   private final RandomGenerator random;
-  private final Catalog catalog;
+  private final SegmentCatalog catalog;
 
   // These belong to the one round of housekeeping that runs at a time.
   private final ArrayDeque<Segment> trimmed = new ArrayDeque<>();
@@ -43,7 +43,11 @@ final class SegmentPool {
   private @Nullable Runnable leaver;
 
   SegmentPool(
-      Disk disk, LogLimits limits, LogThreads threads, RandomGenerator random, Catalog catalog) {
+      Disk disk,
+      LogLimits limits,
+      LogThreads threads,
+      RandomGenerator random,
+      SegmentCatalog catalog) {
     this.disk = disk;
     this.limits = limits;
     this.threads = threads;

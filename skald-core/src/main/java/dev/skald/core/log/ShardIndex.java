@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What is durable of one replica's log, and where. Guarded by the {@link Catalog}. */
+/** What is durable of one replica's log, and where. Guarded by the {@link SegmentCatalog}. */
 final class ShardIndex {
   /** Where an entry's record is. */
   record Place(Segment segment, int offset, int size) {}

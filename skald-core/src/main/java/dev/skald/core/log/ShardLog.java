@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A replica's view of the log, which runs ahead of what is durable. It belongs to one loop. */
 final class ShardLog implements Log {
   /** The parts that all replicas share. */
-  record Shared(Catalog catalog, LogWriter writer, SegmentPool pool, LogThreads threads) {}
+  record Shared(SegmentCatalog catalog, LogWriter writer, SegmentPool pool, LogThreads threads) {}
 
   /** A read in progress, and the last entry it may give: later ones have been replaced. */
   private static final class Read {

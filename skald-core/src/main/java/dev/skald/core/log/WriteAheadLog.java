@@ -32,7 +32,7 @@ public final class WriteAheadLog {
   public WriteAheadLog(
       Disk disk, LogLimits limits, LogThreads threads, RandomGenerator random, boolean onlyCopy)
       throws IOException {
-    Catalog catalog = new Catalog(limits.retained());
+    SegmentCatalog catalog = new SegmentCatalog(limits.retained());
     String damage = new Recovery(disk, onlyCopy).recoverInto(catalog);
     if (damage != null) {
       LOG.error("DAMAGE: {}. What came after is set aside, and peers will supply it", damage);
@@ -60,7 +60,7 @@ public final class WriteAheadLog {
     int block = disk.blockSize();
     Segment segment = SegmentPool.createFirst(disk, random.nextLong());
     try {
-      for (List<Write> frame : List.of(List.of(new Catalog(0).opening(segment)), founding)) {
+      for (List<Write> frame : List.of(List.of(new SegmentCatalog(0).opening(segment)), founding)) {
         ByteBuffer buffer = disk.allocate(LogFormat.frameSize(frame, block));
         LogFormat.putFrame(buffer, segment.salt, segment.end, frame, block);
         segment.file.write(segment.end, buffer);

@@ -2,7 +2,7 @@ package dev.skald.core.replication;
 
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
-import dev.skald.core.replication.Message.AppendEntries;
+import dev.skald.core.replication.RaftMessage.AppendEntries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -21,7 +21,7 @@ final class AppendEncoder {
   private final int term;
   private final RaftLog log;
   private final BooleanSupplier allInSync;
-  private long round = Message.NO_ROUND;
+  private long round = RaftMessage.NO_ROUND;
   private @Nullable Frame latest;
 
   AppendEncoder(ReplicaContext context, int term, RaftLog log, BooleanSupplier allInSync) {

@@ -2,8 +2,8 @@ package dev.skald.core.replication;
 
 import static dev.skald.core.replication.Replica.NOBODY;
 
-import dev.skald.core.replication.Message.Lagging;
-import dev.skald.core.replication.Message.TimeoutNow;
+import dev.skald.core.replication.RaftMessage.Lagging;
+import dev.skald.core.replication.RaftMessage.TimeoutNow;
 import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,7 @@ final class LeaderState {
   private static final int MAX_UNCOMMITTED = 1024;
 
   /** A follower within this many entries can take over without a noticeable wait. */
-  private static final int CLOSE_BEHIND = 2 * Progress.GATHER_ENTRIES;
+  private static final int CLOSE_BEHIND = 2 * FollowerProgress.GATHER_ENTRIES;
 
   /** The log is no longer kept for a follower that has been silent this long. */
   private static final long PIN_MILLIS = 10_000;
@@ -45,8 +45,8 @@ final class LeaderState {
   private final ReplicaContext context;
   private final RaftLog log;
   private final AppendEncoder encoder;
-  private final List<Progress> followers = new ArrayList<>();
-  private @Nullable Progress learner;
+  private final List<FollowerProgress> followers = new ArrayList<>();
+  private @Nullable FollowerProgress learner;
 
   /** The place in {@link #followers} of the one that is sent entries at once. */
   private int prompt;
@@ -54,7 +54,7 @@ final class LeaderState {
   /** The first round whose answer confirms the read that waits. */
   private long readRound = NO_READ;
 
-  private @Nullable Progress transferee;
+  private @Nullable FollowerProgress transferee;
   private boolean timeoutNowSent;
 
   /** The entry that left a member out, while no other follows it. */
@@ -66,10 +66,11 @@ final class LeaderState {
     this.log = log;
     firstIndex = log.last().index();
     encoder = new AppendEncoder(context, term, log, this::allInSync);
-    context.peers.forEach(peer -> followers.add(new Progress(context, peer, term, log, encoder)));
+    context.peers.forEach(
+        peer -> followers.add(new FollowerProgress(context, peer, term, log, encoder)));
   }
 
-  Progress progress(int peer) {
+  FollowerProgress progress(int peer) {
     return isLearner(peer) && learner != null
         ? learner
         : followers.get(context.peers.indexOf(peer));
@@ -84,13 +85,13 @@ final class LeaderState {
       if (learner != null) {
         learner.close();
       }
-      learner = node == NOBODY ? null : new Progress(context, node, term, log, encoder);
+      learner = node == NOBODY ? null : new FollowerProgress(context, node, term, log, encoder);
     }
   }
 
   /** See {@link Replica#inStep}. */
   boolean inStep(int node) {
-    Progress progress = progress(node);
+    FollowerProgress progress = progress(node);
     return progress.heardWithin(JUST_NOW_MILLIS)
         && (isLearner(node) ? !progress.full() : progress.electable() && counts(progress))
         && progress.match() >= Math.max(firstIndex, log.last().index() - CLOSE_BEHIND);
@@ -98,7 +99,7 @@ final class LeaderState {
 
   /** Whether either follower could go on with the other, were this leader to stop. */
   boolean allInSync() {
-    for (Progress follower : followers) {
+    for (FollowerProgress follower : followers) {
       if (!follower.electable()) {
         return false;
       }
@@ -129,7 +130,7 @@ final class LeaderState {
       return false;
     }
     boolean confirmed = followers.isEmpty();
-    for (Progress follower : followers) {
+    for (FollowerProgress follower : followers) {
       confirmed |= counts(follower) && follower.answeredRound() >= readRound;
     }
     if (confirmed) {
@@ -140,7 +141,7 @@ final class LeaderState {
 
   /** Tells everyone at once what is committed. */
   void broadcastHeartbeat() {
-    all().forEach(Progress::heartbeat);
+    all().forEach(FollowerProgress::heartbeat);
   }
 
   /** Sends what is due. */
@@ -151,7 +152,7 @@ final class LeaderState {
     // Commits are rare and urgent while a term opens, a group changes or leadership moves.
     boolean urgent = log.committed() < firstIndex || transferee != null || learner != null;
     for (int i = 0; i < followers.size(); i++) {
-      Progress follower = followers.get(i);
+      FollowerProgress follower = followers.get(i);
       follower.setGathering(i != prompt && !urgent);
       follower.send();
       if (i == prompt && readRound != NO_READ) {
@@ -168,8 +169,8 @@ final class LeaderState {
   }
 
   private void choosePrompt() {
-    Progress current = followers.get(prompt);
-    Progress other = followers.get(1 - prompt);
+    FollowerProgress current = followers.get(prompt);
+    FollowerProgress other = followers.get(1 - prompt);
     if (counts(other)
         && (!counts(current)
             || (other.replicating()
@@ -195,7 +196,7 @@ final class LeaderState {
   private void advanceCommitIndex() {
     long own = log.gate.synced().index();
     long match = followers.isEmpty() ? own : 0;
-    for (Progress follower : followers) {
+    for (FollowerProgress follower : followers) {
       if (counts(follower)) {
         match = Math.max(match, follower.match());
       }
@@ -215,7 +216,7 @@ final class LeaderState {
     }
   }
 
-  private void excludeIfSilent(Progress follower, Progress other) {
+  private void excludeIfSilent(FollowerProgress follower, FollowerProgress other) {
     if (log.inSync.excluded() == NOBODY
         && follower.gone()
         && other.answering()
@@ -244,10 +245,10 @@ final class LeaderState {
       // The commit index reaches the disks only with a later entry, and a restart will need it.
       log.append(term, Bytes.EMPTY);
     }
-    all().forEach(Progress::tick);
+    all().forEach(FollowerProgress::tick);
   }
 
-  private void compare(Progress follower, Progress other) {
+  private void compare(FollowerProgress follower, FollowerProgress other) {
     excludeIfSilent(follower, other);
     Lag lag = lag(follower, other);
     if (lag != Lag.NONE) {
@@ -255,7 +256,7 @@ final class LeaderState {
     }
   }
 
-  private static Lag lag(Progress follower, Progress other) {
+  private static Lag lag(FollowerProgress follower, FollowerProgress other) {
     return follower.heardWithin(Timing.LEADER_TIMEOUT) && other.electable()
         ? follower.latency.behind(other.latency)
         : Lag.NONE;
@@ -266,7 +267,7 @@ final class LeaderState {
     if (!followers.isEmpty() && followers.stream().noneMatch(this::inTouch)) {
       return "it can't hear a majority";
     }
-    if (followers.stream().anyMatch(Progress::starved)) {
+    if (followers.stream().anyMatch(FollowerProgress::starved)) {
       return "it can't read an entry that a follower needs";
     }
     // When every disk stalls at once, a change of leader would only add to the delay.
@@ -278,11 +279,11 @@ final class LeaderState {
     return context.log.trouble();
   }
 
-  private boolean inTouch(Progress follower) {
+  private boolean inTouch(FollowerProgress follower) {
     return counts(follower) && follower.heardWithin(Timing.LEADER_TIMEOUT);
   }
 
-  private boolean counts(Progress follower) {
+  private boolean counts(FollowerProgress follower) {
     return log.inSync.counts(follower.peer);
   }
 
@@ -290,7 +291,7 @@ final class LeaderState {
     if (!context.peers.contains(node)) {
       return false;
     }
-    Progress target = progress(node);
+    FollowerProgress target = progress(node);
     return target.electable()
         && counts(target)
         && log.last().index() - target.match() <= CLOSE_BEHIND
@@ -307,16 +308,16 @@ final class LeaderState {
   long wanted() {
     return all()
         .filter(progress -> progress.heardWithin(PIN_MILLIS))
-        .mapToLong(Progress::match)
+        .mapToLong(FollowerProgress::match)
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
   void close() {
-    all().forEach(Progress::close);
+    all().forEach(FollowerProgress::close);
   }
 
-  private Stream<Progress> all() {
+  private Stream<FollowerProgress> all() {
     return Stream.concat(followers.stream(), Stream.ofNullable(learner));
   }
 }

@@ -3,19 +3,19 @@ package dev.skald.core.replication;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.replication.Message.AppendAccepted;
-import dev.skald.core.replication.Message.AppendEntries;
-import dev.skald.core.replication.Message.AppendRejected;
-import dev.skald.core.replication.Message.Chunk;
-import dev.skald.core.replication.Message.Lagging;
-import dev.skald.core.replication.Message.Offer;
-import dev.skald.core.replication.Message.Probe;
-import dev.skald.core.replication.Message.Pull;
-import dev.skald.core.replication.Message.Report;
-import dev.skald.core.replication.Message.RequestVote;
-import dev.skald.core.replication.Message.SteppedDown;
-import dev.skald.core.replication.Message.TimeoutNow;
-import dev.skald.core.replication.Message.Vote;
+import dev.skald.core.replication.RaftMessage.AppendAccepted;
+import dev.skald.core.replication.RaftMessage.AppendEntries;
+import dev.skald.core.replication.RaftMessage.AppendRejected;
+import dev.skald.core.replication.RaftMessage.Chunk;
+import dev.skald.core.replication.RaftMessage.Lagging;
+import dev.skald.core.replication.RaftMessage.Offer;
+import dev.skald.core.replication.RaftMessage.Probe;
+import dev.skald.core.replication.RaftMessage.Pull;
+import dev.skald.core.replication.RaftMessage.Report;
+import dev.skald.core.replication.RaftMessage.RequestVote;
+import dev.skald.core.replication.RaftMessage.SteppedDown;
+import dev.skald.core.replication.RaftMessage.TimeoutNow;
+import dev.skald.core.replication.RaftMessage.Vote;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
@@ -58,7 +58,7 @@ final class MessageCodec {
   private MessageCodec() {}
 
   /** The encoded size: exact for an {@link AppendEntries}, and a guess for the rest. */
-  static int size(Message message) {
+  static int size(RaftMessage message) {
     if (message instanceof AppendEntries append) {
       int size = APPEND_HEADER_BYTES;
       for (Log.Entry entry : append.entries()) {
@@ -69,7 +69,7 @@ final class MessageCodec {
     return SMALL_MESSAGE_BYTES + (message instanceof Chunk chunk ? chunk.bytes().length : 0);
   }
 
-  static void write(Message message, Output out) {
+  static void write(RaftMessage message, Output out) {
     switch (message) {
       case AppendEntries m -> {
         put(start(out, Kind.APPEND).i32(m.term()).i64(m.round()), m.previous());
@@ -111,8 +111,8 @@ final class MessageCodec {
   }
 
   /** Reads all that is left of {@code in}, or throws {@link MalformedException}. */
-  static Message read(Input in) {
-    Message message =
+  static RaftMessage read(Input in) {
+    RaftMessage message =
         switch (in.oneOf(KINDS)) {
           case APPEND -> append(in);
           case ACCEPTED ->

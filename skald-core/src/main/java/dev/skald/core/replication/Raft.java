@@ -3,13 +3,13 @@ package dev.skald.core.replication;
 import static dev.skald.core.replication.Replica.NOBODY;
 
 import dev.skald.core.port.Log;
-import dev.skald.core.replication.Message.AppendAccepted;
-import dev.skald.core.replication.Message.AppendEntries;
-import dev.skald.core.replication.Message.AppendRejected;
-import dev.skald.core.replication.Message.RequestVote;
-import dev.skald.core.replication.Message.SteppedDown;
-import dev.skald.core.replication.Message.TimeoutNow;
-import dev.skald.core.replication.Message.Vote;
+import dev.skald.core.replication.RaftMessage.AppendAccepted;
+import dev.skald.core.replication.RaftMessage.AppendEntries;
+import dev.skald.core.replication.RaftMessage.AppendRejected;
+import dev.skald.core.replication.RaftMessage.RequestVote;
+import dev.skald.core.replication.RaftMessage.SteppedDown;
+import dev.skald.core.replication.RaftMessage.TimeoutNow;
+import dev.skald.core.replication.RaftMessage.Vote;
 import dev.skald.core.wire.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -162,7 +162,7 @@ final class Raft {
 
   void onAppendEntries(int from, AppendEntries request, boolean backlogged) {
     if (request.term() < term) {
-      log.gate.send(from, new AppendRejected(term, Message.NO_ROUND, 0));
+      log.gate.send(from, new AppendRejected(term, RaftMessage.NO_ROUND, 0));
       return;
     }
     if (request.term() == abandonedTerm) {
@@ -183,7 +183,7 @@ final class Raft {
     if (waited >= Timing.TICK && waited < Timing.STUCK_SYNC) {
       // Promises nothing, but keeps a slow sync from looking like a dead follower.
       context.send(
-          from, new AppendAccepted(term, Message.NO_ROUND, 0, refusedEntries, false, true));
+          from, new AppendAccepted(term, RaftMessage.NO_ROUND, 0, refusedEntries, false, true));
     }
   }
 
@@ -191,7 +191,7 @@ final class Raft {
   void hasRoom() {
     if (refusedEntries && role == Role.FOLLOWER && leader != NOBODY) {
       refusedEntries = false;
-      context.send(leader, new AppendAccepted(term, Message.NO_ROUND, 0, false, false, true));
+      context.send(leader, new AppendAccepted(term, RaftMessage.NO_ROUND, 0, false, false, true));
     }
   }
 

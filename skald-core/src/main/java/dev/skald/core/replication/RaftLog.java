@@ -2,7 +2,7 @@ package dev.skald.core.replication;
 
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
-import dev.skald.core.replication.Message.AppendEntries;
+import dev.skald.core.replication.RaftMessage.AppendEntries;
 
 /**
  * A replica's log as Raft sees it: the entries, the commit index, and how much is durable. Every

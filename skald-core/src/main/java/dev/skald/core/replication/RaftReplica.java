@@ -5,19 +5,19 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.replication.Message.AppendAccepted;
-import dev.skald.core.replication.Message.AppendEntries;
-import dev.skald.core.replication.Message.AppendRejected;
-import dev.skald.core.replication.Message.Chunk;
-import dev.skald.core.replication.Message.Lagging;
-import dev.skald.core.replication.Message.Offer;
-import dev.skald.core.replication.Message.Probe;
-import dev.skald.core.replication.Message.Pull;
-import dev.skald.core.replication.Message.Report;
-import dev.skald.core.replication.Message.RequestVote;
-import dev.skald.core.replication.Message.SteppedDown;
-import dev.skald.core.replication.Message.TimeoutNow;
-import dev.skald.core.replication.Message.Vote;
+import dev.skald.core.replication.RaftMessage.AppendAccepted;
+import dev.skald.core.replication.RaftMessage.AppendEntries;
+import dev.skald.core.replication.RaftMessage.AppendRejected;
+import dev.skald.core.replication.RaftMessage.Chunk;
+import dev.skald.core.replication.RaftMessage.Lagging;
+import dev.skald.core.replication.RaftMessage.Offer;
+import dev.skald.core.replication.RaftMessage.Probe;
+import dev.skald.core.replication.RaftMessage.Pull;
+import dev.skald.core.replication.RaftMessage.Report;
+import dev.skald.core.replication.RaftMessage.RequestVote;
+import dev.skald.core.replication.RaftMessage.SteppedDown;
+import dev.skald.core.replication.RaftMessage.TimeoutNow;
+import dev.skald.core.replication.RaftMessage.Vote;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import java.util.List;
@@ -109,7 +109,7 @@ public final class RaftReplica implements Replica {
     if (!hears(node)) {
       throw new MalformedException("node " + node + " is no peer in shard " + context.spec.id());
     }
-    Message message = MessageCodec.read(frame);
+    RaftMessage message = MessageCodec.read(frame);
     if (message instanceof AppendEntries append) {
       append.entries().forEach(entry -> check(entry.payload()));
     }
@@ -337,7 +337,7 @@ public final class RaftReplica implements Replica {
     return raft == null ? null : raft.leaderState();
   }
 
-  private void dispatch(Raft joined, int from, Message message) {
+  private void dispatch(Raft joined, int from, RaftMessage message) {
     switch (message) {
       case AppendEntries m -> joined.onAppendEntries(from, m, owner.backlogged());
       case AppendAccepted m -> joined.onAccepted(from, m);

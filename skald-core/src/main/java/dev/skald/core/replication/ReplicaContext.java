@@ -61,17 +61,17 @@ final class ReplicaContext {
         });
   }
 
-  void send(int peer, Message message) {
+  void send(int peer, RaftMessage message) {
     loop.send(peer, encode(message));
   }
 
-  void broadcast(Message message) {
+  void broadcast(RaftMessage message) {
     byte[] frame = encode(message);
     peers.forEach(peer -> loop.send(peer, frame));
   }
 
   /** Asks for a buffer that an append will fill exactly, which saves copying its payloads twice. */
-  byte[] encode(Message message) {
+  byte[] encode(RaftMessage message) {
     int capacity = Math.max(0, MessageCodec.size(message) - spareBytes);
     Output out = owner.newFrame(capacity);
     spareBytes = Math.max(0, out.array().length - out.size() - capacity);

@@ -1,9 +1,9 @@
 package dev.skald.core.replication;
 
 import dev.skald.core.port.Position;
-import dev.skald.core.replication.Message.Probe;
-import dev.skald.core.replication.Message.Report;
-import dev.skald.core.replication.Message.RequestVote;
+import dev.skald.core.replication.RaftMessage.Probe;
+import dev.skald.core.replication.RaftMessage.Report;
+import dev.skald.core.replication.RaftMessage.RequestVote;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.skald.core.replication;
 
-import dev.skald.core.replication.Message.Chunk;
-import dev.skald.core.replication.Message.Offer;
+import dev.skald.core.replication.RaftMessage.Chunk;
+import dev.skald.core.replication.RaftMessage.Offer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -2,9 +2,9 @@ package dev.skald.core.replication;
 
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.replication.Message.Chunk;
-import dev.skald.core.replication.Message.Offer;
-import dev.skald.core.replication.Message.Pull;
+import dev.skald.core.replication.RaftMessage.Chunk;
+import dev.skald.core.replication.RaftMessage.Offer;
+import dev.skald.core.replication.RaftMessage.Pull;
 import dev.skald.core.wire.MalformedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

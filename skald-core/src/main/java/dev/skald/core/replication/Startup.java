@@ -1,8 +1,8 @@
 package dev.skald.core.replication;
 
 import dev.skald.core.port.Position;
-import dev.skald.core.replication.Message.Probe;
-import dev.skald.core.replication.Message.Report;
+import dev.skald.core.replication.RaftMessage.Probe;
+import dev.skald.core.replication.RaftMessage.Report;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;

@@ -13,7 +13,7 @@ final class SyncGate {
 
   private record Write(long mark, Position last, long at) {}
 
-  private record Held(long mark, int peer, Message message) {}
+  private record Held(long mark, int peer, RaftMessage message) {}
 
   private final ReplicaContext context;
   private final ArrayDeque<Write> writes = new ArrayDeque<>();
@@ -30,7 +30,7 @@ final class SyncGate {
   }
 
   /** Sends a message once everything written so far is durable. */
-  void send(int peer, Message message) {
+  void send(int peer, RaftMessage message) {
     long mark = context.log.written();
     if (held.isEmpty() && mark <= context.log.synced()) {
       context.send(peer, message);

@@ -2,9 +2,9 @@ package dev.skald.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.replication.Message.AppendAccepted;
-import dev.skald.core.replication.Message.AppendRejected;
-import dev.skald.core.replication.Message.Chunk;
+import dev.skald.core.replication.RaftMessage.AppendAccepted;
+import dev.skald.core.replication.RaftMessage.AppendRejected;
+import dev.skald.core.replication.RaftMessage.Chunk;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -11,7 +11,7 @@ public final class CodecFuzz {
   private CodecFuzz() {}
 
   public static void fuzzerTestOneInput(byte[] bytes) {
-    Message message;
+    RaftMessage message;
     try {
       message = MessageCodec.read(new Input(bytes));
     } catch (MalformedException expected) {
@@ -19,12 +19,12 @@ public final class CodecFuzz {
     }
     byte[] written = write(message);
     assertThat(write(MessageCodec.read(new Input(written)))).isEqualTo(written);
-    if (message instanceof Message.AppendEntries) {
+    if (message instanceof RaftMessage.AppendEntries) {
       assertThat(written).isEqualTo(bytes).hasSize(MessageCodec.size(message));
     }
   }
 
-  private static byte[] write(Message message) {
+  private static byte[] write(RaftMessage message) {
     Output out = new Output(64);
     MessageCodec.write(message, out);
     return out.toBytes();

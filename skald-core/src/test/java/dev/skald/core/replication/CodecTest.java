@@ -6,18 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.replication.Message.AppendAccepted;
-import dev.skald.core.replication.Message.AppendEntries;
-import dev.skald.core.replication.Message.AppendRejected;
-import dev.skald.core.replication.Message.Chunk;
-import dev.skald.core.replication.Message.Offer;
-import dev.skald.core.replication.Message.Probe;
-import dev.skald.core.replication.Message.Pull;
-import dev.skald.core.replication.Message.Report;
-import dev.skald.core.replication.Message.RequestVote;
-import dev.skald.core.replication.Message.SteppedDown;
-import dev.skald.core.replication.Message.TimeoutNow;
-import dev.skald.core.replication.Message.Vote;
+import dev.skald.core.replication.RaftMessage.AppendAccepted;
+import dev.skald.core.replication.RaftMessage.AppendEntries;
+import dev.skald.core.replication.RaftMessage.AppendRejected;
+import dev.skald.core.replication.RaftMessage.Chunk;
+import dev.skald.core.replication.RaftMessage.Offer;
+import dev.skald.core.replication.RaftMessage.Probe;
+import dev.skald.core.replication.RaftMessage.Pull;
+import dev.skald.core.replication.RaftMessage.Report;
+import dev.skald.core.replication.RaftMessage.RequestVote;
+import dev.skald.core.replication.RaftMessage.SteppedDown;
+import dev.skald.core.replication.RaftMessage.TimeoutNow;
+import dev.skald.core.replication.RaftMessage.Vote;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 
 class CodecTest {
   @Property(tries = 300)
-  void readsWhatItWrote(@ForAll("messages") Message message) {
+  void readsWhatItWrote(@ForAll("messages") RaftMessage message) {
     assertThat(MessageCodec.read(new Input(bytes(message))))
         .hasSameClassAs(message)
         .usingRecursiveComparison()
@@ -43,7 +43,7 @@ class CodecTest {
   }
 
   @Property(tries = 300)
-  void refusesAFrameThatIsCutShortOrRunsOn(@ForAll("messages") Message message) {
+  void refusesAFrameThatIsCutShortOrRunsOn(@ForAll("messages") RaftMessage message) {
     byte[] bytes = bytes(message);
     for (int length = 0; length < bytes.length; length++) {
       assertMalformed(Arrays.copyOf(bytes, length));
@@ -53,10 +53,10 @@ class CodecTest {
 
   @Property
   void aChangedByteIsRefusedOrGivesAValidMessage(
-      @ForAll("messages") Message message, @ForAll int at, @ForAll byte value) {
+      @ForAll("messages") RaftMessage message, @ForAll int at, @ForAll byte value) {
     byte[] bytes = bytes(message);
     bytes[Math.floorMod(at, bytes.length)] = value;
-    Message read;
+    RaftMessage read;
     try {
       read = MessageCodec.read(new Input(bytes));
     } catch (MalformedException refused) {
@@ -66,7 +66,7 @@ class CodecTest {
   }
 
   @Property(tries = 100)
-  void knowsTheExactSizeOfAnAppend(@ForAll("appends") Message append) {
+  void knowsTheExactSizeOfAnAppend(@ForAll("appends") RaftMessage append) {
     assertThat(MessageCodec.size(append)).isEqualTo(bytes(append).length);
   }
 
@@ -93,7 +93,7 @@ class CodecTest {
   }
 
   @Provide
-  Arbitrary<Message> messages() {
+  Arbitrary<RaftMessage> messages() {
     Arbitrary<Boolean> flags = Arbitraries.of(true, false);
     Arbitrary<Long> nonces = Arbitraries.longs();
     Arbitrary<Pull> pulls =
@@ -115,7 +115,7 @@ class CodecTest {
             Combinators.combine(
                     nonces, terms(), positions(), Arbitraries.integers().between(-1, 999))
                 .as(Report::new),
-            Combinators.combine(terms(), flags).as(Message.Lagging::new),
+            Combinators.combine(terms(), flags).as(RaftMessage.Lagging::new),
             Combinators.combine(terms(), numbers(), positions(), parts.list().ofMaxSize(3))
                 .as(Offer::new),
             pulls,
@@ -123,7 +123,7 @@ class CodecTest {
   }
 
   @Provide
-  Arbitrary<Message> appends() {
+  Arbitrary<RaftMessage> appends() {
     return Combinators.combine(numbers(), positions(), numbers(), payloads().list().ofMaxSize(4))
         .as(
             (round, previous, committed, payloads) -> {
@@ -155,7 +155,7 @@ class CodecTest {
     return Arbitraries.bytes().array(byte[].class).ofMaxSize(20);
   }
 
-  private static byte[] bytes(Message message) {
+  private static byte[] bytes(RaftMessage message) {
     Output out = new Output(0);
     MessageCodec.write(message, out);
     return out.toBytes();

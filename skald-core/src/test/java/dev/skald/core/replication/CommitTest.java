@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Position;
-import dev.skald.core.replication.Message.Probe;
-import dev.skald.core.replication.Message.RequestVote;
-import dev.skald.core.replication.Message.Vote;
+import dev.skald.core.replication.RaftMessage.Probe;
+import dev.skald.core.replication.RaftMessage.RequestVote;
+import dev.skald.core.replication.RaftMessage.Vote;
 import dev.skald.core.wire.MalformedException;
 import java.util.Arrays;
 import java.util.List;

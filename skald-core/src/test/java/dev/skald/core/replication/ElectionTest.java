@@ -2,8 +2,8 @@ package dev.skald.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.replication.Message.AppendRejected;
-import dev.skald.core.replication.Message.RequestVote;
+import dev.skald.core.replication.RaftMessage.AppendRejected;
+import dev.skald.core.replication.RaftMessage.RequestVote;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;

@@ -2,8 +2,8 @@ package dev.skald.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.replication.Message.AppendEntries;
-import dev.skald.core.replication.Message.Report;
+import dev.skald.core.replication.RaftMessage.AppendEntries;
+import dev.skald.core.replication.RaftMessage.Report;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;

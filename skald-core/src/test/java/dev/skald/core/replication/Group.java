@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 /** One shard's replicas on seeded virtual time. It fails as soon as a promise is broken. */
 final class Group {
   /** A message on its way. */
-  record Packet(int from, int to, Message message, byte[] frame) {}
+  record Packet(int from, int to, RaftMessage message, byte[] frame) {}
 
   private record Event(long at, long order, Runnable action) {}
 
@@ -195,7 +195,7 @@ final class Group {
   void transmit(int from, int to, byte[] frame) {
     trace = ((trace * 31 + micros) * 31 + to) * 31 + frame.length;
     Packet packet = new Packet(from, to, MessageCodec.read(body(frame)), frame);
-    if (packet.message() instanceof Message.Report report
+    if (packet.message() instanceof RaftMessage.Report report
         && report.excluded() != Replica.NOBODY
         && !machine(from).recovering) {
       check(
@@ -219,7 +219,7 @@ final class Group {
   }
 
   /** Delivers a message that no replica sent. */
-  void inject(int from, int to, Message message) {
+  void inject(int from, int to, RaftMessage message) {
     Output frame = new Output(64).u8(0);
     MessageCodec.write(message, frame);
     deliver(new Packet(from, to, message, frame.toBytes()));

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.Position;
-import dev.skald.core.replication.Message.AppendEntries;
-import dev.skald.core.replication.Message.Probe;
-import dev.skald.core.replication.Message.Report;
-import dev.skald.core.replication.Message.RequestVote;
-import dev.skald.core.replication.Message.Vote;
+import dev.skald.core.replication.RaftMessage.AppendEntries;
+import dev.skald.core.replication.RaftMessage.Probe;
+import dev.skald.core.replication.RaftMessage.Report;
+import dev.skald.core.replication.RaftMessage.RequestVote;
+import dev.skald.core.replication.RaftMessage.Vote;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.function.BinaryOperator;

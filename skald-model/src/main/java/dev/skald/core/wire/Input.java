@@ -113,7 +113,7 @@ public final class Input {
   /** As {@link #string}, for one of a few that come again and again. */
   public String name() {
     int length = varint();
-    return length == 0 ? "" : Names.decode(bytes, skip(length), length);
+    return length == 0 ? "" : NameCache.decode(bytes, skip(length), length);
   }
 
   public byte[] raw(int length) {

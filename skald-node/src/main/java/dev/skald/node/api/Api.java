@@ -69,7 +69,7 @@ public final class Api implements Router {
   }
 
   private final List<Entry> entries = new ArrayList<>();
-  private final RetryAfter retryAfter = new RetryAfter(System.nanoTime());
+  private final RetryAfterPolicy retryAfter = new RetryAfterPolicy(System.nanoTime());
   private final Executor loop;
   private final Core core;
   private final Views views;

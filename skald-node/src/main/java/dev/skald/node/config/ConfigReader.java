@@ -51,9 +51,9 @@ final class ConfigReader {
       }
       ObjectNode keys = (ObjectNode) TomlMapper.shared().readTree(text);
       if (withEnvironment) {
-        Environment.override(keys);
+        EnvironmentVariables.override(keys);
       }
-      Table root = new Table(keys, "");
+      ConfigTable root = new ConfigTable(keys, "");
       return new ConfigReader(file.toAbsolutePath()).config(root);
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
@@ -65,7 +65,7 @@ final class ConfigReader {
     }
   }
 
-  private NodeConfig config(Table root) {
+  private NodeConfig config(ConfigTable root) {
     if (root.has("version") && root.number("version", 1, 1000) != VERSION) {
       throw root.wrong("version", "must be " + VERSION + " for this release");
     }
@@ -113,7 +113,7 @@ final class ConfigReader {
   }
 
   /** A line added at the end of the file lands in this table, where it would be ignored. */
-  private static Map<String, String> app(Table table) {
+  private static Map<String, String> app(ConfigTable table) {
     for (String key : SETTINGS) {
       if (table.has(key)) {
         throw table.wrong(key, "belongs at the top of the file, before the first [table]");
@@ -122,10 +122,10 @@ final class ConfigReader {
     return table.all();
   }
 
-  private static List<Member> members(Table root) {
+  private static List<Member> members(ConfigTable root) {
     List<Member> members = new ArrayList<>();
     Set<Object> seen = new HashSet<>();
-    for (Table table : root.tables("nodes")) {
+    for (ConfigTable table : root.tables("nodes")) {
       table.allowing("name", "peer", "http", "machine", "zone");
       Endpoint peer = table.parsed("peer", Endpoint::parse);
       Member member =
@@ -149,7 +149,7 @@ final class ConfigReader {
     return List.copyOf(members);
   }
 
-  private NodeConfig.Peer peer(Table table, Member self) {
+  private NodeConfig.Peer peer(ConfigTable table, Member self) {
     table.allowing("listen", "authority", "certificate", "key");
     return new NodeConfig.Peer(
         table.has("listen") ? table.parsed("listen", Endpoint::parse) : self.peer(),
@@ -157,7 +157,7 @@ final class ConfigReader {
         identity(table));
   }
 
-  private NodeConfig.Http http(Table table, Member self, Identity forPeers) {
+  private NodeConfig.Http http(ConfigTable table, Member self, Identity forPeers) {
     table.allowing(
         "listen",
         "tls",
@@ -186,7 +186,7 @@ final class ConfigReader {
       throw table.wrong("tls", "must be true when http.certificate or http.key is given");
     }
     boolean shared =
-        Environment.owns(forPeers.key()) && !table.has("certificate") && !table.has("key");
+        EnvironmentVariables.owns(forPeers.key()) && !table.has("certificate") && !table.has("key");
     return new NodeConfig.Http(
         listen,
         !tls ? null : shared ? forPeers : identity(table),
@@ -206,13 +206,13 @@ final class ConfigReader {
     return (int) (Math.min(limit, 100_000) * percent / 100);
   }
 
-  private Identity identity(Table table) {
+  private Identity identity(ConfigTable table) {
     return new Identity(path(table, "certificate", "node.crt"), path(table, "key", "node.key"));
   }
 
-  private Path path(Table table, String key, String fallback) {
+  private Path path(ConfigTable table, String key, String fallback) {
     Path path = table.has(key) ? table.parsed(key, Path::of) : Path.of(fallback);
-    return Environment.owns(path) ? path : file.resolveSibling(path).normalize();
+    return EnvironmentVariables.owns(path) ? path : file.resolveSibling(path).normalize();
   }
 
   private static String name(String text) {

@@ -14,7 +14,10 @@ public final class TextFiles {
   /** The file's text, with no byte order mark and with plain line ends. */
   public static String read(Path file) {
     try {
-      String text = Environment.owns(file) ? Environment.text(file) : Files.readString(file);
+      String text =
+          EnvironmentVariables.owns(file)
+              ? EnvironmentVariables.text(file)
+              : Files.readString(file);
       if (text.indexOf('\0') >= 0) {
         throw new CharacterCodingException();
       }

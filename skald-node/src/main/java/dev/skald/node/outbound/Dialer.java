@@ -34,10 +34,10 @@ final class Dialer extends ChannelInboundHandlerAdapter {
   /** How long an address may be silent when there is another to try. */
   private static final long IMPATIENT_MILLIS = 1000;
 
-  private final CompletableFuture<Connection> opened = new CompletableFuture<>();
+  private final CompletableFuture<ServiceConnection> opened = new CompletableFuture<>();
   private final Pool pool;
   private final InetAddress address;
-  private @Nullable Connection connection;
+  private @Nullable ServiceConnection connection;
 
   private Dialer(Pool pool, InetAddress address) {
     this.pool = pool;
@@ -45,7 +45,7 @@ final class Dialer extends ChannelInboundHandlerAdapter {
   }
 
   /** The stage fails unless the connection is ready for a request. Nothing is sent until then. */
-  static CompletableFuture<Connection> dial(
+  static CompletableFuture<ServiceConnection> dial(
       Reactor loop, Pool pool, InetAddress address, @Nullable SslContext tls, boolean lastAddress) {
     Dialer dialer = new Dialer(pool, address);
     dialer.connect(loop, tls, lastAddress);

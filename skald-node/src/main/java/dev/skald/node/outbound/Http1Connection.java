@@ -12,7 +12,7 @@ import java.net.InetAddress;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection, which carries one request at a time. */
-final class Http1Connection extends Connection {
+final class Http1Connection extends ServiceConnection {
   private final ResponseReader reader;
   private @Nullable ChannelFuture written;
   private boolean answered;

@@ -18,7 +18,7 @@ import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
 
 /** An HTTP/2 connection, which carries as many requests at once as the service allows. */
-final class Http2Connection extends Connection {
+final class Http2Connection extends ServiceConnection {
   /** More requests than this use more connections, so that one lost connection costs less. */
   private static final int MOST_STREAMS = 1000;
 

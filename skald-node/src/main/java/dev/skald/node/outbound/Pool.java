@@ -38,10 +38,10 @@ final class Pool {
   private final HttpCaller caller;
   private final Callable<Route> finder;
   private final SequencedSet<OutboundRequest> waiting = new LinkedHashSet<>();
-  private final Set<Connection> open = new HashSet<>();
+  private final Set<ServiceConnection> open = new HashSet<>();
 
   /** Those of the open connections that may have room, the most recently freed last. */
-  private final SequencedSet<Connection> free = new LinkedHashSet<>();
+  private final SequencedSet<ServiceConnection> free = new LinkedHashSet<>();
 
   private @Nullable Route route;
   private Protocol protocol;
@@ -95,7 +95,7 @@ final class Pool {
       lookUp();
     }
     while (!free.isEmpty()) {
-      Connection connection = free.getLast();
+      ServiceConnection connection = free.getLast();
       if (connection.hasRoom()) {
         connection.usedAt = caller.seconds();
         connection.send(waiting.removeFirst());
@@ -145,7 +145,7 @@ final class Pool {
             });
   }
 
-  private void opened(Connection connection) {
+  private void opened(ServiceConnection connection) {
     if (origin.tls()) {
       protocol = connection instanceof Http2Connection ? Protocol.HTTP_2 : Protocol.HTTP_1;
     }
@@ -175,7 +175,7 @@ final class Pool {
   }
 
   /** A connection has room again. */
-  void offer(Connection connection) {
+  void offer(ServiceConnection connection) {
     connection.usedAt = caller.seconds();
     if (connection instanceof Http1Connection && triesPlainHttp2()) {
       connection.retire();
@@ -214,7 +214,7 @@ final class Pool {
                 route = found;
                 List.copyOf(open).stream()
                     .filter(connection -> !found.addresses.contains(connection.address))
-                    .forEach(Connection::retire);
+                    .forEach(ServiceConnection::retire);
               } else if (route == null) {
                 failWaiting(waiting.size(), failure);
               }
@@ -227,7 +227,7 @@ final class Pool {
     long since = caller.seconds() - seconds;
     List.copyOf(free).stream()
         .filter(connection -> connection.requests == 0 && connection.usedAt < since)
-        .forEach(Connection::retire);
+        .forEach(ServiceConnection::retire);
     return connections() == 0 && waiting.isEmpty() && !lookingUp && usedAt < since;
   }
 }

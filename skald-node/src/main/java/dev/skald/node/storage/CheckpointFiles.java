@@ -151,12 +151,12 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
       rows.write(bytes, keyAt, keyLength, 0, -1);
     }
     if (expiry >= time) {
-      Window window = database.windowFor(expiry, time);
+      ExpiryWindow window = database.windowFor(expiry, time);
       fileFor(window).write(bytes, keyAt, keyLength, valueAt, valueLength);
       window.filter().add(hash);
       return;
     }
-    for (Window window : database.windows()) {
+    for (ExpiryWindow window : database.windows()) {
       if (!window.filter().rulesOut(hash)) {
         fileFor(window).write(bytes, keyAt, keyLength, 0, -1);
       }
@@ -182,7 +182,7 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
     }
   }
 
-  private TableWriter fileFor(Window window) throws RocksDBException {
+  private TableWriter fileFor(ExpiryWindow window) throws RocksDBException {
     TableWriter file = windowFiles.get(window.family());
     if (file == null) {
       file = newWriter(settings.rowFiles);

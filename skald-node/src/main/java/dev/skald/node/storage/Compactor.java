@@ -50,7 +50,7 @@ final class Compactor {
    */
   long mergeFullWindows(Database database, long time) {
     long fullBeforeEnd = settings.limits.retention().toMillis() - settings.windowMillis / 2;
-    for (Window window : database.windows().reversed()) {
+    for (ExpiryWindow window : database.windows().reversed()) {
       long fullAt = window.span().end() - fullBeforeEnd;
       if (fullAt > time) {
         return fullAt;
@@ -78,7 +78,7 @@ final class Compactor {
       database.noteChange();
     }
     boolean all = run(database.journal, () -> JournalFiles.mergeReplacements(database));
-    for (Window window : database.windows()) {
+    for (ExpiryWindow window : database.windows()) {
       all &= run(window.family(), window.family()::compact) || !database.windows().contains(window);
     }
     return run(database.rows, database.rows::compact) && all;

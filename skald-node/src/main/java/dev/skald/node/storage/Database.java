@@ -22,8 +22,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /**
- * One open RocksDB. It has a column family for the journal, one for each {@link Window} of expiring
- * rows, and the default one for all other rows.
+ * One open RocksDB. It has a column family for the journal, one for each {@link ExpiryWindow} of
+ * expiring rows, and the default one for all other rows.
  */
 final class Database implements AutoCloseable {
   /** The table of the store's own rows, which its user can't see. */
@@ -60,7 +60,7 @@ final class Database implements AutoCloseable {
   private volatile boolean changed;
 
   /** The latest first. Their spans never overlap. */
-  private volatile List<Window> windows;
+  private volatile List<ExpiryWindow> windows;
 
   Database(Path folder, RocksSettings settings, Mode mode) throws RocksDBException {
     this(folder, settings, mode, KeyFilters.none());
@@ -70,9 +70,9 @@ final class Database implements AutoCloseable {
       throws RocksDBException {
     this.settings = settings;
     this.filters = filters;
-    Manifest.requireReadable(folder);
+    ManifestCheck.requireReadable(folder);
     List<byte[]> names = RocksDB.listColumnFamilies(settings.rowFiles, folder.toString());
-    List<Window.Span> spans = spansOf(names);
+    List<ExpiryWindow.Span> spans = spansOf(names);
     List<ColumnFamilyDescriptor> families = new ArrayList<>();
     families.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, settings.rows));
     families.add(new ColumnFamilyDescriptor(JOURNAL_NAME, settings.journal));
@@ -93,18 +93,18 @@ final class Database implements AutoCloseable {
     }
     rows = new Family(rocks, handles.get(0));
     journal = new Family(rocks, handles.get(1));
-    List<Window> found = new ArrayList<>();
-    for (Window.Span span : spans) {
+    List<ExpiryWindow> found = new ArrayList<>();
+    for (ExpiryWindow.Span span : spans) {
       found.add(window(span, handles.get(2 + found.size())));
     }
     windows = List.copyOf(found);
   }
 
-  private static List<Window.Span> spansOf(List<byte[]> families) {
+  private static List<ExpiryWindow.Span> spansOf(List<byte[]> families) {
     return families.stream()
-        .map(Window.Span::named)
+        .map(ExpiryWindow.Span::named)
         .filter(Objects::nonNull)
-        .sorted(Comparator.comparingLong(Window.Span::start).reversed())
+        .sorted(Comparator.comparingLong(ExpiryWindow.Span::start).reversed())
         .toList();
   }
 
@@ -164,7 +164,7 @@ final class Database implements AutoCloseable {
     if (!expires(key[0])) {
       return filters.lasting.rulesOut(hash);
     }
-    for (Window window : windows) {
+    for (ExpiryWindow window : windows) {
       if (!window.filter().rulesOut(hash)) {
         return false;
       }
@@ -182,7 +182,7 @@ final class Database implements AutoCloseable {
     }
     // A row that gets an expiry enters its window before it leaves the default family.
     byte[] value = filters.undated.rulesOut(hash) ? null : rows.get(key);
-    for (Window window : windows) {
+    for (ExpiryWindow window : windows) {
       if (value == null && !window.filter().rulesOut(hash)) {
         value = window.family().get(key);
       }
@@ -207,7 +207,7 @@ final class Database implements AutoCloseable {
     }
     try (MergedScan scan = new MergedScan(from, to)) {
       scan.add(rows);
-      for (Window window : windows) {
+      for (ExpiryWindow window : windows) {
         scan.add(window.family());
       }
       return scan.visit(visitor);
@@ -227,24 +227,24 @@ final class Database implements AutoCloseable {
     return Arrays.compareUnsigned(a, b) < 0 ? b : a;
   }
 
-  List<Window> windows() {
+  List<ExpiryWindow> windows() {
     return windows;
   }
 
   /** The families whose sorted runs pile up until they are compacted: all but the journal. */
   List<Family> compacted() {
-    return Stream.concat(Stream.of(rows), windows.stream().map(Window::family)).toList();
+    return Stream.concat(Stream.of(rows), windows.stream().map(ExpiryWindow::family)).toList();
   }
 
   /** The window for a row that expires then, which is made if need be. {@code time} is now. */
-  Window windowFor(long expiry, long time) throws RocksDBException {
-    for (Window window : windows) {
+  ExpiryWindow windowFor(long expiry, long time) throws RocksDBException {
+    for (ExpiryWindow window : windows) {
       if (window.span().holds(expiry)) {
         return window;
       }
     }
-    Window.Span span = newSpan(expiry, time);
-    Window made =
+    ExpiryWindow.Span span = newSpan(expiry, time);
+    ExpiryWindow made =
         window(
             span,
             rocks.createColumnFamily(new ColumnFamilyDescriptor(span.name(), settings.window)));
@@ -252,31 +252,31 @@ final class Database implements AutoCloseable {
     made.filter().learnedUpTo(null);
     windows =
         Stream.concat(Stream.of(made), windows.stream())
-            .sorted(Comparator.comparingLong((Window each) -> each.span().start()).reversed())
+            .sorted(Comparator.comparingLong((ExpiryWindow each) -> each.span().start()).reversed())
             .toList();
     return made;
   }
 
   /** Rows kept under an earlier, longer retention get wider windows, so that there are few. */
-  private Window.Span newSpan(long expiry, long time) {
+  private ExpiryWindow.Span newSpan(long expiry, long time) {
     long width = settings.windowMillis;
     while (width < (expiry - time) / 8) {
       width *= 2;
     }
     long start = expiry - expiry % width;
     long end = start + Math.min(width, Long.MAX_VALUE - start);
-    for (Window window : windows) {
+    for (ExpiryWindow window : windows) {
       if (window.span().end() <= expiry) {
         start = Math.max(start, window.span().end());
       } else {
         end = Math.min(end, window.span().start());
       }
     }
-    return new Window.Span(start, end);
+    return new ExpiryWindow.Span(start, end);
   }
 
-  private Window window(Window.Span span, ColumnFamilyHandle handle) {
-    return new Window(span, new Family(rocks, handle), filters.window(span.start()));
+  private ExpiryWindow window(ExpiryWindow.Span span, ColumnFamilyHandle handle) {
+    return new ExpiryWindow(span, new Family(rocks, handle), filters.window(span.start()));
   }
 
   /**
@@ -285,14 +285,14 @@ final class Database implements AutoCloseable {
    * @param awaitReads returns once every read that has begun is over
    */
   void dropWindows(long time, Runnable awaitReads) throws RocksDBException {
-    for (Window window : windows) {
+    for (ExpiryWindow window : windows) {
       if (window.span().end() <= time) {
         window.family().useIfFree(() -> drop(window, awaitReads));
       }
     }
   }
 
-  private void drop(Window window, Runnable awaitReads) throws RocksDBException {
+  private void drop(ExpiryWindow window, Runnable awaitReads) throws RocksDBException {
     changed = true;
     rocks.dropColumnFamily(window.family().handle);
     windows = windows.stream().filter(other -> !other.equals(window)).toList();
@@ -305,7 +305,7 @@ final class Database implements AutoCloseable {
 
   /** When the first window ends. */
   long nextWindowEnd() {
-    List<Window> all = windows;
+    List<ExpiryWindow> all = windows;
     return all.isEmpty() ? Long.MAX_VALUE : all.getLast().span().end();
   }
 

@@ -58,7 +58,7 @@ final class Ingestion {
   }
 
   static @Nullable Path mark(Path folder) throws IOException {
-    Path manifest = Manifest.in(folder);
+    Path manifest = ManifestCheck.in(folder);
     if (manifest == null) {
       return null;
     }
@@ -72,7 +72,7 @@ final class Ingestion {
    */
   static void withdrawIfFailed(Path folder, RocksSettings settings)
       throws IOException, RocksDBException {
-    Path manifest = Manifest.in(folder);
+    Path manifest = ManifestCheck.in(folder);
     if (manifest == null) {
       return;
     }
@@ -88,7 +88,7 @@ final class Ingestion {
     byte[] whole = Files.readAllBytes(manifest);
     boolean cured = false;
     try {
-      cured = cutUntilItOpens(manifest, Manifest.recordEnds(whole), marked, settings);
+      cured = cutUntilItOpens(manifest, ManifestCheck.recordEnds(whole), marked, settings);
     } finally {
       if (!cured) {
         int kept = (int) Files.size(manifest);

@@ -67,7 +67,7 @@ final class KeyFilters {
     }
     lasting.expect(rows);
     boolean busy = learn(lasting, database.rows, START, END);
-    for (Window window : database.windows()) {
+    for (ExpiryWindow window : database.windows()) {
       if (!busy && window.filter().cursor() != null) {
         window.filter().expect(window.family().estimatedRows());
         busy = learn(window.filter(), window.family(), START, END);

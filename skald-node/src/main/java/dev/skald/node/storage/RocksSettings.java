@@ -45,7 +45,7 @@ final class RocksSettings implements AutoCloseable {
   final StorageLimits limits;
   final FilterMemory filterMemory;
 
-  /** The span of a {@link Window}. */
+  /** The span of a {@link ExpiryWindow}. */
   final long windowMillis;
 
   final DBOptions database;

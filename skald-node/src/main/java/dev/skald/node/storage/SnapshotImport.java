@@ -55,7 +55,7 @@ final class SnapshotImport {
       Folders.sync(pathOf(part));
     }
     Folders.sync(folder);
-    Manifest.requireComplete(folder);
+    ManifestCheck.requireComplete(folder);
     try (Database database = new Database(folder, settings, Database.Mode.READ)) {
       database.rocks.verifyChecksum();
       database.position();

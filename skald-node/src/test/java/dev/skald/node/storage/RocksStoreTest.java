@@ -89,7 +89,7 @@ class RocksStoreTest extends StoreContract {
   void aFailedCheckpointDoesNotExcuseAnotherMissingTable() throws IOException {
     leaveAFailedIngestion();
     Files.delete(tables().getFirst());
-    Path manifest = Manifest.in(data.resolve("stores/0"));
+    Path manifest = ManifestCheck.in(data.resolve("stores/0"));
     byte[] before = Files.readAllBytes(manifest);
     onlyCopy = true;
 

@@ -1,9 +1,9 @@
 package dev.skald.core.replication;
 
 import dev.skald.core.port.Position;
-import dev.skald.core.replication.Message.AppendAccepted;
-import dev.skald.core.replication.Message.AppendRejected;
-import dev.skald.core.replication.Message.Pull;
+import dev.skald.core.replication.RaftMessage.AppendAccepted;
+import dev.skald.core.replication.RaftMessage.AppendRejected;
+import dev.skald.core.replication.RaftMessage.Pull;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Nothing is resent on a timer, so nothing piles up for a paused peer. A heartbeat names the
  * last entry sent, and a follower that missed it says where to go back to.
  */
-final class Progress {
+final class FollowerProgress {
   /** The most appends that may be unanswered. */
   private static final int WINDOW = 4;
 
@@ -45,12 +45,12 @@ final class Progress {
   private long next;
   private long match;
   private Position lastSent = Position.NONE;
-  private long lastRound = Message.NO_ROUND;
+  private long lastRound = RaftMessage.NO_ROUND;
 
   /** Replies up to this round predate a rewind, and may come from the peer's earlier run. */
-  private long staleRound = Message.NO_ROUND;
+  private long staleRound = RaftMessage.NO_ROUND;
 
-  private long answeredRound = Message.NO_ROUND;
+  private long answeredRound = RaftMessage.NO_ROUND;
   private int appendsInFlight;
   private long entriesSentAt;
   private boolean gathering;
@@ -67,7 +67,7 @@ final class Progress {
   private boolean closed;
 
   /** Begins with the last entry, which is the first of the term. */
-  Progress(ReplicaContext context, int peer, int term, RaftLog log, AppendEncoder encoder) {
+  FollowerProgress(ReplicaContext context, int peer, int term, RaftLog log, AppendEncoder encoder) {
     this.context = context;
     this.peer = peer;
     this.term = term;
@@ -139,7 +139,7 @@ final class Progress {
   void accepted(AppendAccepted reply) {
     heard(reply.round());
     long index = reply.index();
-    if (reply.round() == Message.NO_ROUND && full && !reply.full()) {
+    if (reply.round() == RaftMessage.NO_ROUND && full && !reply.full()) {
       full = false;
       send();
     }

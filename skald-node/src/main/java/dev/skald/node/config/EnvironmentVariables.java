@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The environment variables that take the place of keys in a node's file. */
-final class Environment {
+final class EnvironmentVariables {
   /** These hold the key's value. */
   private static final Map<String, String> VALUES =
       Map.of(
@@ -24,7 +24,7 @@ final class Environment {
           "SKALD_CLIENT_TOKENS", "http.clientTokens",
           "SKALD_ADMIN_TOKENS", "http.adminTokens");
 
-  private Environment() {}
+  private EnvironmentVariables() {}
 
   /** A file's variable is entered as a path such as {@code $SKALD_KEY}, which errors can show. */
   static void override(ObjectNode root) {

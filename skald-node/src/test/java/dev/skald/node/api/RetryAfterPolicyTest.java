@@ -9,12 +9,12 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class RetryAfterTest {
+class RetryAfterPolicyTest {
   private static final Answer OK = new Answer(200, new byte[0], Map.of());
   private static final Answer BUSY = Answer.problem(429, "busy");
   private static final int PATIENCE_MILLIS = 10_000;
 
-  private final RetryAfter retryAfter = new RetryAfter(0);
+  private final RetryAfterPolicy retryAfter = new RetryAfterPolicy(0);
 
   @Test
   void clientsThatKeepComingBackAreRefusedFarLessOften() {

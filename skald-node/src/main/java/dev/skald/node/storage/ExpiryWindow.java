@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The column family of the rows that expire within one span of time. It is dropped whole when that
  * has passed, so expiry reads and writes no row, however many there are.
  */
-record Window(Span span, Family family, KeyFilter filter) {
+record ExpiryWindow(Span span, Family family, KeyFilter filter) {
   /** Epoch milliseconds from {@code start} up to but not including {@code end}. */
   record Span(long start, long end) {
     private static final Pattern NAME = Pattern.compile("expiring-([0-9]{1,19})-([0-9]{1,19})");

@@ -4,7 +4,7 @@ import io.netty.channel.Channel;
 import java.net.InetAddress;
 
 /** An open connection to a service, or to the proxy in front of it. */
-abstract sealed class Connection permits Http1Connection, Http2Connection {
+abstract sealed class ServiceConnection permits Http1Connection, Http2Connection {
   final Channel channel;
   final InetAddress address;
   final Pool pool;
@@ -15,7 +15,7 @@ abstract sealed class Connection permits Http1Connection, Http2Connection {
   int requests;
   private boolean retired;
 
-  Connection(Channel channel, InetAddress address, Pool pool) {
+  ServiceConnection(Channel channel, InetAddress address, Pool pool) {
     this.channel = channel;
     this.address = address;
     this.pool = pool;

@@ -6,7 +6,7 @@ import dev.skald.core.port.Store;
 import java.util.List;
 
 /** What the replicas of a shard say to each other. Any may be lost, repeated or late. */
-sealed interface Message {
+sealed interface RaftMessage {
   /**
    * The round of a reply that answers no particular {@link AppendEntries}, and acknowledges
    * nothing.
@@ -26,7 +26,7 @@ sealed interface Message {
       long committed,
       boolean allInSync,
       List<Log.Entry> entries)
-      implements Message {}
+      implements RaftMessage {}
 
   /**
    * The follower has synced the leader's log up to {@code index}.
@@ -37,10 +37,10 @@ sealed interface Message {
    */
   record AppendAccepted(
       int term, long round, long index, boolean full, boolean electable, boolean reluctant)
-      implements Message {}
+      implements RaftMessage {}
 
   /** The follower lacks the previous entry, and suggests going on after {@code hint}. */
-  record AppendRejected(int term, long round, long hint) implements Message {}
+  record AppendRejected(int term, long round, long hint) implements RaftMessage {}
 
   /**
    * Asks for a vote in {@code term}.
@@ -48,36 +48,38 @@ sealed interface Message {
    * @param preVote a trial, which changes nothing
    * @param sticky whether a voter that still hears a leader should refuse
    */
-  record RequestVote(int term, Position last, boolean preVote, boolean sticky) implements Message {}
+  record RequestVote(int term, Position last, boolean preVote, boolean sticky)
+      implements RaftMessage {}
 
   /** A grant carries the term asked for, and a refusal the voter's own. */
-  record Vote(int term, boolean preVote, boolean granted) implements Message {}
+  record Vote(int term, boolean preVote, boolean granted) implements RaftMessage {}
 
   /** The leader asks a follower whose log ends at {@code last} to stand at once. */
-  record TimeoutNow(int term, Position last) implements Message {}
+  record TimeoutNow(int term, Position last) implements RaftMessage {}
 
   /** The leader of {@code term} has stepped down, so there is no need to wait for a time-out. */
-  record SteppedDown(int term) implements Message {}
+  record SteppedDown(int term) implements RaftMessage {}
 
   /** The follower answers more slowly than the other does: see {@link Lag}. */
-  record Lagging(int term, boolean much) implements Message {}
+  record Lagging(int term, boolean much) implements RaftMessage {}
 
   /** A replica that has just started asks what its peer has. */
-  record Probe(long nonce) implements Message {}
+  record Probe(long nonce) implements RaftMessage {}
 
   /**
    * Answers a {@link Probe}. It may overstate, but never understates.
    *
    * @param excluded the member that the sender's log proves to be left out, or nobody
    */
-  record Report(long nonce, int term, Position last, int excluded) implements Message {}
+  record Report(long nonce, int term, Position last, int excluded) implements RaftMessage {}
 
   /** The leader has a snapshot to be pulled. Ids grow through its term. */
-  record Offer(int term, long id, Position position, List<Store.Part> parts) implements Message {}
+  record Offer(int term, long id, Position position, List<Store.Part> parts)
+      implements RaftMessage {}
 
   /** Asks for the chunk that starts at {@code offset} in a part of an {@link Offer}. */
-  record Pull(int term, long id, int part, long offset) implements Message {}
+  record Pull(int term, long id, int part, long offset) implements RaftMessage {}
 
   /** Answers a {@link Pull}. */
-  record Chunk(Pull pull, byte[] bytes) implements Message {}
+  record Chunk(Pull pull, byte[] bytes) implements RaftMessage {}
 }

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The segments in use and what they durably hold. Its lock is never held across disk work. */
-final class Catalog {
+final class SegmentCatalog {
   /** How many times the allowance the log may take for the sake of a peer that lags. */
   private static final int WANTED_FACTOR = 4;
 
@@ -42,7 +42,7 @@ final class Catalog {
   private long closedUpTo;
   private long erasedUpTo;
 
-  Catalog(long retained) {
+  SegmentCatalog(long retained) {
     this.retained = retained;
     this.allowance = retained;
   }

@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /** One table of a configuration file, whose values are read by type with errors that name them. */
-final class Table {
+final class ConfigTable {
   private static final Pattern QUANTITY = Pattern.compile("(\\d{1,9}) ?([a-z]+)");
   private static final Map<String, Long> SIZES =
       Map.of("mib", 1L << 20, "gib", 1L << 30, "mb", 1_000_000L, "gb", 1_000_000_000L);
@@ -24,13 +24,13 @@ final class Table {
   private final JsonNode values;
   private final String prefix;
 
-  Table(JsonNode values, String prefix) {
+  ConfigTable(JsonNode values, String prefix) {
     this.values = values;
     this.prefix = prefix;
   }
 
   /** Rejects every other key. */
-  Table allowing(String... keys) {
+  ConfigTable allowing(String... keys) {
     for (String key : values.propertyNames()) {
       if (!List.of(keys).contains(key)) {
         throw wrong(key, "is not a known key; the keys here are " + String.join(", ", keys));
@@ -43,22 +43,22 @@ final class Table {
     return values.has(key);
   }
 
-  Table table(String key) {
+  ConfigTable table(String key) {
     JsonNode value = has(key) ? values.get(key) : JsonNodeFactory.instance.objectNode();
     if (!value.isObject()) {
       throw wrong(key, "must be a table, headed [" + key + "]");
     }
-    return new Table(value, prefix + key + ".");
+    return new ConfigTable(value, prefix + key + ".");
   }
 
-  List<Table> tables(String key) {
+  List<ConfigTable> tables(String key) {
     JsonNode list = required(key);
     if (!list.isArray() || !list.valueStream().allMatch(JsonNode::isObject)) {
       throw wrong(key, "must be tables, each headed [[" + key + "]]");
     }
-    List<Table> tables = new ArrayList<>();
+    List<ConfigTable> tables = new ArrayList<>();
     for (JsonNode value : list) {
-      tables.add(new Table(value, prefix + key + "[" + (tables.size() + 1) + "]."));
+      tables.add(new ConfigTable(value, prefix + key + "[" + (tables.size() + 1) + "]."));
     }
     return tables;
   }

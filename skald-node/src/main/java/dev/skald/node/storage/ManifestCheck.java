@@ -16,7 +16,7 @@ import org.rocksdb.Status;
  * Checks the framing of RocksDB's list of files before RocksDB reads it. Its own reader loops for
  * ever on some damaged record types, and takes a damaged length for the end of the list.
  */
-final class Manifest {
+final class ManifestCheck {
   private static final int BLOCK = 32 << 10;
 
   /** Four bytes of checksum, which RocksDB checks, two of length, low first, and one of type. */
@@ -26,7 +26,7 @@ final class Manifest {
   private static final int WHOLE = 1;
   private static final int LAST_FRAGMENT = 4;
 
-  private Manifest() {}
+  private ManifestCheck() {}
 
   /** Allows the unfinished end that a crash can leave. */
   static void requireReadable(Path folder) throws RocksDBException {

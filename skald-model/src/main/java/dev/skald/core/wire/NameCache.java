@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
  * Decodes the few names, of types and handlers, that every message repeats. Giving the same string
  * each time saves making it and hashing it. Any thread may use it: a race only costs a miss.
  */
-final class Names {
+final class NameCache {
   private static final int LONGEST = 64;
 
   private record Name(byte[] bytes, String text) {}
 
   private static final @Nullable Name[] RECENT = new Name[1024];
 
-  private Names() {}
+  private NameCache() {}
 
   static String decode(byte[] bytes, int from, int length) {
     if (length > LONGEST) {

@@ -7,7 +7,7 @@ import dev.skald.node.http.Answer;
  * client that comes back every second is refused again and again. In a deep overload those repeats
  * would take most of the processor, so the wait grows with the ratio of refusals to other answers.
  */
-final class RetryAfter {
+final class RetryAfterPolicy {
   private static final long WINDOW_NANOS = 500_000_000;
 
   /** Fewer refusals than this in a window cost too little to matter, whatever the ratio. */
@@ -20,7 +20,7 @@ final class RetryAfter {
   private int served;
   private int seconds = 1;
 
-  RetryAfter(long nanos) {
+  RetryAfterPolicy(long nanos) {
     windowBegan = nanos;
   }
 
