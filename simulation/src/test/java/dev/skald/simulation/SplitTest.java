@@ -159,7 +159,7 @@ class SplitTest {
   }
 
   @Test
-  void aSheetOutlastsItsLeaderUntilBothHalvesOfItsReceiverHaveConfirmed() {
+  void aPackedRowOutlastsItsLeaderUntilBothHalvesOfItsReceiverHaveConfirmed() {
     Stage.play(
         2,
         stage -> {

@@ -14,51 +14,55 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What outlasts a channel's leader: its numbers, and its unconfirmed parcels. A parcel has a row of
- * its own or is on one of the {@link Sheets}. Those on sheets may follow the last that the
+ * its own or is in one of the {@link PackedRows}. Packed parcels may follow the last that the
  * channel's row counts, so that making one changes no other row.
  */
 final class Backlog implements Row {
-  // Beyond either, a parcel gets a row of its own. So a silent receiver pins only a few sheets.
+  // Beyond either, a parcel gets a row of its own. So a silent receiver pins only a few packed
+  // rows.
   private static final int SMALL_PARCEL_BYTES = 512;
-  private static final int MOST_ON_SHEETS = 64;
+  private static final int MOST_PACKED = 64;
 
   final int destination;
   final Lane lane;
   private final BatchContext context;
-  private final Sheets sheets;
+  private final PackedRows packedRows;
   private final Key key;
-  private final ArrayDeque<Sheets.Entry> onSheets = new ArrayDeque<>(2);
+  private final ArrayDeque<PackedRows.Entry> packed = new ArrayDeque<>(2);
   private int end;
   private Predecessor predecessor = Predecessor.NONE;
-  private Loans loans = Loans.NONE;
+  private SharedParcels sharedParcels = SharedParcels.NONE;
 
   // Parcels before `confirmed` are gone, and `next` is unused.
   private long confirmed;
   private long next;
   private long bytes;
 
-  /** The row of the last parcel that was started, or null while that is on a sheet. */
+  /** The row of the last parcel that was started, or null while that is packed. */
   private @Nullable Key lastKey;
 
   /** An empty one, for the hashes from {@code destination} up to {@code end}. */
-  Backlog(BatchContext context, Sheets sheets, int destination, int end, Lane lane) {
+  Backlog(BatchContext context, PackedRows packedRows, int destination, int end, Lane lane) {
     this.context = context;
-    this.sheets = sheets;
+    this.packedRows = packedRows;
     this.destination = destination;
     this.end = end;
     this.lane = lane;
     key = Key.of(Table.CHANNEL.key().i32(destination).u8(lane.ordinal()));
   }
 
-  /** Reads a channel's row, and holds its parcels among those {@code found} on sheets. */
+  /** Reads a channel's row, and holds its parcels among those {@code found} in packed rows. */
   static Backlog load(
-      BatchContext context, Sheets sheets, Key key, Map<Parcel.Id, Sheets.Entry> found) {
+      BatchContext context,
+      PackedRows packedRows,
+      Key key,
+      Map<Parcel.Id, PackedRows.Entry> found) {
     Input name = key.from(1);
     int destination = name.i32();
     Lane lane = Lane.read(name);
     Backlog backlog =
         context.rows.require(
-            key, in -> new Backlog(context, sheets, destination, in.i32(), lane).restore(in));
+            key, in -> new Backlog(context, packedRows, destination, in.i32(), lane).restore(in));
     backlog.claim(found);
     return backlog;
   }
@@ -72,7 +76,7 @@ final class Backlog implements Row {
       confirmed = first;
       next = unused;
       bytes = in.varlong();
-      loans = Loans.read(in);
+      sharedParcels = SharedParcels.read(in);
     } else if (first < unused) {
       // This shard was split off from the one that wrote the row, which still sends those parcels.
       predecessor = new Predecessor(source, unused);
@@ -80,14 +84,14 @@ final class Backlog implements Row {
     return this;
   }
 
-  private void claim(Map<Parcel.Id, Sheets.Entry> found) {
-    for (Sheets.Entry later; (later = found.get(idOf(next))) != null; next++) {
+  private void claim(Map<Parcel.Id, PackedRows.Entry> found) {
+    for (PackedRows.Entry later; (later = found.get(idOf(next))) != null; next++) {
       bytes += later.parcel.weight();
     }
     for (long number = confirmed; number < next; number++) {
-      Sheets.Entry entry = found.get(idOf(number));
+      PackedRows.Entry entry = found.get(idOf(number));
       if (entry != null) {
-        onSheets.add(entry.hold());
+        packed.add(entry.hold());
       }
     }
   }
@@ -103,18 +107,18 @@ final class Backlog implements Row {
     if (confirmed == 0) {
       predecessor.writeTo(out);
     }
-    loans.writeTo(out.varint(bytes), confirmed);
+    sharedParcels.writeTo(out.varint(bytes), confirmed);
   }
 
   /** Keeps the hashes below {@code middle}, and gives the rest a backlog of the same parcels. */
   Backlog divide(int middle) {
-    Backlog upper = new Backlog(context, sheets, middle, end, lane);
+    Backlog upper = new Backlog(context, packedRows, middle, end, lane);
     upper.confirmed = confirmed;
     upper.next = next;
     upper.bytes = bytes;
     upper.predecessor = predecessor;
-    upper.loans = loans = loans.and(destination, next);
-    onSheets.forEach(entry -> upper.onSheets.add(entry.hold()));
+    upper.sharedParcels = sharedParcels = sharedParcels.and(destination, next);
+    packed.forEach(entry -> upper.packed.add(entry.hold()));
     end = middle;
     save();
     upper.save();
@@ -148,7 +152,7 @@ final class Backlog implements Row {
       save();
     }
     Parcel parcel = new Parcel(new Output(128));
-    onSheets.add(sheets.add(idOf(next++), parcel).hold());
+    packed.add(packedRows.add(idOf(next++), parcel).hold());
     lastKey = null;
     return parcel;
   }
@@ -159,21 +163,20 @@ final class Backlog implements Row {
     envelope.writeTo(last.bytes());
     int added = last.weight() - before;
     bytes += added;
-    if (lastKey == null
-        && (last.weight() > SMALL_PARCEL_BYTES || onSheets.size() > MOST_ON_SHEETS)) {
-      onSheets.removeLast().letGo();
+    if (lastKey == null && (last.weight() > SMALL_PARCEL_BYTES || packed.size() > MOST_PACKED)) {
+      packed.removeLast().letGo();
       lastKey = keyOf(next - 1);
       save();
     }
     if (lastKey == null) {
-      sheets.grew(added);
+      packedRows.grew(added);
     } else {
       context.rows.insert(lastKey, last);
     }
   }
 
   Parcel parcel(long number) {
-    for (Sheets.Entry entry : onSheets) {
+    for (PackedRows.Entry entry : packed) {
       if (entry.id.number() == number) {
         return entry.parcel;
       }
@@ -188,20 +191,23 @@ final class Backlog implements Row {
   void confirm(int size, Supplier<Stream<Backlog>> all) {
     long number = confirmed++;
     bytes -= size;
-    if (!onSheets.isEmpty() && onSheets.element().id.number() == number) {
-      onSheets.remove().letGo();
-    } else if (!loans.shared(number) || all.get().noneMatch(other -> other.needs(idOf(number)))) {
+    if (!packed.isEmpty() && packed.element().id.number() == number) {
+      packed.remove().letGo();
+    } else if (!sharedParcels.contains(number)
+        || all.get().noneMatch(other -> other.needs(idOf(number)))) {
       context.rows.delete(keyOf(number));
     }
   }
 
   /** Whether it has yet to have this shared parcel confirmed. */
   private boolean needs(Parcel.Id id) {
-    return id.number() >= confirmed && loans.shared(id.number()) && idOf(id.number()).equals(id);
+    return id.number() >= confirmed
+        && sharedParcels.contains(id.number())
+        && idOf(id.number()).equals(id);
   }
 
   private Parcel.Id idOf(long number) {
-    return new Parcel.Id(loans.owner(number, destination), lane, number);
+    return new Parcel.Id(sharedParcels.owner(number, destination), lane, number);
   }
 
   private Key keyOf(long number) {
@@ -209,7 +215,7 @@ final class Backlog implements Row {
         Table.OUTBOX
             .key()
             .i32(context.shard.id())
-            .i32(loans.owner(number, destination))
+            .i32(sharedParcels.owner(number, destination))
             .u8(lane.ordinal())
             .i64(number));
   }

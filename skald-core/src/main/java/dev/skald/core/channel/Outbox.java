@@ -36,7 +36,7 @@ public final class Outbox {
   private final Leaders leaders;
   private final Supplier<Topology> topology;
 
-  private final Sheets sheets;
+  private final PackedRows packedRows;
   private final Routes[] routes = {new Routes(), new Routes()};
   private final Set<Channel> busy = new LinkedHashSet<>();
   private final Map<Address, Long> congestedObjects = new HashMap<>();
@@ -55,13 +55,13 @@ public final class Outbox {
     this.topology = topology;
     this.context = context;
 
-    sheets = new Sheets(context);
-    Map<Parcel.Id, Sheets.Entry> onSheets = sheets.load();
+    packedRows = new PackedRows(context);
+    Map<Parcel.Id, PackedRows.Entry> packed = packedRows.load();
     context.rows.forEachKey(
         Table.CHANNEL,
         key -> {
           Channel channel =
-              new Channel(context, leaders, Backlog.load(context, sheets, key, onSheets));
+              new Channel(context, leaders, Backlog.load(context, packedRows, key, packed));
           routes[channel.backlog.lane.ordinal()].add(channel);
           busy.add(channel);
         });
@@ -77,7 +77,7 @@ public final class Outbox {
       ShardSpec shard = topology.get().shardOf(hash);
       int start = Math.max(shard.id(), known.gapStart(hash));
       int end = Math.min(shard.end(), known.gapEnd(hash));
-      channel = new Channel(context, leaders, new Backlog(context, sheets, start, end, lane));
+      channel = new Channel(context, leaders, new Backlog(context, packedRows, start, end, lane));
       known.add(channel);
     }
     return channel;

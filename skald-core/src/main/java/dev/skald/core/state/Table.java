@@ -30,9 +30,9 @@ public enum Table {
   SAGA_DETAIL(10),
   /** Running sagas by their next deadline or retry. */
   SAGA_TIMER(11),
-  /** An outgoing channel's numbers. Parcels on sheets may follow the last that it counts. */
+  /** An outgoing channel's numbers. Packed parcels may follow the last that it counts. */
   CHANNEL(12),
-  /** A parcel that its receiver has not confirmed, or a sheet of them, by source shard first. */
+  /** A parcel that its receiver has not confirmed, or several packed, by source shard first. */
   OUTBOX(13),
   /** An incoming channel's high-water mark. */
   INBOX_MARK(14),

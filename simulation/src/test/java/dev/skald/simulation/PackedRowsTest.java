@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Where unconfirmed parcels are kept: the small ones of a batch together, and the rest alone. */
-class SheetsTest {
+class PackedRowsTest {
   @Test
   void aBatchsSmallParcelsTakeOneRowAndOutlastTheirLeader() {
     Stage.play(
@@ -42,7 +42,7 @@ class SheetsTest {
   }
 
   @Test
-  void aSilentReceiverPinsFewSheetsAndGetsAllInOrderFromLaterLeaders() {
+  void aSilentReceiverPinsFewPackedRowsAndGetsAllInOrderFromLaterLeaders() {
     Stage.play(
         3,
         stage -> {
@@ -60,7 +60,7 @@ class SheetsTest {
           }
 
           FinalState.awaitCheckpoints(stage.cluster);
-          assertThat(sheets(stage)).isEqualTo(64);
+          assertThat(packedRows(stage)).isEqualTo(64);
           assertThat(stage.storedRows(0, Table.OUTBOX)).isEqualTo(200);
 
           lost.open();
@@ -74,7 +74,7 @@ class SheetsTest {
     return stage.client.call("relay", sender, new Relay.Emit(to, 1, Flaw.NONE, padding));
   }
 
-  private static long sheets(Stage stage) {
+  private static long packedRows(Stage stage) {
     return stage.leader(0).disk().rows(stage.id(0)).keySet().stream()
         .filter(key -> key[0] == Table.OUTBOX.id() && Bytes.getInt(key, 5) == -1)
         .count();

@@ -13,56 +13,56 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A batch's small parcels, whatever their channels, share one row: a sheet. It is written once, and
- * deleted when no channel holds any of them. Until then they also stay in memory.
+ * A batch's small parcels, whatever their channels, are packed into one row. It is written once,
+ * and deleted when no channel holds any of them. Until then they also stay in memory.
  */
-final class Sheets {
-  /** Stands in a sheet's key where a parcel's own row has its destination. */
+final class PackedRows {
+  /** Stands in a packed row's key where a parcel's own row has its destination. */
   private static final int ANY_DESTINATION = -1;
 
-  /** What a parcel's name and length take on a sheet, roughly. */
+  /** What a parcel's name and length take in a packed row, roughly. */
   private static final int ENTRY_WEIGHT = 10;
 
-  /** A parcel on a sheet. Several channels hold it if its receiver has split. */
+  /** A parcel in a packed row. Several channels hold it if its receiver has split. */
   final class Entry {
     final Parcel.Id id;
     final Parcel parcel;
-    private final Sheet sheet;
+    private final PackedRow row;
     private int holds;
 
-    private Entry(Parcel.Id id, Parcel parcel, Sheet sheet) {
+    private Entry(Parcel.Id id, Parcel parcel, PackedRow row) {
       this.id = id;
       this.parcel = parcel;
-      this.sheet = sheet;
+      this.row = row;
     }
 
     Entry hold() {
       holds++;
-      sheet.holds++;
+      row.holds++;
       return this;
     }
 
     void letGo() {
       holds--;
-      if (--sheet.holds == 0) {
-        context.rows.delete(sheet.key);
+      if (--row.holds == 0) {
+        context.rows.delete(row.key);
       }
     }
   }
 
-  private static final class Sheet {
+  private static final class PackedRow {
     final Key key;
     int holds;
 
-    Sheet(Key key) {
+    PackedRow(Key key) {
       this.key = key;
     }
   }
 
-  /** The open batch's sheet, as a row. */
+  /** The open batch's packed row, which can still grow. */
   private final class Draft implements Row {
     final long batch = context.rows.batch();
-    final Sheet sheet = new Sheet(Key.of(prefix().i64(batch)));
+    final PackedRow row = new PackedRow(Key.of(prefix().i64(batch)));
     final List<Entry> entries = new ArrayList<>();
     int weight;
 
@@ -84,7 +84,7 @@ final class Sheets {
   private final BatchContext context;
   private @Nullable Draft draft;
 
-  Sheets(BatchContext context) {
+  PackedRows(BatchContext context) {
     this.context = context;
   }
 
@@ -92,40 +92,40 @@ final class Sheets {
     return Table.OUTBOX.key().i32(context.shard.id()).i32(ANY_DESTINATION);
   }
 
-  /** All that earlier leaders left on sheets, confirmed or not. Nobody holds any of it yet. */
+  /** All that earlier leaders left in packed rows, confirmed or not. Nobody holds any of it yet. */
   Map<Parcel.Id, Entry> load() {
     Map<Parcel.Id, Entry> found = new HashMap<>();
     for (Key key : context.rows.keys(prefix(), Integer.MAX_VALUE)) {
-      Sheet sheet = new Sheet(key);
+      PackedRow row = new PackedRow(key);
       Input in = new Input(context.rows.require(key, Row.Raw::read).bytes());
       while (in.remaining() > 0) {
         Parcel.Id id = Parcel.Id.read(in);
-        found.put(id, new Entry(id, Parcel.read(new Input(in.bytes())), sheet));
+        found.put(id, new Entry(id, Parcel.read(new Input(in.bytes())), row));
       }
     }
     return found;
   }
 
-  /** Puts an empty parcel on the open batch's sheet. */
+  /** Puts an empty parcel in the open batch's packed row. */
   Entry add(Parcel.Id id, Parcel parcel) {
     Draft open = open();
-    Entry entry = new Entry(id, parcel, open.sheet);
+    Entry entry = new Entry(id, parcel, open.row);
     open.entries.add(entry);
     open.weight += ENTRY_WEIGHT;
     return entry;
   }
 
-  /** A parcel on the open batch's sheet has grown by this much. */
+  /** A parcel in the open batch's packed row has grown by this much. */
   void grew(int bytes) {
     Draft open = open();
     open.weight += bytes;
-    context.rows.insert(open.sheet.key, open);
+    context.rows.insert(open.row.key, open);
   }
 
   private Draft open() {
     if (draft == null || draft.batch != context.rows.batch()) {
       draft = new Draft();
-      context.rows.insert(draft.sheet.key, draft);
+      context.rows.insert(draft.row.key, draft);
       context.afterEventualCommit(draft.entries::clear);
     }
     return draft;
