@@ -144,7 +144,7 @@ public class PoisonTest {
       eventually(() -> assertThat(quarantined()).contains(poison.name()));
     }
     eventually(() -> assertThat(runs(Poison.IS_ALWAYS_SLOW)).isEqualTo(2));
-    Thread.sleep(3000); // Time for a second pardon, which must not come.
+    Thread.sleep(3000); // Time for a second automatic retry, which must not come.
 
     assertThat(quarantined()).containsOnly("HANGS", "ASKS_FOR_TOO_MUCH", "IS_ALWAYS_SLOW");
     assertThat(runs(Poison.HANGS)).isEqualTo(1);

@@ -46,7 +46,7 @@ public final class AddNodeCommand extends FolderCommand {
   @Option(names = "--no-start", description = "Only write their folders, for you to start.")
   private boolean noStart;
 
-  @Mixin private Patience patience = new Patience();
+  @Mixin private TimeoutOption timeoutOption = new TimeoutOption();
   @Mixin private PlainHttp plainHttp = new PlainHttp();
 
   @Override
@@ -72,7 +72,7 @@ public final class AddNodeCommand extends FolderCommand {
       if (cluster.separateHosts()) {
         say("Copy each new folder and lib to its machine, and start the node there.");
       } else if (!noStart) {
-        local.start(added, patience.timeout());
+        local.start(added, timeoutOption.timeout());
       }
       say("Follow the rebalancing with: skald nodes --dir " + dir);
     }

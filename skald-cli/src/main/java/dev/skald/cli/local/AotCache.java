@@ -39,7 +39,7 @@ final class AotCache {
               + "|AutoCreateShared)|-XX:\\+UseZGC|-XX:-UseComp(ressed|act)");
 
   private static final int KEPT = 8;
-  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   private final Path folder;
   private final String trainingClass;
@@ -158,7 +158,7 @@ final class AotCache {
       builder.environment().clear(); // It may name the user's proxies, folders, tokens or agents.
       Process process = builder.start();
       try {
-        if (!process.waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS)
+        if (!process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
             || process.exitValue() != 0
             || !Files.exists(made)) {
           Path kept = folder.resolve("failed-training.log");

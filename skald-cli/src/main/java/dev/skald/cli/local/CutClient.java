@@ -21,7 +21,7 @@ import java.util.concurrent.TimeoutException;
 /** Has shards take a cut, and reads its files straight from the nodes that keep them. */
 final class CutClient implements Backup.Cluster, AutoCloseable {
   /** A node checks the whole of a table before it gives out the start of it. */
-  private static final long PATIENCE_SECONDS = 60;
+  private static final long TIMEOUT_SECONDS = 60;
 
   private final DirectoryClient cluster;
   private final Map<Integer, URI> nodes;
@@ -95,7 +95,7 @@ final class CutClient implements Backup.Cluster, AutoCloseable {
     CompletableFuture<HttpResponse<byte[]>> exchange =
         http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     try {
-      HttpResponse<byte[]> answer = exchange.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+      HttpResponse<byte[]> answer = exchange.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
       if (answer.statusCode() / 100 != 2) {
         throw new IOException(base + " answered " + answer.statusCode() + ": " + detail(answer));
       }

@@ -3,7 +3,7 @@ package dev.skald.cli.local;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.host.CutReader;
 import dev.skald.core.port.Store;
-import dev.skald.core.shard.CutKeeper;
+import dev.skald.core.shard.RetainedCut;
 import dev.skald.core.wire.Output;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,7 +28,8 @@ final class CutCopier {
   /** Syncing as it goes keeps a node on the same disk from queueing behind one huge flush. */
   private static final int SYNC_BYTES = 4 << 20;
 
-  private static final long RENEW_NANOS = TimeUnit.MILLISECONDS.toNanos(CutKeeper.LEASE_MILLIS / 4);
+  private static final long RENEW_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(RetainedCut.LEASE_MILLIS / 4);
 
   private final CutClient client;
   private final BackupFolder folder;

@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Asks a running cluster's directory, through any of its nodes. */
 final class DirectoryClient implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private final Transport transport;
 
@@ -36,7 +36,7 @@ final class DirectoryClient implements AutoCloseable {
         plainHttp
             .optionsFor(nodes, cluster.adminToken())
             .withRouteToLeaders(false)
-            .withTimeout(PATIENCE);
+            .withTimeout(TIMEOUT);
     boolean https = nodes.stream().anyMatch(node -> node.getScheme().equals("https"));
     return https ? options.withExtraAuthority(Path.of(cluster.authority())) : options;
   }

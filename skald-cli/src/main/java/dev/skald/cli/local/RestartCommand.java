@@ -25,7 +25,7 @@ public final class RestartCommand extends FolderCommand {
               + " Not needed for nodes that up started.")
   private List<String> words = new ArrayList<>();
 
-  @Mixin private Patience patience = new Patience();
+  @Mixin private TimeoutOption timeoutOption = new TimeoutOption();
   @Mixin private PlainHttp plainHttp = new PlainHttp();
 
   @Override
@@ -39,13 +39,13 @@ public final class RestartCommand extends FolderCommand {
                   + " is not running under up, so give a command that restarts it; see --help");
         }
       }
-      Steadiness steadiness = new Steadiness(local.file(), plainHttp, patience.timeout());
+      Steadiness steadiness = new Steadiness(local.file(), plainHttp, timeoutOption.timeout());
       steadiness.await();
       for (ClusterFile.Node node : nodes) {
         long began = System.nanoTime();
         if (words.isEmpty()) {
           local.stop(List.of(node));
-          local.start(List.of(node), patience.timeout());
+          local.start(List.of(node), timeoutOption.timeout());
         } else {
           runCommandFor(node);
         }
@@ -63,7 +63,7 @@ public final class RestartCommand extends FolderCommand {
                     word.replace("{host}", node.http().getHost()).replace("{name}", node.name()))
             .toList();
     Process process = new ProcessBuilder(command).inheritIO().start();
-    if (!process.waitFor(patience.timeout().toSeconds(), TimeUnit.SECONDS)) {
+    if (!process.waitFor(timeoutOption.timeout().toSeconds(), TimeUnit.SECONDS)) {
       process.destroy();
       throw new IOException("The command for " + node.name() + " did not end in time");
     }

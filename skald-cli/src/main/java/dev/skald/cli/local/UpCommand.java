@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
 public final class UpCommand extends FolderCommand {
   private final Example example;
   @Mixin private ClusterOptions options = new ClusterOptions();
-  @Mixin private Patience patience = new Patience();
+  @Mixin private TimeoutOption timeoutOption = new TimeoutOption();
 
   public UpCommand(Example example) {
     this.example = example;
@@ -36,7 +36,7 @@ public final class UpCommand extends FolderCommand {
     }
     try (LocalCluster local = LocalCluster.lock(dir)) {
       local.file().write(); // In case the folder has moved.
-      local.start(local.file().programs(), patience.timeout());
+      local.start(local.file().programs(), timeoutOption.timeout());
       for (ClusterFile.Program program : local.file().programs()) {
         say("%-9s%s".formatted(program.name() + " ", program.http()));
       }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
     description = "Install new code, and restart the nodes that up started, one at a time.")
 public final class UpgradeCommand extends FolderCommand {
   /** Outside calls and steps that are under way end within this time, if all is well. */
-  private static final long FIRM_PATIENCE_MILLIS = 15_000;
+  private static final long FIRM_TIMEOUT_MILLIS = 15_000;
 
   @Option(
       names = "--classpath",
@@ -30,7 +30,7 @@ public final class UpgradeCommand extends FolderCommand {
       description = "Deploy a build that lacks code or migrations which stored work needs.")
   private boolean force;
 
-  @Mixin private Patience patience = new Patience();
+  @Mixin private TimeoutOption timeoutOption = new TimeoutOption();
   @Mixin private PlainHttp plainHttp = new PlainHttp();
 
   @Override
@@ -73,7 +73,7 @@ public final class UpgradeCommand extends FolderCommand {
         throw failure;
       }
       if (everywhere) {
-        preflight.awaitAgreement(patience.timeout());
+        preflight.awaitAgreement(timeoutOption.timeout());
       } else {
         say("The cluster is ready for the new code. Restart the nodes that up did not start.");
       }
@@ -85,7 +85,8 @@ public final class UpgradeCommand extends FolderCommand {
     Manifest build;
     try {
       build =
-          Preflight.manifestOf(after.nodes().getFirst(), Path.of(after.dir()), patience.timeout());
+          Preflight.manifestOf(
+              after.nodes().getFirst(), Path.of(after.dir()), timeoutOption.timeout());
     } catch (IOException doesNotStart) {
       if (!force) {
         throw doesNotStart;
@@ -99,8 +100,8 @@ public final class UpgradeCommand extends FolderCommand {
         check.force();
       } else {
         say("Checking that the new code can finish all stored work.");
-        long millis = patience.timeout().toMillis();
-        check.run(millis, Math.min(millis, FIRM_PATIENCE_MILLIS));
+        long millis = timeoutOption.timeout().toMillis();
+        check.run(millis, Math.min(millis, FIRM_TIMEOUT_MILLIS));
       }
     } catch (UpgradeCheck.Refused refused) {
       String remedy =
@@ -129,14 +130,14 @@ public final class UpgradeCommand extends FolderCommand {
   /** Takes one node away only while all others serve, so that every shard keeps its quorum. */
   private void replace(LocalCluster local, ClusterFile.Node old, ClusterFile.Node next)
       throws IOException, InterruptedException {
-    new Steadiness(local.file(), plainHttp, patience.timeout()).await();
+    new Steadiness(local.file(), plainHttp, timeoutOption.timeout()).await();
     local.stop(List.of(old));
     try {
-      local.start(List.of(next), patience.timeout());
+      local.start(List.of(next), timeoutOption.timeout());
     } catch (IOException e) {
       say(old.name() + " is not ready on the new code, so it goes back to the old.");
       local.stop(List.of(next));
-      local.start(List.of(old), patience.timeout());
+      local.start(List.of(old), timeoutOption.timeout());
       throw e;
     }
     say(next.name() + " runs the new code.");

@@ -9,7 +9,7 @@ import java.util.Optional;
 /** Has every shard take the same cut. {@code skald backup} and the simulation both run this. */
 public final class Backup {
   private static final long POLL_MILLIS = 50;
-  private static final long CHECKPOINT_PATIENCE_MILLIS = 120_000;
+  private static final long CHECKPOINT_TIMEOUT_MILLIS = 120_000;
 
   /**
    * What a shard's leader answers.
@@ -69,7 +69,7 @@ public final class Backup {
   }
 
   private ShardCut awaitSaved(Reached leader) throws IOException {
-    for (long waited = 0; waited < CHECKPOINT_PATIENCE_MILLIS; waited += POLL_MILLIS) {
+    for (long waited = 0; waited < CHECKPOINT_TIMEOUT_MILLIS; waited += POLL_MILLIS) {
       Optional<ShardCut> cut = cluster.describe(leader.node(), leader.shard(), leader.number());
       if (cut.isPresent()) {
         return cut.get();

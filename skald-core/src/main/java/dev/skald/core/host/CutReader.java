@@ -1,7 +1,7 @@
 package dev.skald.core.host;
 
 import dev.skald.core.backup.ShardCut;
-import dev.skald.core.shard.CutKeeper;
+import dev.skald.core.shard.RetainedCut;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +26,7 @@ public final class CutReader {
 
   /** Empty while the cut is still being saved. */
   public CompletableFuture<Optional<ShardCut>> describe(int shard, long number) {
-    return ask(shard, number, (keeper, answer) -> answer.complete(keeper.description()));
+    return ask(shard, number, (cut, answer) -> answer.complete(cut.description()));
   }
 
   /** Up to {@code length} bytes of one of the cut's files. */
@@ -34,8 +34,8 @@ public final class CutReader {
     return ask(
         shard,
         number,
-        (keeper, answer) ->
-            keeper.read(
+        (cut, answer) ->
+            cut.read(
                 part,
                 offset,
                 Math.min(length, MAX_READ),
@@ -54,14 +54,14 @@ public final class CutReader {
     return ask(
         shard,
         number,
-        (keeper, answer) -> {
-          keeper.discard();
+        (cut, answer) -> {
+          cut.discard();
           answer.complete(true);
         });
   }
 
   private <T> CompletableFuture<T> ask(
-      int shard, long number, BiConsumer<CutKeeper, CompletableFuture<T>> question) {
+      int shard, long number, BiConsumer<RetainedCut, CompletableFuture<T>> question) {
     CompletableFuture<T> answer = new CompletableFuture<>();
     Worker worker =
         workers.get(host.clusterMap().topology().shardOf(shard).slot() % workers.size());

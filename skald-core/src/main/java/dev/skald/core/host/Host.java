@@ -70,8 +70,8 @@ public final class Host {
             new RejoinPacer(),
             new SlowCode(),
             observer);
-    MapKeeper map =
-        new MapKeeper(
+    SavedMap map =
+        new SavedMap(
             clusterMap,
             storage,
             loops.getFirst(),

@@ -53,7 +53,7 @@ public final class Restore {
 
   /** What each node must have as its saved map. */
   public byte[] map() {
-    return MapKeeper.encode(new MapUpdate(List.of(), shards), Agreement.INITIAL);
+    return SavedMap.encode(new MapUpdate(List.of(), shards), Agreement.INITIAL);
   }
 
   /**

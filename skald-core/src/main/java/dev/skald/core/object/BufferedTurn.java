@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * The {@link Turn} that a handler is given. It only collects effects, so that a throw discards
  * them.
  */
-final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
+final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
   private static final int MAX_EFFECT_BYTES = 4 << 20;
   private static final int MAX_EFFECTS = 10_000;
   private static final int MAX_PAGE = 1000;
@@ -407,11 +407,11 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Keeper {
   }
 
   private <V> Optional<V> decode(Keyed<V> collection, String key, byte @Nullable [] value) {
-    UnknownFields.Keeper keeper = fields -> keepForEntry(collection, key, fields);
+    UnknownFields.Listener listener = fields -> keepForEntry(collection, key, fields);
     return Optional.ofNullable(value)
         .map(
             json ->
-                collection.valueType().cast(catalog.codecOf(collection).fromStore(json, keeper)));
+                collection.valueType().cast(catalog.codecOf(collection).fromStore(json, listener)));
   }
 
   private void keepForEntry(Keyed<?> collection, String key, UnknownFields fields) {

@@ -30,7 +30,7 @@ public final class Reconfiguration {
   private static final byte MARK = (byte) 0x82;
 
   /** How long the third member is waited for. One that is left behind starts under the guard. */
-  private static final long PATIENCE_MILLIS = 400;
+  private static final long TIMEOUT_MILLIS = 400;
 
   private static final long INVITATION_MILLIS = 100;
 
@@ -186,7 +186,7 @@ public final class Reconfiguration {
     }
     poll(moved.nodes());
     List<Integer> held = moved.nodes().stream().filter(holders::contains).toList();
-    boolean enough = held.size() >= 2 && loop.millis() - endedAt >= PATIENCE_MILLIS;
+    boolean enough = held.size() >= 2 && loop.millis() - endedAt >= TIMEOUT_MILLIS;
     // A term this high shows that this node was in the next group, and has lost its map.
     if ((next.floor() > 0 && log.term() >= next.floor())
         || (enough && held.stream().filter(group::isOn).count() == 2)) {

@@ -65,8 +65,8 @@ final class ElectionTimer {
 
   /** Gives an election time to finish, and more each time, in case disks or links are slow. */
   void electionBegan() {
-    long patience = FIRST_ELECTION << Math.min(elections++, MAX_DOUBLINGS);
-    deadline = context.now() + patience + random(patience);
+    long timeout = FIRST_ELECTION << Math.min(elections++, MAX_DOUBLINGS);
+    deadline = context.now() + timeout + random(timeout);
   }
 
   /** Lets a peer go first, but once a term: it may be unable to hear the answers. */

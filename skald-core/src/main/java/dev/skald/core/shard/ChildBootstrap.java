@@ -21,7 +21,7 @@ final class ChildBootstrap {
    * News of a split usually outruns the local replica of the parent. After this long, the child
    * starts empty and asks its peers, though it still takes the parent's copy if that comes first.
    */
-  private static final long PATIENCE_MILLIS = 3000;
+  private static final long TIMEOUT_MILLIS = 3000;
 
   private final Environment env;
   private final Loop loop;
@@ -87,7 +87,7 @@ final class ChildBootstrap {
         && !adopted.containsKey(spec.id())
         && !storage.found().contains(spec.id())
         && loop.millis() - expectedSince.computeIfAbsent(spec.id(), id -> loop.millis())
-            < PATIENCE_MILLIS;
+            < TIMEOUT_MILLIS;
   }
 
   /** The replica is being opened. Says whether it is certainly for the first time. */
@@ -109,7 +109,7 @@ final class ChildBootstrap {
     if (!expectedSince.isEmpty()) {
       List<Integer> overdue =
           expectedSince.keySet().stream()
-              .filter(id -> loop.millis() - expectedSince.getOrDefault(id, 0L) >= PATIENCE_MILLIS)
+              .filter(id -> loop.millis() - expectedSince.getOrDefault(id, 0L) >= TIMEOUT_MILLIS)
               .toList();
       if (!overdue.isEmpty()) {
         replicas.follow();

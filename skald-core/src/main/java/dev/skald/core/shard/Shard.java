@@ -56,7 +56,7 @@ final class Shard implements Replica.Owner {
   private final LeaderPlacement placement;
   private final LeaderFrames leaderFrames;
   private final ExpiryClock expiry;
-  private final CutKeeper cutKeeper;
+  private final RetainedCut retainedCut;
   private final HungCode hungCode = new HungCode();
   private ShardSpec spec;
   private ShardClock clock;
@@ -88,7 +88,7 @@ final class Shard implements Replica.Owner {
     this.counters = counters;
     this.childReceiver = childReceiver;
     placement = new LeaderPlacement(env, loop);
-    cutKeeper = new CutKeeper(env.node(), loop, store);
+    retainedCut = new RetainedCut(env.node(), loop, store);
     clock = new ShardClock(loop, spec, env.node());
     expiry = new ExpiryClock(env.node(), loop, log, store);
     state = new CommittedState(store);
@@ -114,8 +114,8 @@ final class Shard implements Replica.Owner {
     return replica;
   }
 
-  CutKeeper cutKeeper() {
-    return cutKeeper;
+  RetainedCut retainedCut() {
+    return retainedCut;
   }
 
   Reconfiguration reconfiguration() {
@@ -306,7 +306,7 @@ final class Shard implements Replica.Owner {
 
   private Speculation newSpeculation(int leadingTerm) {
     Context context = new Context(env, spec, loop, state, clock, counters);
-    context.cuts.onCommit(cut -> cutKeeper.take(cut, context.shard, state, checkpoints));
+    context.cuts.onCommit(cut -> retainedCut.take(cut, context.shard, state, checkpoints));
     Leader leader = new Leader(context);
     hungCode.forEach(leader::quarantine);
     return new Speculation(
@@ -397,7 +397,7 @@ final class Shard implements Replica.Owner {
     }
     checkpoints.tick();
     expiry.tick(spec, clock, this);
-    cutKeeper.tick();
+    retainedCut.tick();
     reconfiguration.tick();
     if (replica.fetching()) {
       env.rejoinPacer().mayFetch(spec.id(), loop.millis());
@@ -465,7 +465,7 @@ final class Shard implements Replica.Owner {
 
   void close() {
     closed = true;
-    cutKeeper.discard();
+    retainedCut.discard();
     stopLeading(Replica.NOBODY);
     replica.close();
     env.leaders().observe(spec.id(), Leaders.NOBODY);

@@ -207,12 +207,12 @@ public final class ShardRunner {
   }
 
   /** Runs {@code action} if the shard's replica keeps that cut, and says whether it does. */
-  public boolean withCut(int shard, long number, Consumer<CutKeeper> action) {
+  public boolean withCut(int shard, long number, Consumer<RetainedCut> action) {
     ShardSupervisor supervisor = replicas.get(shard);
     boolean kept =
-        supervisor != null && supervisor.test(replica -> replica.cutKeeper().has(number));
+        supervisor != null && supervisor.test(replica -> replica.retainedCut().has(number));
     if (supervisor != null && kept) {
-      supervisor.with(replica -> action.accept(replica.cutKeeper()));
+      supervisor.with(replica -> action.accept(replica.retainedCut()));
     }
     return kept;
   }

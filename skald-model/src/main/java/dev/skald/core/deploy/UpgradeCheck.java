@@ -49,13 +49,13 @@ public final class UpgradeCheck {
    * Stops new work that the build could not do, and waits for what is left of it to end. On success
    * the build stays announced until every node runs it.
    *
-   * @param firmPatienceMillis bounds the last wait, during which some handlers' turns are put off
+   * @param firmTimeoutMillis bounds the last wait, during which some handlers' turns are put off
    */
-  public void run(long patienceMillis, long firmPatienceMillis) {
+  public void run(long timeoutMillis, long firmTimeoutMillis) {
     try {
       // Running sagas may need any part in order to end, so at first only clients are held back.
-      drain(false, patienceMillis, part -> !Parts.isAction(part));
-      drain(true, firmPatienceMillis, part -> true);
+      drain(false, timeoutMillis, part -> !Parts.isAction(part));
+      drain(true, firmTimeoutMillis, part -> true);
     } catch (Refused refused) {
       cluster.withdraw();
       throw refused;
@@ -67,8 +67,8 @@ public final class UpgradeCheck {
     cluster.announce(new Announcement(build, true, true));
   }
 
-  private void drain(boolean firm, long patienceMillis, Predicate<String> counts) {
-    long deadline = cluster.millis() + patienceMillis;
+  private void drain(boolean firm, long timeoutMillis, Predicate<String> counts) {
+    long deadline = cluster.millis() + timeoutMillis;
     while (true) {
       BuildsView view = cluster.announce(new Announcement(build, firm, false));
       if (view.leaving().isEmpty()) {

@@ -115,8 +115,8 @@ public final class Codec<T> {
     return fromStore(stored, fields -> {});
   }
 
-  /** As {@link #fromStore(byte[])}, and gives {@code keeper} any fields that were passed over. */
-  public T fromStore(byte[] stored, UnknownFields.Keeper keeper) {
+  /** As {@link #fromStore(byte[])}, and gives {@code listener} any fields that were passed over. */
+  public T fromStore(byte[] stored, UnknownFields.Listener listener) {
     byte[] json = migrations.current(stored);
     try {
       return Json.readStored(store, json);
@@ -124,7 +124,7 @@ public final class Codec<T> {
       UnknownFields unknown = new UnknownFields(json);
       try {
         T value = Json.readStored(store.withAttribute(UnknownFields.ATTRIBUTE, unknown), json);
-        keeper.keep(unknown);
+        listener.keep(unknown);
         return value;
       } catch (BadJsonException bad) {
         throw new UnreadableException(String.valueOf(bad.getMessage()));

@@ -27,7 +27,7 @@ public final class UnknownFields {
   static final Object ATTRIBUTE = new Object();
 
   /** Hears of a value's unknown fields, if it has any. */
-  public interface Keeper {
+  public interface Listener {
     void keep(UnknownFields fields);
   }
 

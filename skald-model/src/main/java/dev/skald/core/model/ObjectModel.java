@@ -95,14 +95,14 @@ public final class ObjectModel {
   }
 
   /**
-   * As {@link #read(int, byte[])}, and gives {@code keeper} the fields that a newer build added.
+   * As {@link #read(int, byte[])}, and gives {@code listener} the fields that a newer build added.
    */
-  public Object read(int version, byte[] stored, UnknownFields.Keeper keeper) {
+  public Object read(int version, byte[] stored, UnknownFields.Listener listener) {
     if (stored.length == 0 && sharedInitial != null) {
       return sharedInitial;
     }
     return codec.fromStore(
-        stored.length == 0 ? initial : migrations.apply(version, stored), keeper);
+        stored.length == 0 ? initial : migrations.apply(version, stored), listener);
   }
 
   Schema.State schema() {

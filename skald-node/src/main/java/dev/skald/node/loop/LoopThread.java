@@ -18,7 +18,7 @@ public final class LoopThread extends FastThreadLocalThread {
   volatile boolean returned;
 
   /** What its loop should then run. Null until its successor has taken the shards from it. */
-  volatile @Nullable Runnable pardon;
+  volatile @Nullable Runnable onLateReturn;
 
   LoopThread(Reactor reactor, Runnable body, String name) {
     super(body, name);

@@ -196,7 +196,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     }
     countAbandoned(stuck);
     moreWork = true;
-    launch(current, () -> stuck.pardon = current.abandonTurn());
+    launch(current, () -> stuck.onLateReturn = current.abandonTurn());
     return true;
   }
 

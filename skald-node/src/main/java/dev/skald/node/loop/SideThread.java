@@ -98,7 +98,7 @@ final class SideThread implements SideJob.LoopAccess {
       return false;
     }
     loop.countAbandoned(thread);
-    loop.executeFromOutside(() -> thread.pardon = job.abandoned());
+    loop.executeFromOutside(() -> thread.onLateReturn = job.abandoned());
     return true;
   }
 }

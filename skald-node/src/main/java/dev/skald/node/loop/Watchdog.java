@@ -123,7 +123,7 @@ public final class Watchdog implements AutoCloseable {
     /** Its successor needs only a moment, and even logging first could lose the race. */
     void stopPromptlyIfGreedy() {
       long end = System.nanoTime() + period.toNanos();
-      while (abandoned.pardon == null && System.nanoTime() - end < 0) {
+      while (abandoned.onLateReturn == null && System.nanoTime() - end < 0) {
         LockSupport.parkNanos(100_000);
       }
       stopIfGreedy();
@@ -131,7 +131,7 @@ public final class Watchdog implements AutoCloseable {
 
     /** Until it has a successor, it may be reading a shard, which an error could leave broken. */
     private void stopIfGreedy() {
-      if (abandoned.pardon != null && isGreedy(abandoned, allocated)) {
+      if (abandoned.onLateReturn != null && isGreedy(abandoned, allocated)) {
         glancesLeft = -1;
         allocated =
             threads.getThreadAllocatedBytes(abandoned.threadId()); // It may catch the error.
@@ -141,15 +141,15 @@ public final class Watchdog implements AutoCloseable {
       }
     }
 
-    /** Returns whether its case is now closed. */
+    /** Returns whether the code has returned, so that the thread needs no more watching. */
     boolean settle() {
-      Runnable pardon = abandoned.pardon;
-      boolean over = pardon != null && abandoned.returned;
+      Runnable onLateReturn = abandoned.onLateReturn;
+      boolean over = onLateReturn != null && abandoned.returned;
       stopIfGreedy();
       if (glancesLeft-- == 0) {
         abandoned.interrupt();
-      } else if (pardon != null && over && glancesLeft >= 0) {
-        abandoned.reactor.execute(pardon);
+      } else if (onLateReturn != null && over && glancesLeft >= 0) {
+        abandoned.reactor.execute(onLateReturn);
       }
       return over;
     }

@@ -22,7 +22,7 @@ public final class PeerQueries {
   private static final Logger LOG = LoggerFactory.getLogger(PeerQueries.class);
   private static final int QUESTION = 0xFE;
   private static final int ANSWER = 0xFF;
-  private static final int PATIENCE_MILLIS = 1000;
+  private static final int TIMEOUT_MILLIS = 1000;
 
   private final LoopTransport port;
   private final Function<String, CompletableFuture<byte[]>> answers;
@@ -46,7 +46,7 @@ public final class PeerQueries {
           long id = nextId++;
           open.put(id, answer);
           port.send(node, new Output(64).u8(QUESTION).i64(id).string(question).toBytes());
-          port.loop.after(PATIENCE_MILLIS, () -> settle(id, Optional.empty()));
+          port.loop.after(TIMEOUT_MILLIS, () -> settle(id, Optional.empty()));
         });
     return answer;
   }

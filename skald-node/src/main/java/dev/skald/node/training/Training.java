@@ -28,7 +28,7 @@ public final class Training {
   private static final int REQUESTS = 15_000;
 
   /** For each stage. A slow machine gets a shorter training, rather than a longer wait. */
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** The run must not load this. It is added to the cache afterwards: see {@code AotCache}. */
   interface Unused {}
@@ -39,7 +39,7 @@ public final class Training {
   public static void main(String[] args) {
     System.setProperty("io.netty.leakDetection.level", "disabled"); // As in a real node.
     try {
-      System.out.println(run(Path.of(args[0]), REQUESTS, PATIENCE, new ArrayList<>()));
+      System.out.println(run(Path.of(args[0]), REQUESTS, TIMEOUT, new ArrayList<>()));
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       System.err.println("The training failed: " + e);
       System.exit(1);
@@ -48,7 +48,7 @@ public final class Training {
   }
 
   /** Returns a count of the answers. It leaves the nodes running, in {@code nodes}. */
-  static Map<String, Long> run(Path dir, int requests, Duration patience, List<Skald> nodes)
+  static Map<String, Long> run(Path dir, int requests, Duration timeout, List<Skald> nodes)
       throws IOException, InterruptedException {
     try (CourierServer courier = new CourierServer()) {
       ClusterSetup.Cluster cluster =
@@ -59,14 +59,14 @@ public final class Training {
         ports.remove().close();
         nodes.add(start(node, courier));
       }
-      await(patience, () -> nodes.stream().allMatch(Skald::healthy));
+      await(timeout, () -> nodes.stream().allMatch(Skald::healthy));
       List<URI> addresses = nodes.stream().map(Skald::uri).toList();
       try (Visitors visitors = new Visitors(addresses, cluster.token())) {
         // The restart comes early, because a method's profile is complete once it is compiled.
-        await(patience, () -> visitors.answered() >= requests / 20);
+        await(timeout, () -> visitors.answered() >= requests / 20);
         nodes.removeLast().close();
         nodes.add(start(cluster.nodes().getLast(), courier));
-        await(patience, () -> nodes.getLast().healthy() && visitors.answered() >= requests);
+        await(timeout, () -> nodes.getLast().healthy() && visitors.answered() >= requests);
         return visitors.answers();
       }
     }
@@ -76,9 +76,9 @@ public final class Training {
     return Skald.start(NodeConfig.loadOwn(node.config()), Library.app(courier.address()));
   }
 
-  private static void await(Duration patience, BooleanSupplier condition)
+  private static void await(Duration timeout, BooleanSupplier condition)
       throws InterruptedException {
-    long deadline = System.nanoTime() + patience.toNanos();
+    long deadline = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean() && System.nanoTime() - deadline < 0) {
       Thread.sleep(20);
     }

@@ -17,7 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 final class Visitors implements AutoCloseable {
   private static final int CLIENTS = 96;
   private static final int REQUESTS_A_CONNECTION = 100;
-  private static final int PATIENCE_MILLIS = 10_000;
+  private static final int TIMEOUT_MILLIS = 10_000;
   private static final long RECONNECT_NANOS = 20_000_000;
 
   private final List<URI> nodes;
@@ -53,7 +53,7 @@ final class Visitors implements AutoCloseable {
       URI node = nodes.get(random.nextInt(nodes.size()));
       try (Socket socket = new Socket(node.getHost(), node.getPort());
           HttpSocket http = new HttpSocket(socket)) {
-        socket.setSoTimeout(PATIENCE_MILLIS);
+        socket.setSoTimeout(TIMEOUT_MILLIS);
         for (int i = 0; i < REQUESTS_A_CONNECTION && !closed; i++) {
           Request request = next(random);
           http.write(request.line + headers + request.header, request.body);

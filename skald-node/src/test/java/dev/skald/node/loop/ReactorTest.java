@@ -42,7 +42,7 @@ class ReactorTest {
   private final Queue<Runnable> handlers = new ConcurrentLinkedQueue<>();
   private final List<String> events = new CopyOnWriteArrayList<>();
 
-  private final AtomicInteger pardons = new AtomicInteger();
+  private final AtomicInteger lateReturns = new AtomicInteger();
 
   @BeforeEach
   void start() {
@@ -69,7 +69,7 @@ class ReactorTest {
           @Override
           public Runnable abandonTurn() {
             events.add("abandoned");
-            return pardons::incrementAndGet;
+            return lateReturns::incrementAndGet;
           }
         });
   }
@@ -192,7 +192,7 @@ class ReactorTest {
     eventually(() -> assertThat(interrupted).hasValue(2));
     eventually(() -> assertThat(events).containsExactly("abandoned", "abandoned", "returned"));
     assertThat(loop.abandonedThreads()).isEqualTo(2);
-    assertThat(pardons).hasValue(0);
+    assertThat(lateReturns).hasValue(0);
   }
 
   /** A store makes its readers wait while it is opened again, or the node is short of files. */
@@ -236,7 +236,7 @@ class ReactorTest {
   }
 
   @Test
-  void aHandlerThatWasMerelySlowIsPardoned() {
+  void aHandlerThatWasMerelySlowIsReportedWhenItReturns() {
     handle(
         () -> {
           while (!LoopThread.callerIsAbandoned()) {
@@ -244,7 +244,7 @@ class ReactorTest {
           }
         });
 
-    eventually(() -> assertThat(pardons).hasValue(1));
+    eventually(() -> assertThat(lateReturns).hasValue(1));
   }
 
   private static Store storeWhoseObjectsTake(Duration wait) {

@@ -47,14 +47,14 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
     private @Nullable Answer answer;
   }
 
-  private final Desk desk;
+  private final PaymentHandler handler;
   private final boolean isStream;
   private final ArrayDeque<Slot> slots = new ArrayDeque<>();
   private boolean streaming;
 
-  Connection(Desk desk, boolean isStream) {
+  Connection(PaymentHandler handler, boolean isStream) {
     this.isStream = isStream;
-    this.desk = desk;
+    this.handler = handler;
   }
 
   @Override
@@ -74,12 +74,12 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
     byte[] body = ByteBufUtil.getBytes(request.content());
     String key = request.headers().get("Idempotency-Key");
     switch (request.method().name() + " " + request.uri()) {
-      case "POST /v1/charges" -> desk.call(key, CHARGE, body, context.executor(), reply);
-      case "POST /v1/refunds" -> desk.call(key, REFUND, body, context.executor(), reply);
+      case "POST /v1/charges" -> handler.call(key, CHARGE, body, context.executor(), reply);
+      case "POST /v1/refunds" -> handler.call(key, REFUND, body, context.executor(), reply);
       case "GET /health" -> reply.accept(Answer.ok(Map.of()));
-      case "GET /admin/settings" -> reply.accept(Answer.ok(desk.behaviour()));
+      case "GET /admin/settings" -> reply.accept(Answer.ok(handler.behaviour()));
       case "PUT /admin/settings" -> reply.accept(changeSettings(body));
-      case "GET /admin/summary" -> reply.accept(Answer.ok(desk.summary()));
+      case "GET /admin/summary" -> reply.accept(Answer.ok(handler.summary()));
       case "GET /admin/ledger" -> {
         slot.wantsLedger = true;
         drain(context);
@@ -102,7 +102,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
       if (next == null) {
         return Answer.problem(400, "The body must be an object");
       }
-      desk.set(next);
+      handler.set(next);
       return Answer.ok(next);
     } catch (BadJsonException e) {
       return Answer.problem(400, String.valueOf(e.getMessage()));
@@ -144,11 +144,11 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
         .set(
             HttpHeaderNames.CONTENT_TYPE,
             answer.status() == 200 ? "application/json" : "application/problem+json");
-    if (!isStream && desk.behaviour().http2()) {
+    if (!isStream && handler.behaviour().http2()) {
       response.headers().set(HttpHeaderNames.UPGRADE, "h2c");
     }
     if (answer.status() == 429) {
-      response.headers().setInt(HttpHeaderNames.RETRY_AFTER, Desk.RETRY_AFTER_SECONDS);
+      response.headers().setInt(HttpHeaderNames.RETRY_AFTER, PaymentHandler.RETRY_AFTER_SECONDS);
     }
     return response;
   }
@@ -164,7 +164,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   /** Writes a chunk only when the last has left, so a slow reader costs no memory. */
   private void streamLedger(ChannelHandlerContext context, Slot slot, int from) {
-    List<Ledger.Line> lines = desk.ledger().lines(from, LINES_PER_CHUNK);
+    List<Ledger.Line> lines = handler.ledger().lines(from, LINES_PER_CHUNK);
     if (lines.isEmpty()) {
       finish(slot, context.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
       streaming = false;

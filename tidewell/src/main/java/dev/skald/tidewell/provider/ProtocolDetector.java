@@ -23,10 +23,10 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   private static final int MAX_OPEN_REQUESTS = 4096;
   private static final int HTTP2_START = 'P' << 24 | 'R' << 16 | 'I' << 8 | ' ';
 
-  private final Desk desk;
+  private final PaymentHandler handler;
 
-  ProtocolDetector(Desk desk) {
-    this.desk = desk;
+  ProtocolDetector(PaymentHandler handler) {
+    this.handler = handler;
   }
 
   @Override
@@ -42,7 +42,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
           .addLast(
               new HttpServerCodec(new HttpDecoderConfig(), MAX_OPEN_REQUESTS),
               new HttpObjectAggregator(MAX_BODY_BYTES),
-              new Connection(desk, false));
+              new Connection(handler, false));
     }
     context.pipeline().remove(this);
   }
@@ -57,7 +57,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
                 .addLast(
                     new Http2StreamFrameToHttpObjectCodec(true),
                     new HttpObjectAggregator(MAX_BODY_BYTES),
-                    new Connection(desk, true));
+                    new Connection(handler, true));
           }
         };
     context

@@ -26,12 +26,12 @@ public final class Provider implements AutoCloseable {
 
   private final EventLoopGroup loops;
   private final Channel listener;
-  private final Desk desk;
+  private final PaymentHandler handler;
 
-  private Provider(EventLoopGroup loops, Channel listener, Desk desk) {
+  private Provider(EventLoopGroup loops, Channel listener, PaymentHandler handler) {
     this.loops = loops;
     this.listener = listener;
-    this.desk = desk;
+    this.handler = handler;
   }
 
   /** Port 0 picks one. Throws IllegalArgumentException if the port can't be had. */
@@ -47,7 +47,7 @@ public final class Provider implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             Math.min(MAX_LOOPS, Runtime.getRuntime().availableProcessors()),
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    Desk desk = new Desk();
+    PaymentHandler handler = new PaymentHandler();
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -58,7 +58,7 @@ public final class Provider implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new ProtocolDetector(desk));
+                    channel.pipeline().addLast(new ProtocolDetector(handler));
                   }
                 })
             .bind(address)
@@ -69,7 +69,7 @@ public final class Provider implements AutoCloseable {
           "The provider can't listen on port " + port + ": " + bound.cause().getMessage(),
           bound.cause());
     }
-    return new Provider(loops, bound.channel(), desk);
+    return new Provider(loops, bound.channel(), handler);
   }
 
   public URI uri() {
@@ -79,7 +79,7 @@ public final class Provider implements AutoCloseable {
 
   /** As {@code PUT /admin/settings} does. */
   public void set(Behaviour behaviour) {
-    desk.set(behaviour);
+    handler.set(behaviour);
   }
 
   void awaitClose() {

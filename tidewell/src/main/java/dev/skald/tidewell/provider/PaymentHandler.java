@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each charge and refund through the current {@link Behaviour} to the {@link Ledger}. */
-final class Desk {
+final class PaymentHandler {
   static final int RETRY_AFTER_SECONDS = 1;
   private static final int MAX_KEY_LENGTH = 2048;
 

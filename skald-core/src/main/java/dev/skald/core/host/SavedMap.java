@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * Keeps the node's map on its disk. Replicas follow only the saved map, so that a restart can't
  * bring back a group that they have left: the map is their tombstone.
  */
-final class MapKeeper {
-  private static final Logger LOG = LoggerFactory.getLogger(MapKeeper.class);
+final class SavedMap {
+  private static final Logger LOG = LoggerFactory.getLogger(SavedMap.class);
   private static final int FORMAT = 1;
 
   private final ClusterMap clusterMap;
@@ -33,7 +33,7 @@ final class MapKeeper {
   private boolean saving;
 
   /** Adds what the disk knows to {@code clusterMap}. {@code onSaved} runs on {@code loop}. */
-  MapKeeper(ClusterMap clusterMap, Storage storage, Loop loop, Runnable onSaved) {
+  SavedMap(ClusterMap clusterMap, Storage storage, Loop loop, Runnable onSaved) {
     this.clusterMap = clusterMap;
     this.storage = storage;
     this.loop = loop;

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a replica's files as they were at its latest cut, until a backup has copied them. */
-public final class CutKeeper {
+public final class RetainedCut {
   /** The files are let go once nobody has asked about them for this long. */
   public static final long LEASE_MILLIS = 600_000;
 
@@ -27,7 +27,7 @@ public final class CutKeeper {
   private Store.@Nullable Export files;
   private long askedAt;
 
-  CutKeeper(int node, Loop loop, Store store) {
+  RetainedCut(int node, Loop loop, Store store) {
     this.node = node;
     this.loop = loop;
     this.store = store;

@@ -5,7 +5,7 @@ import java.time.Duration;
 import picocli.CommandLine.Option;
 
 /** How long a command waits for nodes to be ready. */
-final class Patience {
+final class TimeoutOption {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
