@@ -36,7 +36,7 @@ public sealed interface Envelope {
               in.bytes(),
               in.bool());
       case 2 -> new Undo(Address.read(in), Address.read(in), StepKey.read(in));
-      case 3 -> new Release(in.i32(), StepKey.read(in));
+      case 3 -> new FreeKey(in.i32(), StepKey.read(in));
       case 4 ->
           new StepReply(
               Address.read(in), StepKey.read(in), in.oneOf(StepReply.KINDS), in.name(), in.bytes());
@@ -157,7 +157,7 @@ public sealed interface Envelope {
    * Frees a step's key or fence. It follows the step on the same lane, and is sent once any undo
    * has been answered or none will be sent, which proves that neither can still arrive.
    */
-  record Release(int destination, StepKey key) implements Envelope {
+  record FreeKey(int destination, StepKey key) implements Envelope {
     @Override
     public void writeTo(Output out) {
       key.writeTo(out.u8(3).i32(destination));

@@ -71,7 +71,7 @@ final class Dispatcher implements Calls.Listener {
       case Envelope.Step step -> objects.apply(step);
       case Envelope.StepReply reply -> sagas.receive(reply);
       case Envelope.Waiting notice -> objects.markWaiting(notice);
-      case Envelope.Release release -> objects.release(release);
+      case Envelope.FreeKey message -> objects.freeKey(message);
       case Envelope.Event event -> objects.deliver(event);
       case Envelope.Undo undo -> objects.undo(undo);
       case Envelope.Start start -> sagas.start(start);

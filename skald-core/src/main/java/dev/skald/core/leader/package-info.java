@@ -1,4 +1,4 @@
 /**
- * A shard's leader: decides what work goes into each batch, and releases outputs as batches commit.
+ * A shard's leader: decides what work goes into each batch, and sends outputs as batches commit.
  */
 package dev.skald.core.leader;

@@ -123,8 +123,8 @@ public final class ObjectEngine {
     steps.markWaiting(notice);
   }
 
-  public void release(Envelope.Release release) {
-    steps.release(release);
+  public void freeKey(Envelope.FreeKey message) {
+    steps.freeKey(message);
   }
 
   /** Names the rows that a call will read. */

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** What each step did to its object, kept under the step's key until its saga releases that. */
+/** What each step did to its object, kept under the step's key until its saga frees the key. */
 final class StepKeys {
   /** The length of a key, unless its saga has very many steps. */
   private static final int KEY_BYTES = 14;

@@ -194,7 +194,7 @@ final class Steps {
   }
 
   /**
-   * The fence would not stop a parked step, since the saga may release it before the step's turn.
+   * The fence would not stop a parked step, since the saga may free its key before the step's turn.
    */
   private void withdrawIfParked(Envelope.Undo undo) {
     Parking.Queue queue = parking.find(ObjectRow.load(context.rows, undo.to()), undo.saga());
@@ -255,9 +255,9 @@ final class Steps {
     }
   }
 
-  void release(Envelope.Release release) {
+  void freeKey(Envelope.FreeKey message) {
     // Its step came first on the same lane, so the key is there.
-    keys.remove(StepKeys.keyOf(release.destination(), release.key()));
+    keys.remove(StepKeys.keyOf(message.destination(), message.key()));
   }
 
   private static Entry entry(

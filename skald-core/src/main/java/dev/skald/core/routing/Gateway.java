@@ -247,7 +247,7 @@ public final class Gateway {
       case MISSING -> {
         RequestFrames.readIds(frame).forEach(this::lostIfUnanswered);
         leaders.answered(shard, node);
-        release(destination);
+        resendHeld(destination);
       }
       case NOT_LEADER -> {
         leaders.doubt(shard, node, frame.varint() - 1);
@@ -260,7 +260,7 @@ public final class Gateway {
     }
   }
 
-  private void release(Destination destination) {
+  private void resendHeld(Destination destination) {
     long now = loop.millis();
     List<RequestGroup> groups = List.copyOf(destination.held);
     destination.held.clear();

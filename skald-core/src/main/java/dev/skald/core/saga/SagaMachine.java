@@ -232,7 +232,7 @@ final class SagaMachine {
     boolean undoable = saga.status == SagaRow.Status.RUNNING;
     if (!undoable) {
       // The refusal is recorded under the step's key, so that is freed first, on the same lane.
-      outbox.post(new Envelope.Release(branch.target.hash(), saga.keyOf(index)));
+      outbox.post(new Envelope.FreeKey(branch.target.hash(), saga.keyOf(index)));
     }
     SagaStore.Detail step = store.detail(saga, index);
     outbox.post(
@@ -287,12 +287,12 @@ final class SagaMachine {
         saga.status = SagaRow.Status.FINISHING;
         store.record(
             saga, new Entry("saga", "", "", Bytes.EMPTY, Entry.Verdict.DECIDED, Bytes.EMPTY));
-        release(saga, 0); // They will never be undone, so their objects may now be deleted.
+        freeKeys(saga, 0); // They will never be undone, so their objects may now be deleted.
       }
       try {
         if (saga.stages == model.stages()) {
           saga.result = planner.result(saga, model);
-          release(
+          freeKeys(
               saga, saga.status == SagaRow.Status.FINISHING ? model.saga().firstFinalStage() : 0);
           end(saga, SagaRow.Status.COMPLETED);
         } else {
@@ -418,7 +418,7 @@ final class SagaMachine {
       }
     }
     if (openStage < 0) {
-      release(saga, 0);
+      freeKeys(saga, 0);
       end(saga, SagaRow.Status.COMPENSATED);
     }
   }
@@ -461,11 +461,11 @@ final class SagaMachine {
   }
 
   /** Frees the keys of the steps that have been sent, from that stage on. */
-  private void release(SagaRow saga, int firstStage) {
+  private void freeKeys(SagaRow saga, int firstStage) {
     for (int i = 0; i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);
       if (branch.kind == Branch.Kind.OBJECT && branch.stage >= firstStage) {
-        outbox.post(new Envelope.Release(branch.target.hash(), saga.keyOf(i)));
+        outbox.post(new Envelope.FreeKey(branch.target.hash(), saga.keyOf(i)));
       }
     }
   }

@@ -279,7 +279,7 @@ final class Shard implements Replica.Owner {
   private byte[] divide(Position position, SplitEntry split) {
     env.clusterMap().learn(split.lower(), split.upper());
     // A later split proves that the one before it is over.
-    releaseChild();
+    forgetChild();
     SplitChild begun = new SplitChild(split.upper(), state.position(), replica.predates(position));
     if (split.upper().isOn(env.node()) && !begun.over(env.clusterMap())) {
       LOG.info("Shard {} splits, and its upper half is shard {}.", spec.id(), split.upper().id());
@@ -290,7 +290,7 @@ final class Shard implements Replica.Owner {
     return split.batch();
   }
 
-  private void releaseChild() {
+  private void forgetChild() {
     splitChild = null;
     checkpoints.endHold();
   }
@@ -379,7 +379,7 @@ final class Shard implements Replica.Owner {
   @Override
   public void restored() {
     LOG.info("Shard {} was rebuilt from a peer's snapshot.", spec.id());
-    releaseChild();
+    forgetChild();
     stopLeading(Replica.NOBODY);
     reportingDamage(
         () -> {
@@ -391,7 +391,7 @@ final class Shard implements Replica.Owner {
 
   void tick(Willingness willingness) {
     if (splitChild != null && splitChild.over(env.clusterMap())) {
-      releaseChild();
+      forgetChild();
     } else if (splitChild != null) {
       splitChild.offer(store, childReceiver, loop.millis());
     }

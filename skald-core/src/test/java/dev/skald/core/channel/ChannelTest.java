@@ -107,7 +107,7 @@ class ChannelTest {
   }
 
   private void post(int number) {
-    outbox.post(new Envelope.Release(destination, new StepKey(0, number)));
+    outbox.post(new Envelope.FreeKey(destination, new StepKey(0, number)));
   }
 
   /** Gives the frames, one for each number. */
@@ -129,7 +129,7 @@ class ChannelTest {
   private List<Integer> handle() {
     List<Integer> numbers = new ArrayList<>();
     to.beginRound(receiver, 0);
-    inbox.drain(Lane.ORDINARY, message -> numbers.add(((Envelope.Release) message).key().branch()));
+    inbox.drain(Lane.ORDINARY, message -> numbers.add(((Envelope.FreeKey) message).key().branch()));
     return numbers;
   }
 

@@ -31,7 +31,7 @@ class EnvelopeTest {
             new Envelope.Step(from, to, key, "debit", body, true),
             new Envelope.Undo(from, to, key),
             new Envelope.Waiting(to.hash(), key),
-            new Envelope.Release(to.hash(), key),
+            new Envelope.FreeKey(to.hash(), key),
             new Envelope.StepReply(to, key, Envelope.StepReply.Kind.APPLIED, "debit", body),
             new Envelope.Start(
                 from,

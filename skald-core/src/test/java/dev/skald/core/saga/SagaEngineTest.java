@@ -142,7 +142,7 @@ public class SagaEngineTest {
 
     sagas.callApplied(calls.added.getFirst(), Json.write("receipt"));
     assertThat(status()).isEqualTo("completed");
-    assertThat(sent()).hasSize(2).allMatch(Envelope.Release.class::isInstance);
+    assertThat(sent()).hasSize(2).allMatch(Envelope.FreeKey.class::isInstance);
   }
 
   @Test
