@@ -125,8 +125,12 @@ final class StepKeys {
   }
 
   private void count(Key key, int change) {
-    byKey[bucket(key.hashCode())] += change;
-    byObject[bucket(Bytes.getInt(key.bytes(), 1))] += change;
+    int keys = byKey[bucket(key.hashCode())] += change;
+    int objects = byObject[bucket(Bytes.getInt(key.bytes(), 1))] += change;
+    if (keys < 0 || objects < 0) {
+      // A count that is too low would hide another step's key, and let that step run twice.
+      throw new IllegalStateException("A step's key was freed, but had not been recorded");
+    }
   }
 
   private int bucket(int hash) {
