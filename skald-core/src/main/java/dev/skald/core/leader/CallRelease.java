@@ -5,10 +5,8 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Troubles;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
-import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +19,7 @@ final class CallRelease {
 
   private final Context context;
   private final Consumer<Troubles.Trouble> retry;
-  private @Nullable Key from;
+  private @Nullable TableWalk walk;
 
   CallRelease(Context context, Consumer<Troubles.Trouble> retry) {
     this.context = context;
@@ -31,29 +29,23 @@ final class CallRelease {
   Response begin() {
     boolean held = context.restoration().holdsCalls();
     context.releaseCalls();
-    from = Key.of(Table.TROUBLE.key());
+    walk = new TableWalk(context, Table.TROUBLE, ROWS_PER_TICK, this::retryIfHeld);
     JsonObject answer = new JsonObject().number("released", held ? 1 : 0);
     return Response.ok(answer.number("end", context.shard.end()).toBytes());
   }
 
   void tick() {
-    if (from == null) {
-      return;
+    if (walk != null && walk.advance()) {
+      walk = null;
     }
-    List<Key> keys =
-        context.rows.keys(from, Key.of(Table.TROUBLE.key()).endOfPrefix(), ROWS_PER_TICK);
-    for (Key key : keys) {
-      if (!context.batch.hasRoomFor(WorkClass.BACKGROUND)) {
-        return;
-      }
-      Troubles.Trouble trouble = context.rows.get(key, Troubles.Trouble::read);
-      if (trouble != null
-          && trouble.kind() == Troubles.Kind.CALL
-          && trouble.reason().endsWith(Restoration.HELD)) {
-        retry.accept(trouble);
-      }
-      from = key.next();
+  }
+
+  private void retryIfHeld(Key key) {
+    Troubles.Trouble trouble = context.rows.get(key, Troubles.Trouble::read);
+    if (trouble != null
+        && trouble.kind() == Troubles.Kind.CALL
+        && trouble.reason().endsWith(Restoration.HELD)) {
+      retry.accept(trouble);
     }
-    from = keys.size() < ROWS_PER_TICK ? null : from;
   }
 }
