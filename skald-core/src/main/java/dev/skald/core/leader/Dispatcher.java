@@ -1,7 +1,6 @@
 package dev.skald.core.leader;
 
 import dev.skald.core.backup.Backup;
-import dev.skald.core.call.Call;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
@@ -33,8 +32,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Takes each request, message and call's outcome to the part of the runtime that handles it. */
-final class Dispatcher implements Calls.Listener {
+/** Takes each request and message to the part of the runtime that handles it. */
+final class Dispatcher {
   private static final int DEFAULT_PAGE = 100;
   private static final int MAX_PAGE = 1000;
   private static final Response DONE = Response.ok(new JsonObject().toBytes());
@@ -47,6 +46,7 @@ final class Dispatcher implements Calls.Listener {
   private final RefusedMessages refused;
   private final @Nullable Directory directory;
   final CallRelease callRelease;
+  final CallOwners callOwners;
 
   Dispatcher(
       Context context,
@@ -63,6 +63,7 @@ final class Dispatcher implements Calls.Listener {
     this.objects = objects;
     this.sagas = sagas;
     this.refused = refused;
+    callOwners = new CallOwners(objects, sagas);
     callRelease = new CallRelease(context, this::retry);
   }
 
@@ -118,7 +119,7 @@ final class Dispatcher implements Calls.Listener {
       }
       case Request.Pause pause -> answer.accept(pause(pause));
       case Request.Resolve resolve -> {
-        calls.resolve(resolve.address(), resolve.callKey(), resolve.body(), this);
+        calls.resolve(resolve.address(), resolve.callKey(), resolve.body(), callOwners);
         answer.accept(DONE);
       }
       case Request.Cut cut -> {
@@ -150,7 +151,7 @@ final class Dispatcher implements Calls.Listener {
       case HANDLER -> lift(trouble.owner());
       case SCHEDULE -> objects.retrySchedule(trouble);
       case EVENTS -> objects.retryEvents(trouble);
-      case CALL -> calls.retry(trouble, this);
+      case CALL -> calls.retry(trouble, callOwners);
       case STATE -> objects.retryState(trouble);
       case SAGA -> sagas.retry(trouble.owner());
       case REFUSED -> {} // It has had its answer, and only an operator may ask for another.
@@ -249,52 +250,5 @@ final class Dispatcher implements Calls.Listener {
 
   private static int pageSize(Request.Paged request) {
     return request.limit() == 0 ? DEFAULT_PAGE : Math.min(request.limit(), MAX_PAGE);
-  }
-
-  @Override
-  public void applied(String service, Call call, byte[] result) {
-    if (call.purpose() != Call.Purpose.ACTION) {
-      sagas.callApplied(call, result);
-    } else if (call.replyTo() != null) {
-      objects.deliver(call.replyTo().done(new Address("service", service), result));
-    }
-  }
-
-  @Override
-  public void refused(String service, Call call, String reason) {
-    if (call.purpose() != Call.Purpose.ACTION) {
-      sagas.callRefused(call, reason);
-    } else if (call.replyTo() != null) {
-      objects.deliver(call.replyTo().refused(new Address("service", service), reason));
-    }
-  }
-
-  @Override
-  public void gaveUp(String service, Call call, String reason) {
-    if (call.replyTo() != null) {
-      objects.deliver(call.replyTo().unknown(new Address("service", service), reason));
-    }
-  }
-
-  @Override
-  public void unsent(Call step, long ticket) {
-    sagas.callUnsent(step, ticket);
-  }
-
-  @Override
-  public long startOfSaga(Call call) {
-    return sagas.startedAt(call.owner());
-  }
-
-  @Override
-  public long deadline(Call step) {
-    return sagas.deadline(step.owner());
-  }
-
-  @Override
-  public void stalled(Call call, String reason) {
-    if (call.purpose() != Call.Purpose.ACTION) {
-      sagas.callStalled(call, reason);
-    }
   }
 }

@@ -70,7 +70,7 @@ public final class Leader {
     tasks =
         List.of(
             messages(WorkClass.URGENT, Lane.URGENT),
-            task(WorkClass.URGENT, calls::hasOutcomes, () -> calls.settle(dispatcher)),
+            task(WorkClass.URGENT, calls::hasOutcomes, () -> calls.settle(dispatcher.callOwners)),
             requests(WorkClass.CONTROL, admission.control),
             task(WorkClass.RUNNING, sagas::anyDue, sagas::runDue),
             messages(WorkClass.RUNNING, Lane.ORDINARY),
@@ -183,7 +183,7 @@ public final class Leader {
     long now = context.loop.nanos();
     context.slice.begin(WorkClass.RUNNING, now, now + nanos);
 
-    calls.dispatch(dispatcher);
+    calls.dispatch(dispatcher.callOwners);
     boolean turnsWait = context.slice.ranOut();
     for (int i = 0; i < tasks.size() && !turnsWait; i++) {
       turnsWait = !tasks.get(i).workClass().deferrable() && tasks.get(i).ready();

@@ -1,0 +1,65 @@
+package dev.skald.core.leader;
+
+import dev.skald.core.call.Call;
+import dev.skald.core.call.Calls;
+import dev.skald.core.model.Address;
+import dev.skald.core.object.ObjectEngine;
+import dev.skald.core.saga.SagaEngine;
+
+/** Tells the saga or the object that asked for an outside call what has become of it. */
+final class CallOwners implements Calls.Listener {
+  private final ObjectEngine objects;
+  private final SagaEngine sagas;
+
+  CallOwners(ObjectEngine objects, SagaEngine sagas) {
+    this.objects = objects;
+    this.sagas = sagas;
+  }
+
+  @Override
+  public void applied(String service, Call call, byte[] result) {
+    if (call.purpose() != Call.Purpose.ACTION) {
+      sagas.callApplied(call, result);
+    } else if (call.replyTo() != null) {
+      objects.deliver(call.replyTo().done(new Address("service", service), result));
+    }
+  }
+
+  @Override
+  public void refused(String service, Call call, String reason) {
+    if (call.purpose() != Call.Purpose.ACTION) {
+      sagas.callRefused(call, reason);
+    } else if (call.replyTo() != null) {
+      objects.deliver(call.replyTo().refused(new Address("service", service), reason));
+    }
+  }
+
+  @Override
+  public void gaveUp(String service, Call call, String reason) {
+    if (call.replyTo() != null) {
+      objects.deliver(call.replyTo().unknown(new Address("service", service), reason));
+    }
+  }
+
+  @Override
+  public void unsent(Call step, long ticket) {
+    sagas.callUnsent(step, ticket);
+  }
+
+  @Override
+  public long startOfSaga(Call call) {
+    return sagas.startedAt(call.owner());
+  }
+
+  @Override
+  public long deadline(Call step) {
+    return sagas.deadline(step.owner());
+  }
+
+  @Override
+  public void stalled(Call call, String reason) {
+    if (call.purpose() != Call.Purpose.ACTION) {
+      sagas.callStalled(call, reason);
+    }
+  }
+}
