@@ -20,19 +20,20 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes sagas forward or back. Each entry point records one happening and then calls {@link
- * #proceed}, which does all that has become possible and saves the saga, within the same batch.
+ * Takes sagas forward or back. Each entry point records one event and then calls {@link #proceed},
+ * which does all that has become possible and saves the saga, within the same batch.
  */
 final class SagaMachine {
   private final TurnContext context;
   private final SagaStore store;
+  private final SagaJournal journal;
   private final Planner planner;
   private final SagaAdmission admission;
   private final Outbox outbox;
   private final CallIntake calls;
 
   /** Told when a saga ends, or begins to wait for a signal with results to show. */
-  private final Consumer<SagaRow> onNews;
+  private final Consumer<SagaRow> tellWaiters;
 
   SagaMachine(
       TurnContext context,
@@ -41,14 +42,15 @@ final class SagaMachine {
       SagaAdmission admission,
       Outbox outbox,
       CallIntake calls,
-      Consumer<SagaRow> onNews) {
+      Consumer<SagaRow> tellWaiters) {
     this.context = context;
     this.store = store;
     this.planner = planner;
     this.admission = admission;
     this.outbox = outbox;
     this.calls = calls;
-    this.onNews = onNews;
+    this.tellWaiters = tellWaiters;
+    journal = new SagaJournal(context, store, planner);
   }
 
   void start(SagaRow saga, String sender, SagaStore.Origin origin, @Nullable Object parsedInput) {
@@ -56,8 +58,7 @@ final class SagaMachine {
     if (parsedInput != null) {
       Planner.keepInput(saga, parsedInput, origin.input().length);
     }
-    store.record(
-        saga, new Entry(sender, "start", "", origin.input(), Entry.Verdict.STARTED, Bytes.EMPTY));
+    journal.started(saga, sender, origin.input());
     context.counters.add(Counters.Count.SAGAS_STARTED, 1);
     proceed(saga);
   }
@@ -73,7 +74,7 @@ final class SagaMachine {
     }
     boolean wasStalled = !branch.stall.isEmpty();
     branch.settle(Branch.State.APPLIED);
-    recordBranch(
+    journal.branch(
         saga, index, Entry.Verdict.APPLIED, detail == null ? Bytes.EMPTY : detail.result());
     if (saga.status == SagaRow.Status.RUNNING
         && !wasStalled
@@ -94,7 +95,7 @@ final class SagaMachine {
       tryAgainLater(saga, index, Branch.State.TO_RESEND, "", reason);
     } else {
       branch.settle(Branch.State.CLOSED);
-      recordBranch(saga, index, Entry.Verdict.REFUSED, reason.getBytes(UTF_8));
+      journal.branch(saga, index, Entry.Verdict.REFUSED, reason.getBytes(UTF_8));
       decideToUndo(saga, planner.stepName(saga, branch.step), reason);
     }
     proceed(saga);
@@ -120,7 +121,7 @@ final class SagaMachine {
   void undone(SagaRow saga, int index) {
     Branch branch = saga.branches.get(index);
     branch.settle(Branch.State.CLOSED);
-    recordBranch(saga, index, Entry.Verdict.UNDONE, Bytes.EMPTY);
+    journal.branch(saga, index, Entry.Verdict.UNDONE, Bytes.EMPTY);
     if (branch.kind == Branch.Kind.OBJECT) {
       long millis = Math.max(0, context.now() - saga.phaseAt); // Clocks can step back.
       context.afterEventualCommit(() -> context.observer.undone(branch.target.type(), millis));
@@ -148,7 +149,7 @@ final class SagaMachine {
       SagaRow saga, int index, Branch.State state, String what, String reason) {
     Branch branch = saga.branches.get(index);
     if (branch.failures++ == 0) {
-      recordBranch(
+      journal.branch(
           saga,
           index,
           Entry.Verdict.FAILED,
@@ -166,8 +167,7 @@ final class SagaMachine {
 
   void signal(SagaRow saga, SagaRow.Signal signal, byte[] value, String sender) {
     store.putSignal(saga, signal, value);
-    store.record(
-        saga, new Entry(sender, signal.name(), "", value, Entry.Verdict.APPLIED, Bytes.EMPTY));
+    journal.signalled(saga, sender, signal.name(), value);
     for (Branch branch : saga.branches) {
       if (branch.step == signal.step()) {
         branch.settle(Branch.State.APPLIED);
@@ -181,8 +181,8 @@ final class SagaMachine {
     proceed(saga);
   }
 
-  /** Acts on whatever is due, or on every retry if an operator {@code insists}. */
-  void wake(SagaRow saga, boolean insists) {
+  /** Acts on whatever is due, or on every retry if an operator has asked for that. */
+  void wake(SagaRow saga, boolean retryNow) {
     if (context.restoration().covers(saga.startedAt)) {
       // Its calls were held, and the cluster that was backed up may well have completed it.
       saga.postponeTo(context.restoration().earliestDeadline(context.now()));
@@ -196,9 +196,9 @@ final class SagaMachine {
     for (int i = saga.branches.size() - 1; i >= 0; i--) {
       Branch branch = saga.branches.get(i);
       boolean due = branch.timed() && branch.time <= context.passed();
-      if (branch.state == Branch.State.TO_UNDO_AGAIN && (due || insists)) {
+      if (branch.state == Branch.State.TO_UNDO_AGAIN && (due || retryNow)) {
         sendUndo(saga, i);
-      } else if (branch.state == Branch.State.TO_RESEND && (due || insists)) {
+      } else if (branch.state == Branch.State.TO_RESEND && (due || retryNow)) {
         resend(saga, i);
       } else if (due && branch.kind == Branch.Kind.OPTIONAL_SIGNAL) {
         stopWaiting(saga, i);
@@ -219,7 +219,7 @@ final class SagaMachine {
   private void stopWaiting(SagaRow saga, int index) {
     if (saga.status != SagaRow.Status.COMPENSATING) {
       saga.branches.get(index).settle(Branch.State.APPLIED);
-      recordBranch(
+      journal.branch(
           saga, index, Entry.Verdict.DROPPED, "its signal did not come in time".getBytes(UTF_8));
     }
   }
@@ -258,10 +258,7 @@ final class SagaMachine {
       saga.reason = reason;
       saga.stall = "";
       saga.phaseAt = context.now();
-      store.record(
-          saga,
-          new Entry(
-              "saga", step, "", Bytes.EMPTY, Entry.Verdict.COMPENSATING, reason.getBytes(UTF_8)));
+      journal.decidedToUndo(saga);
     }
   }
 
@@ -285,8 +282,7 @@ final class SagaMachine {
       }
       if (saga.stages == model.saga().firstFinalStage() && saga.status == SagaRow.Status.RUNNING) {
         saga.status = SagaRow.Status.FINISHING;
-        store.record(
-            saga, new Entry("saga", "", "", Bytes.EMPTY, Entry.Verdict.DECIDED, Bytes.EMPTY));
+        journal.decidedToFinish(saga);
         freeKeys(saga, 0); // They will never be undone, so their objects may now be deleted.
       }
       try {
@@ -314,7 +310,7 @@ final class SagaMachine {
       }
     }
     if (launched != null && !launched.saga().published().isEmpty() && saga.awaitedStep() >= 0) {
-      onNews.accept(saga);
+      tellWaiters.accept(saga);
     }
   }
 
@@ -324,8 +320,8 @@ final class SagaMachine {
   }
 
   /**
-   * From when the saga has had only the runtime to wait for, as far as its row shows. A call that
-   * comes long after that has been held up.
+   * When the saga last waited for something outside the cluster, or else when it started. A call
+   * that is queued long after that has been delayed by a fault, and is paced.
    */
   private long readySince(SagaRow saga) {
     if (!saga.branches.isEmpty() && saga.branches.getLast().kind != Branch.Kind.OBJECT) {
@@ -448,7 +444,7 @@ final class SagaMachine {
     } else if (!context.restoration().covers(saga.startedAt)
         && calls.drop(service, branch.time, saga.keyOf(index))) {
       branch.settle(Branch.State.CLOSED);
-      recordBranch(saga, index, Entry.Verdict.DROPPED, Bytes.EMPTY);
+      journal.branch(saga, index, Entry.Verdict.DROPPED, Bytes.EMPTY);
     } else {
       branch.state = Branch.State.IN_DOUBT;
     }
@@ -473,15 +469,7 @@ final class SagaMachine {
   private void end(SagaRow saga, SagaRow.Status status) {
     boolean completed = status == SagaRow.Status.COMPLETED;
     saga.status = status;
-    store.record(
-        saga,
-        new Entry(
-            "saga",
-            "",
-            "",
-            Bytes.EMPTY,
-            completed ? Entry.Verdict.COMPLETED : Entry.Verdict.COMPENSATED,
-            saga.result));
+    journal.ended(saga);
     ReplyTo replyTo = saga.hasCallback ? store.origin(saga).replyTo() : null;
     if (replyTo != null) {
       outbox.post(
@@ -493,17 +481,7 @@ final class SagaMachine {
     context.counters.add(
         completed ? Counters.Count.SAGAS_COMPLETED : Counters.Count.SAGAS_COMPENSATED, 1);
     context.span(saga.trace, saga.address.type(), saga.address, status.label, saga.startedAt);
-    onNews.accept(saga);
-  }
-
-  private void recordBranch(SagaRow saga, int index, Entry.Verdict verdict, byte[] detail) {
-    Branch branch = saga.branches.get(index);
-    String name = planner.stepName(saga, branch.step);
-    store.record(
-        saga,
-        new Entry(
-            branch.targetName(), name, Integer.toString(index), Bytes.EMPTY, verdict, detail));
-    context.span(saga.trace, name, branch.target, verdict.label(), saga.phaseAt);
+    tellWaiters.accept(saga);
   }
 
   private static boolean allAre(SagaRow saga, Branch.State state) {

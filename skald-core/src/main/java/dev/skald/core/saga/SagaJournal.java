@@ -1,0 +1,56 @@
+package dev.skald.core.saga;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.journal.Entry;
+import dev.skald.core.wire.Bytes;
+
+/** Writes the entry in a saga's journal for each thing that {@link SagaMachine} does. */
+final class SagaJournal {
+  private final TurnContext context;
+  private final SagaStore store;
+  private final Planner planner;
+
+  SagaJournal(TurnContext context, SagaStore store, Planner planner) {
+    this.context = context;
+    this.store = store;
+    this.planner = planner;
+  }
+
+  void started(SagaRow saga, String sender, byte[] input) {
+    store.record(saga, new Entry(sender, "start", "", input, Entry.Verdict.STARTED, Bytes.EMPTY));
+  }
+
+  void signalled(SagaRow saga, String sender, String name, byte[] value) {
+    store.record(saga, new Entry(sender, name, "", value, Entry.Verdict.APPLIED, Bytes.EMPTY));
+  }
+
+  /** Records what became of a branch, which also ends a span of the saga's trace. */
+  void branch(SagaRow saga, int index, Entry.Verdict verdict, byte[] detail) {
+    Branch branch = saga.branches.get(index);
+    String name = planner.stepName(saga, branch.step);
+    store.record(
+        saga,
+        new Entry(
+            branch.targetName(), name, Integer.toString(index), Bytes.EMPTY, verdict, detail));
+    context.span(saga.trace, name, branch.target, verdict.label(), saga.phaseAt);
+  }
+
+  void decidedToFinish(SagaRow saga) {
+    own(saga, "", Entry.Verdict.DECIDED, Bytes.EMPTY);
+  }
+
+  void decidedToUndo(SagaRow saga) {
+    own(saga, saga.failedStep, Entry.Verdict.COMPENSATING, saga.reason.getBytes(UTF_8));
+  }
+
+  void ended(SagaRow saga) {
+    boolean completed = saga.status == SagaRow.Status.COMPLETED;
+    own(saga, "", completed ? Entry.Verdict.COMPLETED : Entry.Verdict.COMPENSATED, saga.result);
+  }
+
+  private void own(SagaRow saga, String step, Entry.Verdict verdict, byte[] detail) {
+    store.record(saga, new Entry("saga", step, "", Bytes.EMPTY, verdict, detail));
+  }
+}
