@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +28,6 @@ public final class Nemesis {
   private static final long DAY_MILLIS = 86_400_000;
   private static final int MOST_NEW_NODES = 4;
   private static final long AMBUSH_GAP_MICROS = 300_000;
-  private static final long DISK_WATCH_MILLIS = 50;
 
   private final Cluster cluster;
   private final Timeline time;
@@ -38,9 +36,9 @@ public final class Nemesis {
   private final List<Fault> faults;
   private final long meanGapMillis;
   private final Map<Fault, Integer> injected = new EnumMap<>(Fault.class);
-  private final List<Runnable> repairs = new ArrayList<>();
+  private final Repairs repairs;
   private final List<LopsidedMove> lopsided = new ArrayList<>();
-  private final Set<Node> badDisks = new LinkedHashSet<>();
+  private final BadDisks badDisks;
   private final Map<Node, SimStorage.Image> copies = new HashMap<>();
 
   /** Until when each node's wrong time may still be on its way to a peer. */
@@ -66,6 +64,8 @@ public final class Nemesis {
     this.faults =
         faults.stream().filter(fault -> !alone || fault.survivableAlone()).sorted().toList();
     reshaper = new Reshaper(cluster);
+    repairs = new Repairs(time);
+    badDisks = new BadDisks(time, () -> round);
   }
 
   /** How often each fault has struck. */
@@ -86,7 +86,7 @@ public final class Nemesis {
       strikeLater(++round);
       cluster.onChange(this::ambush);
       network.watch(this::ambushMove);
-      List.copyOf(badDisks).forEach(node -> watchDisk(node, round, true));
+      badDisks.watchAgain();
     }
   }
 
@@ -105,7 +105,7 @@ public final class Nemesis {
     cluster.onChange(shard -> {});
     network.watch(frame -> {});
     cluster.trace().note(() -> "healing");
-    List.copyOf(repairs).forEach(this::repair);
+    repairs.runAll();
   }
 
   private void strikeLater(int ownRound) {
@@ -212,7 +212,7 @@ public final class Nemesis {
   private boolean restartOthersWithout(Node dead) {
     dead.losePower();
     long away = random.nextLong(1500, 5000);
-    later(away, dead::start);
+    repairs.after(away, dead::start);
     int ownRound = round;
     for (long at : List.of(random.nextLong(1400, 2800), away + random.nextLong(150))) {
       Node other = anyNode();
@@ -233,7 +233,7 @@ public final class Nemesis {
   private boolean stutter(Node node, int ownRound, int periods) {
     if (round == ownRound && periods > 0) {
       node.pause();
-      later(70, node::resume);
+      repairs.after(70, node::resume);
       time.afterMillis(100, () -> stutter(node, ownRound, periods - 1));
     }
     return true;
@@ -241,7 +241,8 @@ public final class Nemesis {
 
   private boolean stayAway(Node node) {
     node.crash();
-    later(cluster.layout().growth().rebuildAfter().toMillis() + 2 * duration(), node::start);
+    repairs.after(
+        cluster.layout().growth().rebuildAfter().toMillis() + 2 * duration(), node::start);
     return true;
   }
 
@@ -343,7 +344,7 @@ public final class Nemesis {
     cluster.trace().note(() -> node + " retires");
     node.host().retire();
     int run = node.starts();
-    later(
+    repairs.after(
         random.nextInt(300),
         () -> {
           if (node.up() && node.starts() == run) {
@@ -378,7 +379,7 @@ public final class Nemesis {
 
   /** Copies the disk now. Some time later, puts back that copy or an earlier one. */
   private boolean rollBack(Node node) {
-    if (!mayLoseDisk(node) || node.disk().holdsDamage()) {
+    if (!badDisks.mayAdd(node) || node.disk().holdsDamage()) {
       return false;
     }
     if (!copies.containsKey(node) || random.nextBoolean()) {
@@ -399,7 +400,7 @@ public final class Nemesis {
 
   private boolean flipBit(Node node) {
     List<ShardSpec> shards = cluster.topology().shardsOn(node.index());
-    if (shards.isEmpty() || !mayLoseDisk(node)) {
+    if (shards.isEmpty() || !badDisks.mayAdd(node)) {
       return false;
     }
     int shard = shards.get(random.nextInt(shards.size())).id();
@@ -410,39 +411,19 @@ public final class Nemesis {
     }
     cluster.trace().note(() -> node + "'s disk has a bit flipped while it runs");
     flip.accept(node.disk());
-    distrustDisk(node);
+    badDisks.add(node);
     return true;
   }
 
   private boolean spoilDisk(Node node, String what, Consumer<SimStorage> spoil) {
-    if (!mayLoseDisk(node)) {
+    if (!badDisks.mayAdd(node)) {
       return false;
     }
     stop(node, random.nextBoolean() ? Node::crash : Node::losePower);
     cluster.trace().note(() -> node + "'s disk " + what);
     spoil.accept(node.disk());
-    distrustDisk(node);
+    badDisks.add(node);
     return true;
-  }
-
-  private boolean mayLoseDisk(Node node) {
-    return badDisks.stream().allMatch(node::equals);
-  }
-
-  private void distrustDisk(Node node) {
-    if (badDisks.add(node)) {
-      watchDisk(node, round, true);
-    }
-  }
-
-  /** A node's health lags a tick behind its finding of damage, so it counts only a look later. */
-  private void watchDisk(Node node, int ownRound, boolean wasDamaged) {
-    boolean damaged = node.disk().holdsDamage();
-    if (!wasDamaged && !damaged && node.saysWhole()) {
-      badDisks.remove(node);
-    } else if (round == ownRound) {
-      time.afterMillis(DISK_WATCH_MILLIS, () -> watchDisk(node, ownRound, damaged));
-    }
   }
 
   private boolean fillDisk(Node node) {
@@ -486,7 +467,7 @@ public final class Nemesis {
     node.setClockError(random.nextBoolean() ? size : -size);
     clockWrongUntilMicros.put(node, Long.MAX_VALUE);
     if (!alreadyWrong) {
-      later(
+      repairs.after(
           4 * duration(),
           () -> {
             node.setClockError(0);
@@ -520,19 +501,7 @@ public final class Nemesis {
   }
 
   private boolean forAWhile(Runnable repair) {
-    later(duration(), repair);
+    repairs.after(duration(), repair);
     return true;
-  }
-
-  /** Runs {@code repair} after a delay, or on healing if that comes first. */
-  private void later(long millis, Runnable repair) {
-    repairs.add(repair);
-    time.afterMillis(millis, () -> repair(repair));
-  }
-
-  private void repair(Runnable repair) {
-    if (repairs.remove(repair)) {
-      repair.run();
-    }
   }
 }

@@ -1,0 +1,45 @@
+package dev.skald.testkit.cluster;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntSupplier;
+
+/** Keeps faults to one lost, old or damaged disk at a time, by watching until it is rebuilt. */
+final class BadDisks {
+  private static final long WATCH_MILLIS = 50;
+
+  private final Timeline time;
+  private final IntSupplier round;
+  private final Set<Node> nodes = new LinkedHashSet<>();
+
+  /** Watching stops when {@code round} changes, until {@link #watchAgain}. */
+  BadDisks(Timeline time, IntSupplier round) {
+    this.time = time;
+    this.round = round;
+  }
+
+  boolean mayAdd(Node node) {
+    return nodes.stream().allMatch(node::equals);
+  }
+
+  void add(Node node) {
+    if (nodes.add(node)) {
+      watch(node, round.getAsInt(), true);
+    }
+  }
+
+  void watchAgain() {
+    List.copyOf(nodes).forEach(node -> watch(node, round.getAsInt(), true));
+  }
+
+  /** A node's health lags a tick behind its finding of damage, so it counts only a look later. */
+  private void watch(Node node, int ownRound, boolean wasDamaged) {
+    boolean damaged = node.disk().holdsDamage();
+    if (!wasDamaged && !damaged && node.saysWhole()) {
+      nodes.remove(node);
+    } else if (round.getAsInt() == ownRound) {
+      time.afterMillis(WATCH_MILLIS, () -> watch(node, ownRound, damaged));
+    }
+  }
+}
