@@ -190,7 +190,7 @@ final class Channel {
       awaitingReceipt = !sent.isEmpty();
       heardAt = now;
     }
-    // A request for what it has just sent again may have crossed that on the way.
+    // Ignore a request for parcels that were just sent again: it probably crossed them.
     if (receipt.resendFrom() > rewoundTo
         || (receipt.resendFrom() >= 0 && now - rewoundAt >= REWIND_GAP_MILLIS)) {
       rewind(receipt.resendFrom(), now);

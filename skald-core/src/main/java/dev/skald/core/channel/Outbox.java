@@ -73,7 +73,7 @@ public final class Outbox {
     Routes known = routes[lane.ordinal()];
     Channel channel = known.carrying(hash);
     if (channel == null) {
-      // Any boundary that has ever been seen is still one, so the narrowest range is the latest.
+      // Shards split but never merge, so the narrowest range that is known is the latest.
       ShardSpec shard = topology.get().shardOf(hash);
       int start = Math.max(shard.id(), known.gapStart(hash));
       int end = Math.min(shard.end(), known.gapEnd(hash));

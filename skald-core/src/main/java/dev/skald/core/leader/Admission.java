@@ -32,7 +32,7 @@ final class Admission {
 
   Admission(Context context, Dispatcher dispatcher, ObjectEngine objects, Inbox inbox) {
     this.inbox = inbox;
-    // That setting follows from the node's memory and its number of replicas.
+    // The checkpoint size stands in for this replica's share of the node's memory.
     maxBytes = Math.clamp(2L * context.env.settings().checkpointBytes(), 4 << 20, 32 << 20);
     control = new RequestQueue(context, dispatcher, objects, false);
     starts = new RequestQueue(context, dispatcher, objects, true);

@@ -218,8 +218,8 @@ final class Dispatcher {
   }
 
   /**
-   * The code waits for the commit. If it hung again first, the retry's answer would be lost with
-   * its batch, and every repeat of the request would cost another thread.
+   * Ends a quarantine. The code runs again only after the commit: if it hung again first, the
+   * retry's answer would be lost with its batch, and every repeat would cost another thread.
    */
   private void lift(Address address) {
     context.user.lift(address);

@@ -242,7 +242,7 @@ final class RequestQueue {
       dispatcher.run(request, response -> group.answer(position, response));
     } catch (Failure failure) {
       ResultCode code = failure.code();
-      // An error that another copy of the request may belie reaches the client as unknown.
+      // If an earlier copy of the request may still run, the client is told "unknown".
       boolean mustBeRepeated =
           code.isTransient() || (group.caller.repeat() && !request.isSettledBy(code));
       if (address != null && mustBeRepeated) {

@@ -23,8 +23,8 @@ final class ObjectRow implements Row {
   Head journal = Head.NONE;
 
   /**
-   * In the keys of its collections and schedules, so that deleting it hides them at once. 0 if it
-   * never had any.
+   * A random number in the keys of its collections and schedules. Deleting the object resets it,
+   * which hides those rows at once. It is 0 until the object has any.
    */
   long life;
 

@@ -238,7 +238,7 @@ final class Steps {
         undo.to(), own, (step, other) -> step.nonce() != own.nonce() && !other.waiting());
   }
 
-  /** Its saga need be told only once that it waits. */
+  /** Makes the undo wait. Only the first reply says so, since that has the saga mark its steps. */
   private void putOff(Envelope.Undo undo, Key key, Taken taken) {
     keys.replace(key, taken.markedWaiting());
     reply(

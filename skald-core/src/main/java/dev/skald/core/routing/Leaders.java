@@ -92,7 +92,7 @@ public final class Leaders {
     return (belief == null || belief.source() != Source.OWN_REPLICA) && of(shard) == node;
   }
 
-  /** The next replica that is not down. If all are, changing would only cause repeats. */
+  /** The next replica that is not down, or the same one if all are down. */
   private int after(int shard, int node) {
     List<Integer> members = members(shard);
     int place = members.indexOf(node);

@@ -83,7 +83,7 @@ final class Planner {
     return model == null ? "step " + (step + 1) : model.step(step).name();
   }
 
-  /** Spares the saga's steps parsing its input, unless one of them could change it for the next. */
+  /** Caches the parsed input for later steps, but only if it is immutable. */
   static void keepInput(SagaRow saga, Object input, int bytes) {
     if (Codec.isImmutable(input)) {
       saga.input = input;

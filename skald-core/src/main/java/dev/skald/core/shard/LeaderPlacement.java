@@ -16,7 +16,7 @@ final class LeaderPlacement {
   /** How long a leader is left alone, after its election and after each claim. */
   private static final long REST_MILLIS = 2000;
 
-  /** How long a claim waits for the claimant to be close enough behind. */
+  /** How long a leader remembers a claim, while the claimant's log catches up with its own. */
   private static final long CLAIM_MILLIS = 500;
 
   private final Environment env;

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 final class Replicas {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
-  /** How long an operator's word also covers replicas yet to be opened, as in a stalled move. */
-  private static final long WORD_MILLIS = 60_000;
+  /** How long {@link #assumeLost} also applies to replicas opened later, as in a stalled move. */
+  private static final long ASSUMED_LOST_MILLIS = 60_000;
 
   private final Environment env;
   private final Loop loop;
@@ -149,7 +149,7 @@ final class Replicas {
     ShardSupervisor supervisor = new ShardSupervisor(env, spec, loop, storage, childReceiver);
     byId.put(spec.id(), supervisor);
     all = List.copyOf(byId.values());
-    assumedLostAt.values().removeIf(at -> loop.millis() - at > WORD_MILLIS);
+    assumedLostAt.values().removeIf(at -> loop.millis() - at > ASSUMED_LOST_MILLIS);
     assumedLostAt.keySet().forEach(supervisor::assumeLost);
     supervisor.open(childBootstrap.opening(spec.id()));
   }

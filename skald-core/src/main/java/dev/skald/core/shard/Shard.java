@@ -423,7 +423,7 @@ final class Shard implements Replica.Owner {
   /** Call it at each tick, on a voting member. */
   ReplicaHealth health() {
     boolean level = replica.caughtUp() && !replica.excluded();
-    // Being left out later is its peers' doing, and it is taken back as soon as they hear it.
+    // Once it has rejoined, a later exclusion does not count: that ends when its peers hear it.
     rejoined |= level;
     boolean led = replica.leader() != Replica.NOBODY;
     boolean comparable = level && led && !leads() && !replica.behind();
