@@ -5,7 +5,7 @@ import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.Troubles;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ServiceModel;
@@ -302,36 +302,36 @@ public final class Calls implements CallIntake {
   /**
    * Makes a stalled call due now, unless it has ended or there is a reason {@link #whyNotRetried}.
    */
-  public void retry(Troubles.Trouble listed, Listener listener) {
-    Troubles.Trouble trouble = current(listed);
-    if (trouble != null) {
-      resolutions.retry(queueOf(new Key(trouble.work())), trouble, listener);
+  public void retry(StalledWork.Item listed, Listener listener) {
+    StalledWork.Item item = current(listed);
+    if (item != null) {
+      resolutions.retry(queueOf(new Key(item.work())), item, listener);
     }
   }
 
   /** Why {@link #retry} would send nothing, or null. */
-  public @Nullable String whyNotRetried(Troubles.Trouble listed) {
-    Troubles.Trouble trouble = current(listed);
-    if (trouble == null) {
+  public @Nullable String whyNotRetried(StalledWork.Item listed) {
+    StalledWork.Item item = current(listed);
+    if (item == null) {
       return null;
     }
-    Key row = new Key(trouble.work());
+    Key row = new Key(item.work());
     return resolutions.whyNotRetried(queueOf(row), row);
   }
 
-  /** Retrying one of a saga's troubles can move or end its others. */
-  private Troubles.@Nullable Trouble current(Troubles.Trouble listed) {
-    return context.troubles.find(listed.owner(), listed.kind(), listed.name());
+  /** Retrying one of a saga's stalled calls can move or end its others. */
+  private StalledWork.@Nullable Item current(StalledWork.Item listed) {
+    return context.stalledWork.find(listed.owner(), listed.kind(), listed.name());
   }
 
   /** Settles a stalled call on an operator's word, or repeats it under a new key. */
   public void resolve(Address owner, String idempotencyKey, byte[] body, Listener listener)
       throws Failure {
-    Troubles.Trouble trouble = context.troubles.find(owner, Troubles.Kind.CALL, idempotencyKey);
-    if (trouble == null) {
+    StalledWork.Item item = context.stalledWork.find(owner, StalledWork.Kind.CALL, idempotencyKey);
+    if (item == null) {
       throw new Failure(ResultCode.NOT_FOUND, owner + " has no stalled call with that key");
     }
-    Key row = new Key(trouble.work());
+    Key row = new Key(item.work());
     resolutions.resolve(queueOf(row), row, body, listener);
   }
 

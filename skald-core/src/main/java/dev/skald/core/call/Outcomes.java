@@ -3,7 +3,7 @@ package dev.skald.core.call;
 import dev.skald.api.Retry;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
-import dev.skald.core.context.Troubles;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.state.Key;
 
 /**
@@ -139,7 +139,7 @@ final class Outcomes {
   void forget(Call call, boolean listed) {
     ages.end(call);
     if (listed) {
-      context.troubles.clear(call.owner(), Troubles.Kind.CALL, call.idempotencyKey());
+      context.stalledWork.clear(call.owner(), StalledWork.Kind.CALL, call.idempotencyKey());
     }
   }
 
@@ -159,9 +159,9 @@ final class Outcomes {
       Calls.Listener listener) {
     Key row = calls.add(queue, due, call);
     String why = call.title() + ": " + reason;
-    context.troubles.report(
+    context.stalledWork.report(
         call.owner(),
-        Troubles.Kind.CALL,
+        StalledWork.Kind.CALL,
         call.idempotencyKey(),
         why,
         call.history().failures(),

@@ -2,7 +2,7 @@ package dev.skald.core.call;
 
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.Troubles;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
@@ -43,8 +43,8 @@ final class Resolutions {
         : null;
   }
 
-  void retry(ServiceQueue calls, Troubles.Trouble trouble, Calls.Listener listener) {
-    Key row = new Key(trouble.work());
+  void retry(ServiceQueue calls, StalledWork.Item item, Calls.Listener listener) {
+    Key row = new Key(item.work());
     CallQueue queue = ServiceQueue.queueOf(row);
     if (calls.isTaken(queue, row) || whyNotRetried(calls, row) != null) {
       return;
@@ -52,7 +52,7 @@ final class Resolutions {
     Call call = calls.get(row);
     calls.remove(queue, row);
     String title = call.title() + ": ";
-    String reason = trouble.reason();
+    String reason = item.reason();
     outcomes.list(
         calls,
         CallQueue.FAILING,

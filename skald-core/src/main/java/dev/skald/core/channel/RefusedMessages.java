@@ -2,8 +2,7 @@ package dev.skald.core.channel;
 
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.Troubles;
-import dev.skald.core.context.Troubles.Trouble;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.json.Migrations;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
@@ -28,7 +27,7 @@ public final class RefusedMessages {
   private final BatchContext context;
 
   /** The entry whose message is being delivered again, so that another refusal keeps its id. */
-  private @Nullable Trouble retrying;
+  private StalledWork.@Nullable Item retrying;
 
   public RefusedMessages(BatchContext context) {
     this.context = context;
@@ -36,7 +35,7 @@ public final class RefusedMessages {
 
   /** {@code what} names the message and its sender. */
   public void keep(Address receiver, Envelope message, String what, byte[] body, String reason) {
-    Trouble earlier = retrying;
+    StalledWork.Item earlier = retrying;
     retrying = null;
     String id =
         earlier != null
@@ -45,9 +44,9 @@ public final class RefusedMessages {
     Output stored = new Output(body.length + 128);
     message.writeTo(stored);
     context.rows.put(key(receiver, id), new Row.Raw(stored.toBytes()));
-    context.troubles.report(
+    context.stalledWork.report(
         receiver,
-        Troubles.Kind.REFUSED,
+        StalledWork.Kind.REFUSED,
         id,
         what + ": " + Failure.shorten(reason),
         earlier == null ? 1 : earlier.failures() + 1,
@@ -55,14 +54,13 @@ public final class RefusedMessages {
   }
 
   /** Hands the message to {@code deliver}, and forgets it unless it is refused again. */
-  public void retry(Trouble trouble, Consumer<Envelope> deliver) {
-    byte[] stored =
-        context.rows.require(key(trouble.owner(), trouble.name()), Row.Raw::read).bytes();
-    retrying = trouble;
+  public void retry(StalledWork.Item item, Consumer<Envelope> deliver) {
+    byte[] stored = context.rows.require(key(item.owner(), item.name()), Row.Raw::read).bytes();
+    retrying = item;
     try {
       deliver.accept(Envelope.read(new Input(stored)));
       if (retrying != null) {
-        dismiss(trouble.owner(), trouble.name());
+        dismiss(item.owner(), item.name());
       }
     } finally {
       retrying = null;
@@ -71,10 +69,10 @@ public final class RefusedMessages {
 
   /** Returns whether there was such a message. */
   public boolean dismiss(Address receiver, String id) {
-    if (context.troubles.find(receiver, Troubles.Kind.REFUSED, id) == null) {
+    if (context.stalledWork.find(receiver, StalledWork.Kind.REFUSED, id) == null) {
       return false;
     }
-    context.troubles.clear(receiver, Troubles.Kind.REFUSED, id);
+    context.stalledWork.clear(receiver, StalledWork.Kind.REFUSED, id);
     context.rows.delete(key(receiver, id));
     return true;
   }

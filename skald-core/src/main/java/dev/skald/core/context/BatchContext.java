@@ -31,7 +31,7 @@ public sealed class BatchContext permits TurnContext {
   public final ShardTime time;
   public final TimeSlice slice;
   public final OpenBatch batch;
-  public final Troubles troubles;
+  public final StalledWork stalledWork;
   public final Cuts cuts;
 
   private final CommittedState state;
@@ -61,7 +61,7 @@ public sealed class BatchContext permits TurnContext {
     time = new ShardTime(replica.clock(), loop, state.time());
     slice = new TimeSlice(loop);
     batch = new OpenBatch(loop, rows);
-    troubles = new Troubles(rows, time::now);
+    stalledWork = new StalledWork(rows, time::now);
     nonces = new Nonces(rows, settings.retention().toMillis(), () -> loop.random().nextLong());
     cuts = new Cuts(rows, this::beginCut);
   }

@@ -37,7 +37,7 @@ public sealed class TurnContext extends BatchContext permits Context {
     this.counters = counters;
     restoration = Restoration.load(rows);
     pauses = new Pauses(rows, slowCode, time::now);
-    user = new UserCode(loop, slice, rows, troubles, counters, slowCode, pauses);
+    user = new UserCode(loop, slice, rows, stalledWork, counters, slowCode, pauses);
   }
 
   /** Which parts of the application every node has, as far as this one knows. */

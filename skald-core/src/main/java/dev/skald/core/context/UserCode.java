@@ -40,7 +40,7 @@ public final class UserCode {
   private final Loop loop;
   private final TimeSlice slice;
   private final Rows rows;
-  private final Troubles troubles;
+  private final StalledWork stalledWork;
   private final Counters counters;
   private final SlowCode slowCode;
   private final Pauses pauses;
@@ -64,7 +64,7 @@ public final class UserCode {
       Loop loop,
       TimeSlice slice,
       Rows rows,
-      Troubles troubles,
+      StalledWork stalledWork,
       Counters counters,
       SlowCode slowCode,
       Pauses pauses) {
@@ -73,7 +73,7 @@ public final class UserCode {
     this.loop = loop;
     this.slice = slice;
     this.rows = rows;
-    this.troubles = troubles;
+    this.stalledWork = stalledWork;
     this.counters = counters;
     quietUntil = loop.nanos();
     rows.forEachKey(
@@ -252,13 +252,13 @@ public final class UserCode {
   public void quarantine(Address owner) {
     quarantined.add(owner);
     rows.put(Key.of(Table.QUARANTINE.key(owner)), Row.Raw.EMPTY);
-    troubles.report(owner, Troubles.Kind.HANDLER, "", HUNG, 1, Bytes.EMPTY);
+    stalledWork.report(owner, StalledWork.Kind.HANDLER, "", HUNG, 1, Bytes.EMPTY);
   }
 
   /** Ends a quarantine in the open batch. The code does not run until {@link #resume}. */
   public void lift(Address owner) {
     rows.delete(Key.of(Table.QUARANTINE.key(owner)));
-    troubles.clear(owner, Troubles.Kind.HANDLER, "");
+    stalledWork.clear(owner, StalledWork.Kind.HANDLER, "");
   }
 
   public void resume(Address owner) {

@@ -1,7 +1,7 @@
 package dev.skald.core.leader;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.context.Troubles;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.model.Address;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.state.Key;
@@ -21,17 +21,17 @@ final class BuildChange {
   private static final Key LAST_BUILD = Key.of(Table.LAST_BUILD.key());
 
   private final Context context;
-  private final Consumer<Troubles.Trouble> retry;
+  private final Consumer<StalledWork.Item> retry;
   private final byte[] digest;
-  private final TableWalk stalledWork;
-  private final TableWalk runningSagas;
+  private final TableWalk stalledWalk;
+  private final TableWalk sagaWalk;
   private boolean done;
 
-  BuildChange(Context context, SagaEngine sagas, Consumer<Troubles.Trouble> retry) {
+  BuildChange(Context context, SagaEngine sagas, Consumer<StalledWork.Item> retry) {
     this.context = context;
     this.retry = retry;
-    stalledWork = new TableWalk(context, Table.TROUBLE, ROWS_PER_TICK, this::retryStalled);
-    runningSagas =
+    stalledWalk = new TableWalk(context, Table.STALLED, ROWS_PER_TICK, this::retryStalled);
+    sagaWalk =
         new TableWalk(
             context,
             Table.SAGA_INPUT,
@@ -47,19 +47,19 @@ final class BuildChange {
   }
 
   void tick() {
-    if (!done && stalledWork.advance() && runningSagas.advance()) {
+    if (!done && stalledWalk.advance() && sagaWalk.advance()) {
       done = true;
       context.rows.put(LAST_BUILD, new Row.Raw(digest));
     }
   }
 
   private void retryStalled(Key key) {
-    Troubles.Trouble trouble = context.rows.get(key, Troubles.Trouble::read);
+    StalledWork.Item item = context.rows.get(key, StalledWork.Item::read);
     // Code that hung waits for an operator, and outside calls keep to their own pace.
-    if (trouble != null
-        && trouble.kind() != Troubles.Kind.HANDLER
-        && trouble.kind() != Troubles.Kind.CALL) {
-      retry.accept(trouble);
+    if (item != null
+        && item.kind() != StalledWork.Kind.HANDLER
+        && item.kind() != StalledWork.Kind.CALL) {
+      retry.accept(item);
     }
   }
 }

@@ -2,7 +2,7 @@ package dev.skald.core.leader;
 
 import dev.skald.core.backup.Restoration;
 import dev.skald.core.context.Context;
-import dev.skald.core.context.Troubles;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.state.Key;
@@ -18,10 +18,10 @@ final class CallRelease {
   private static final int ROWS_PER_TICK = 256;
 
   private final Context context;
-  private final Consumer<Troubles.Trouble> retry;
+  private final Consumer<StalledWork.Item> retry;
   private @Nullable TableWalk walk;
 
-  CallRelease(Context context, Consumer<Troubles.Trouble> retry) {
+  CallRelease(Context context, Consumer<StalledWork.Item> retry) {
     this.context = context;
     this.retry = retry;
   }
@@ -29,7 +29,7 @@ final class CallRelease {
   Response begin() {
     boolean held = context.restoration().holdsCalls();
     context.releaseCalls();
-    walk = new TableWalk(context, Table.TROUBLE, ROWS_PER_TICK, this::retryIfHeld);
+    walk = new TableWalk(context, Table.STALLED, ROWS_PER_TICK, this::retryIfHeld);
     JsonObject answer = new JsonObject().number("released", held ? 1 : 0);
     return Response.ok(answer.number("end", context.shard.end()).toBytes());
   }
@@ -41,11 +41,11 @@ final class CallRelease {
   }
 
   private void retryIfHeld(Key key) {
-    Troubles.Trouble trouble = context.rows.get(key, Troubles.Trouble::read);
-    if (trouble != null
-        && trouble.kind() == Troubles.Kind.CALL
-        && trouble.reason().endsWith(Restoration.HELD)) {
-      retry.accept(trouble);
+    StalledWork.Item item = context.rows.get(key, StalledWork.Item::read);
+    if (item != null
+        && item.kind() == StalledWork.Kind.CALL
+        && item.reason().endsWith(Restoration.HELD)) {
+      retry.accept(item);
     }
   }
 }

@@ -8,7 +8,7 @@ import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.Troubles;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
@@ -142,18 +142,18 @@ final class Dispatcher {
                   "sagas",
                   key -> sagas.summary(Address.read(key.from(Table.OWNER_AT)))));
       case Request.ListStalled page ->
-          answer.accept(list(page, Table.TROUBLE, "stalled", this::describeStalled));
+          answer.accept(list(page, Table.STALLED, "stalled", this::describeStalled));
     }
   }
 
-  void retry(Troubles.Trouble trouble) {
-    switch (trouble.kind()) {
-      case HANDLER -> lift(trouble.owner());
-      case SCHEDULE -> objects.retrySchedule(trouble);
-      case EVENTS -> objects.retryEvents(trouble);
-      case CALL -> calls.retry(trouble, callOwners);
-      case STATE -> objects.retryState(trouble);
-      case SAGA -> sagas.retry(trouble.owner());
+  void retry(StalledWork.Item item) {
+    switch (item.kind()) {
+      case HANDLER -> lift(item.owner());
+      case SCHEDULE -> objects.retrySchedule(item);
+      case EVENTS -> objects.retryEvents(item);
+      case CALL -> calls.retry(item, callOwners);
+      case STATE -> objects.retryState(item);
+      case SAGA -> sagas.retry(item.owner());
       case REFUSED -> {} // It has had its answer, and only an operator may ask for another.
     }
   }
@@ -168,8 +168,8 @@ final class Dispatcher {
   }
 
   private JsonObject describeStalled(Key key) {
-    Troubles.Trouble trouble = context.rows.require(key, Troubles.Trouble::read);
-    return sagas.addStatus(trouble.owner(), trouble.describe());
+    StalledWork.Item item = context.rows.require(key, StalledWork.Item::read);
+    return sagas.addStatus(item.owner(), item.describe());
   }
 
   private Response pause(Request.Pause request) throws Failure {
@@ -196,21 +196,21 @@ final class Dispatcher {
   private Response retry(Address address, boolean byOperator) {
     int retried = 0;
     List<JsonObject> notSent = new ArrayList<>();
-    for (Troubles.Trouble trouble : context.troubles.of(address, MAX_PAGE)) {
+    for (StalledWork.Item item : context.stalledWork.of(address, MAX_PAGE)) {
       if (!context.batch.hasRoomFor(WorkClass.CONTROL)) {
         // Each retry rewrites its work's row. The rest come round again by themselves.
         break;
       }
-      String why = trouble.kind() == Troubles.Kind.CALL ? calls.whyNotRetried(trouble) : null;
+      String why = item.kind() == StalledWork.Kind.CALL ? calls.whyNotRetried(item) : null;
       if (why != null) {
-        notSent.add(new JsonObject().text("call", trouble.name()).text("reason", why));
+        notSent.add(new JsonObject().text("call", item.name()).text("reason", why));
         continue;
       }
       retried++;
-      if (byOperator && trouble.kind() == Troubles.Kind.REFUSED) {
-        refused.retry(trouble, this::handle);
+      if (byOperator && item.kind() == StalledWork.Kind.REFUSED) {
+        refused.retry(item, this::handle);
       } else {
-        retry(trouble);
+        retry(item);
       }
     }
     return Response.ok(

@@ -1,7 +1,7 @@
 package dev.skald.core.leader;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.context.Troubles;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.Workload;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
  * figures are those of the last whole walk.
  */
 final class StalledCensus {
-  private static final Key FIRST = Key.of(Table.TROUBLE.key());
+  private static final Key FIRST = Key.of(Table.STALLED.key());
   private static final int PAGE = 512;
   private static final long MILLIS_BETWEEN_PAGES = 100;
   private static final long MILLIS_BETWEEN_WALKS = 2000;
@@ -61,23 +61,23 @@ final class StalledCensus {
   }
 
   private void countStalled(Key key) {
-    Troubles.Trouble trouble = context.rows.require(key, Troubles.Trouble::read);
-    String type = trouble.owner().type();
-    String kind = trouble.kind().name().toLowerCase(Locale.ROOT);
-    String service = trouble.kind() == Troubles.Kind.CALL ? serviceOf(trouble) : "";
-    Cause cause = new Cause(type, kind, service, generalize(trouble.reason()));
+    StalledWork.Item item = context.rows.require(key, StalledWork.Item::read);
+    String type = item.owner().type();
+    String kind = item.kind().name().toLowerCase(Locale.ROOT);
+    String service = item.kind() == StalledWork.Kind.CALL ? serviceOf(item) : "";
+    Cause cause = new Cause(type, kind, service, generalize(item.reason()));
     if (stalledSoFar.size() >= MOST_CAUSES && !stalledSoFar.containsKey(cause)) {
       cause = new Cause(type, kind, service, "");
     }
     Workload.Stalled before = stalledSoFar.get(cause);
     long count = before == null ? 1 : before.count() + 1;
-    long since = before == null ? trouble.since() : Math.min(before.since(), trouble.since());
+    long since = before == null ? item.since() : Math.min(before.since(), item.since());
     stalledSoFar.put(
         cause, new Workload.Stalled(type, kind, service, cause.reason(), count, since));
   }
 
   /** A stalled call's work is the key of its row, which starts with its service. */
-  private static String serviceOf(Troubles.Trouble call) {
+  private static String serviceOf(StalledWork.Item call) {
     return new Key(call.work()).from(1).string();
   }
 

@@ -7,7 +7,7 @@ import dev.skald.api.Refusal;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.Troubles;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Address;
@@ -80,9 +80,9 @@ final class Alarms {
     } catch (Failure failure) {
       int failures = schedule.failures() + 1;
       putOff(timer, schedule, code, failures);
-      context.troubles.report(
+      context.stalledWork.report(
           timer.object(),
-          Troubles.Kind.SCHEDULE,
+          StalledWork.Kind.SCHEDULE,
           timer.name(),
           failure.reason(),
           failures,

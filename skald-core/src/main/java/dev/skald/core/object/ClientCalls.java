@@ -9,7 +9,7 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.Troubles;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.journal.Entry;
@@ -157,10 +157,10 @@ final class ClientCalls {
 
   /** Nothing is stored of a failed call, so this is all that shows an operator that calls fail. */
   private void list(Address object, Failure failure) {
-    Troubles.Trouble earlier = context.troubles.find(object, Troubles.Kind.STATE, "");
+    StalledWork.Item earlier = context.stalledWork.find(object, StalledWork.Kind.STATE, "");
     int failures = earlier == null ? 1 : earlier.failures() + 1;
-    context.troubles.report(
-        object, Troubles.Kind.STATE, "", failure.reason(), failures, Bytes.EMPTY);
+    context.stalledWork.report(
+        object, StalledWork.Kind.STATE, "", failure.reason(), failures, Bytes.EMPTY);
   }
 
   /** Takes an object off the list of stalled work, if this build can read its state. */
@@ -169,7 +169,7 @@ final class ClientCalls {
     try {
       ObjectModel model = ObjectEngine.model(context, address);
       context.user.runFirmly(address, () -> model.read(object.version, object.state));
-      context.troubles.clear(address, Troubles.Kind.STATE, "");
+      context.stalledWork.clear(address, StalledWork.Kind.STATE, "");
     } catch (Failure failure) {
       list(address, failure);
     }

@@ -11,7 +11,7 @@ import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.Troubles;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Address;
@@ -144,9 +144,9 @@ final class Events {
 
   /** Lists the event as stalled, and gives the time of its next try. */
   private long reportFailure(Envelope.Event event, Failure failure, int failures) {
-    context.troubles.report(
+    context.stalledWork.report(
         event.to(),
-        Troubles.Kind.EVENTS,
+        StalledWork.Kind.EVENTS,
         event.from().toString(),
         event.handler() + ": " + failure.reason(),
         failures,
@@ -187,7 +187,7 @@ final class Events {
       }
     }
     if (queue.failures() > 0) {
-      context.troubles.clear(queue.to(), Troubles.Kind.EVENTS, queue.from().toString());
+      context.stalledWork.clear(queue.to(), StalledWork.Kind.EVENTS, queue.from().toString());
     }
     parking.removeFirst(object, queue, next);
   }
@@ -217,7 +217,8 @@ final class Events {
 
   /** Makes one sender's parked events due now. */
   void retry(Address to, Address from) {
-    Parking.Queue queue = Objects.requireNonNull(parking.find(to, from), "a trouble has no queue");
+    Parking.Queue queue =
+        Objects.requireNonNull(parking.find(to, from), "stalled events have no queue");
     parking.reschedule(queue, context.passed(), queue.failures());
   }
 

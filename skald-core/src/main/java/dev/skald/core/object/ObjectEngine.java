@@ -6,7 +6,7 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.Troubles;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.model.Address;
@@ -176,16 +176,16 @@ public final class ObjectEngine {
     return Math.min(events.nextDue(), purger.nextDue());
   }
 
-  public void retryState(Troubles.Trouble trouble) {
-    clients.recheck(trouble.owner());
+  public void retryState(StalledWork.Item item) {
+    clients.recheck(item.owner());
   }
 
-  public void retrySchedule(Troubles.Trouble trouble) {
-    alarms.retry(trouble.owner(), trouble.name());
+  public void retrySchedule(StalledWork.Item item) {
+    alarms.retry(item.owner(), item.name());
   }
 
-  public void retryEvents(Troubles.Trouble trouble) {
-    events.retry(trouble.owner(), Address.read(new Input(trouble.work())));
+  public void retryEvents(StalledWork.Item item) {
+    events.retry(item.owner(), Address.read(new Input(item.work())));
   }
 
   private ObjectModel model(Address address) throws Failure {

@@ -2,7 +2,7 @@ package dev.skald.core.object;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skald.core.context.Troubles;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.DueQueue;
@@ -56,7 +56,7 @@ final class ScheduleBook {
       timers.remove(timerKey(timer, before.due()));
       context.rows.delete(row);
       if (before.failures() > 0 && (after == null || after.failures() == 0)) {
-        context.troubles.clear(timer.object(), Troubles.Kind.SCHEDULE, timer.name());
+        context.stalledWork.clear(timer.object(), StalledWork.Kind.SCHEDULE, timer.name());
       }
     }
     if (after != null) {

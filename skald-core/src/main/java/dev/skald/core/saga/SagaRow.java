@@ -80,7 +80,7 @@ final class SagaRow implements Row {
   int failures;
   long retryAt;
 
-  /** Whether it is on the list of troubles. */
+  /** Whether it is on the list of stalled work. */
   boolean listed;
 
   boolean hasCallback;

@@ -1,7 +1,7 @@
 package dev.skald.core.saga;
 
 import dev.skald.core.channel.ReplyTo;
-import dev.skald.core.context.Troubles;
+import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Journal;
@@ -96,7 +96,7 @@ final class SagaStore {
     return rows.require(originKey(saga), Origin::read);
   }
 
-  /** Saves its progress, and brings its timer and its place among the troubles up to date. */
+  /** Saves its progress, and brings its timer and its listing as stalled up to date. */
   void save(SagaRow saga) {
     long wake = saga.nextWake();
     if (wake != saga.wakeAt) {
@@ -116,9 +116,10 @@ final class SagaStore {
           saga.branches.stream()
               .mapToInt(branch -> branch.failures)
               .reduce(saga.failures, Math::max);
-      context.troubles.report(saga.address, Troubles.Kind.SAGA, "", stalled, failures, Bytes.EMPTY);
+      context.stalledWork.report(
+          saga.address, StalledWork.Kind.SAGA, "", stalled, failures, Bytes.EMPTY);
     } else if (saga.listed) {
-      context.troubles.clear(saga.address, Troubles.Kind.SAGA, "");
+      context.stalledWork.clear(saga.address, StalledWork.Kind.SAGA, "");
     }
     saga.listed = !stalled.isEmpty();
     saveRow(saga);

@@ -70,7 +70,7 @@ final class Ownership {
           OUTBOX,
           PARKED_QUEUE,
           PARKED_EVENT,
-          TROUBLE,
+          STALLED,
           REFUSED_MESSAGE,
           QUARANTINE ->
           Clue.PREFIX;

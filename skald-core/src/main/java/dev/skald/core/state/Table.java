@@ -47,7 +47,7 @@ public enum Table {
   /** Parked queues by their next try. */
   PARKED_TIMER(19),
   /** Work that keeps failing, with the cause. */
-  TROUBLE(20),
+  STALLED(20),
   /** An object or saga whose code never returned. */
   QUARANTINE(21),
   /** A deleted object whose collections and schedules are still to be removed. */

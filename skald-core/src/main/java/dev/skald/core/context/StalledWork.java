@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The durable list of work that keeps failing, which is what an operator sees as stalled. */
-public final class Troubles {
+public final class StalledWork {
   /** Stored by position: add only at the end. */
   public enum Kind {
     HANDLER("handler"),
@@ -37,11 +37,11 @@ public final class Troubles {
   private static final Kind[] KINDS = Kind.values();
 
   /** {@code work} is whatever its part of the runtime needs to find the work again. */
-  public record Trouble(
+  public record Item(
       Address owner, Kind kind, String name, String reason, long since, int failures, byte[] work)
       implements Row {
-    public static Trouble read(Input in) {
-      return new Trouble(
+    public static Item read(Input in) {
+      return new Item(
           Address.read(in),
           in.oneOf(KINDS),
           in.string(),
@@ -85,33 +85,33 @@ public final class Troubles {
   private final Rows rows;
   private final LongSupplier now;
 
-  Troubles(Rows rows, LongSupplier now) {
+  StalledWork(Rows rows, LongSupplier now) {
     this.rows = rows;
     this.now = now;
   }
 
   public void report(
       Address owner, Kind kind, String name, String reason, int failures, byte[] work) {
-    Trouble earlier = find(owner, kind, name);
+    Item earlier = find(owner, kind, name);
     long since = earlier == null ? now.getAsLong() : earlier.since();
-    rows.put(key(owner, kind, name), new Trouble(owner, kind, name, reason, since, failures, work));
+    rows.put(key(owner, kind, name), new Item(owner, kind, name, reason, since, failures, work));
   }
 
   public void clear(Address owner, Kind kind, String name) {
     rows.delete(key(owner, kind, name));
   }
 
-  public @Nullable Trouble find(Address owner, Kind kind, String name) {
-    return rows.get(key(owner, kind, name), Trouble::read);
+  public @Nullable Item find(Address owner, Kind kind, String name) {
+    return rows.get(key(owner, kind, name), Item::read);
   }
 
-  public List<Trouble> of(Address owner, int limit) {
-    return rows.keys(Table.TROUBLE.key(owner), limit).stream()
-        .map(key -> rows.require(key, Trouble::read))
+  public List<Item> of(Address owner, int limit) {
+    return rows.keys(Table.STALLED.key(owner), limit).stream()
+        .map(key -> rows.require(key, Item::read))
         .toList();
   }
 
   private static Key key(Address owner, Kind kind, String name) {
-    return Key.of(Table.TROUBLE.key(owner).u8(kind.ordinal()).string(name));
+    return Key.of(Table.STALLED.key(owner).u8(kind.ordinal()).string(name));
   }
 }
