@@ -7,7 +7,7 @@ package dev.skald.core.call;
  */
 final class Budget {
   /**
-   * The promise is one and a half. The rest allows for errors in the normal rate, and for clumps.
+   * The promise is one and a half. The rest allows for errors in the normal rate, and for bursts.
    */
   static final double PACE = 1.35;
 

@@ -72,10 +72,10 @@ public final class Calls implements CallIntake {
   private final Context context;
   private final Map<String, Throttle> services = new LinkedHashMap<>();
   private final Map<String, PermitServer> permitServers = new LinkedHashMap<>();
-  private final Set<Flight> flights = new LinkedHashSet<>();
-  private final ArrayDeque<Flight> ended = new ArrayDeque<>();
+  private final Set<InFlightCall> flights = new LinkedHashSet<>();
+  private final ArrayDeque<InFlightCall> ended = new ArrayDeque<>();
 
-  /** What flights have to do in a turn. An action may cause one from any thread. */
+  /** What calls in flight have to do in a turn. An action may cause one from any thread. */
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
   private final KeyAges ages;
@@ -227,7 +227,8 @@ public final class Calls implements CallIntake {
     CallQueue to = from.holdsOnlyUntried() ? CallQueue.tried(call) : from;
     Key row = to == from ? choice.row() : calls.keyOf(to, context.passed(), call.key());
     Call marked = call.with(call.history().begun(ages.dateOfAttempt(call)));
-    Flight flight = new Flight(context, choice, to, row, marked, ended::add, tasks::add);
+    InFlightCall flight =
+        new InFlightCall(context, choice, to, row, marked, ended::add, tasks::add);
     flight.prepare();
     calls.remove(from, choice.row());
     if (Outcomes.hasNoAttemptLeft(call, flight.policy())) {
@@ -290,7 +291,7 @@ public final class Calls implements CallIntake {
         tasks.remove().run();
         continue;
       }
-      Flight flight = ended.remove();
+      InFlightCall flight = ended.remove();
       Ending ending = flight.ending();
       flights.remove(flight);
       flight.throttle.ended(flight, ending);

@@ -20,7 +20,7 @@ final class CommitWait {
     }
   }
 
-  /** Returns whether the commit that let this call out had stalled. */
+  /** Returns whether the commit that let this call out was overdue. */
   boolean launched(long now) {
     long waited = now - since;
     // The other calls of the same commit follow at once, and say nothing more.

@@ -30,7 +30,7 @@ final class Outcomes {
     this.ages = ages;
   }
 
-  void ended(Flight flight, Ending ending, Calls.Listener listener) {
+  void ended(InFlightCall flight, Ending ending, Calls.Listener listener) {
     ServiceQueue calls = flight.throttle.calls;
     Call call = flight.call();
     History history = call.history();
@@ -73,7 +73,7 @@ final class Outcomes {
   }
 
   private void failed(
-      Flight flight, Call failed, long leastWait, boolean stalled, Calls.Listener listener) {
+      InFlightCall flight, Call failed, long leastWait, boolean stalled, Calls.Listener listener) {
     context.counters.add(Counters.Count.FAILED_ATTEMPTS, 1);
     ServiceQueue calls = flight.throttle.calls;
     Call call = ages.correct(failed);

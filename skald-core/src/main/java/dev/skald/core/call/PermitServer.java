@@ -20,7 +20,7 @@ final class PermitServer {
   private static final long LISTEN_MILLIS = 2 * Permits.REPEAT_MILLIS;
 
   /**
-   * Nobody can tell it of a dead holder's last calls, so under a rate it waits out their second.
+   * Under a rate limit, a new server waits this long, since it can't know the last second's calls.
    */
   private static final long LAST_SECOND_MILLIS = 1000 + Permits.WAY_MILLIS;
 

@@ -29,7 +29,7 @@ final class Permits {
   private final long holder;
 
   /** When each call that may not have arrived was launched, the oldest first. */
-  private final SequencedMap<Flight, Long> onTheWay = new LinkedHashMap<>();
+  private final SequencedMap<InFlightCall, Long> onTheWay = new LinkedHashMap<>();
 
   private long received;
   private long used;
@@ -37,7 +37,7 @@ final class Permits {
   private long ended;
   private PermitReport reported = new PermitReport(0, 0, 0, 0, 0);
   private final LeaderClient server;
-  private int keeperShard;
+  private int serverShard;
   private long polledAt;
   private long repeatedAt;
 
@@ -57,11 +57,11 @@ final class Permits {
     used++;
   }
 
-  void launched(Flight flight) {
+  void launched(InFlightCall flight) {
     onTheWay.put(flight, context.loop.millis());
   }
 
-  void ended(Flight flight) {
+  void ended(InFlightCall flight) {
     spent += onTheWay.remove(flight) == null ? 0 : 1;
     ended++;
   }
@@ -93,8 +93,8 @@ final class Permits {
       return;
     }
     int shard = context.env.topology().shardOf(serverHash).id();
-    if (reported.idle() || shard != keeperShard) {
-      keeperShard = shard;
+    if (reported.idle() || shard != serverShard) {
+      serverShard = shard;
       repeatedAt = polledAt = now;
       server.begin(shard, now);
     }

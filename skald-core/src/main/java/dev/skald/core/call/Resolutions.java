@@ -100,7 +100,7 @@ final class Resolutions {
     if (unread) {
       return Bytes.EMPTY;
     }
-    Codec<Object> codec = Flight.actionOf(context, service, call).resultCodec();
+    Codec<Object> codec = InFlightCall.actionOf(context, service, call).resultCodec();
     return context
         .user
         .parse(call.owner(), codec, Json.write(finding.result()), Call.MAX_RESULT)

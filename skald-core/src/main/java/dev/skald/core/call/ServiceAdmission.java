@@ -27,7 +27,7 @@ final class ServiceAdmission {
   private double expectedRate;
   private long secondEnd;
 
-  /** The time that the oldest held-back step had in all. It stands for the others'. */
+  /** The whole deadline of the oldest held-back step, taken as typical of the rest. */
   private long heldDeadlineMillis = Long.MAX_VALUE;
 
   // In this second: the attempts that shortened a queue, and those that the service settled.

@@ -17,10 +17,10 @@ final class Throttle {
   /** A new call that a fault has kept waiting for this long is held back. */
   static final long HOLD_MILLIS = 250;
 
-  /** However many new calls there are, each earns held-back calls this much of a turn. */
+  /** Each new call earns held-back calls this part of a call, so that they never starve. */
   static final double HELD_SHARE = 0.2;
 
-  /** Turns that held-back calls took while no new call waited count against up to this many. */
+  /** Held-back calls may use their share in advance, by up to this many calls. */
   private static final int TURNS_REMEMBERED = 8;
 
   /** The longest slow start after a time without a leader. */
@@ -111,7 +111,7 @@ final class Throttle {
     return now < slowStartUntil;
   }
 
-  /** Whether the first new call did. Those that wait at its end must not all go at once. */
+  /** Whether the oldest new call came in a slow start. Such calls stay paced after it ends. */
   private boolean cameInSlowStart(long now) {
     return inSlowStart(now - Math.min(calls.waitedMillis(CallQueue.NEW), 2 * HOLD_MILLIS));
   }
@@ -273,7 +273,7 @@ final class Throttle {
     permits.report(fresh, held);
   }
 
-  void began(Flight flight, CallQueue from) {
+  void began(InFlightCall flight, CallQueue from) {
     inFlight++;
     flight.window.began(flight.markedAt, flight.weight);
     turnsOwed += from == CallQueue.NEW ? HELD_SHARE : -1;
@@ -285,7 +285,7 @@ final class Throttle {
     }
   }
 
-  void launched(Flight flight) {
+  void launched(InFlightCall flight) {
     long now = context.loop.millis();
     budget.launched(now, commits.launched(now));
     if (permits != null) {
@@ -293,7 +293,7 @@ final class Throttle {
     }
   }
 
-  void ended(Flight flight, Ending ending) {
+  void ended(InFlightCall flight, Ending ending) {
     inFlight--;
     flight.window.ended(flight.markedAt, context.loop.millis(), flight.weight, ending);
     admission.ended(flight.untried, !(ending instanceof Ending.Failed));

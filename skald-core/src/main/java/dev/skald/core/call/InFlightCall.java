@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * One attempt at a call. It is {@linkplain #prepare prepared} in the batch that marks the call as
  * possibly made, and {@linkplain #launch launched} once that batch has committed.
  */
-final class Flight {
+final class InFlightCall {
   /** The HTTP client times out first, since only it can tell whether a request left. */
   private static final long DEADLINE_GRACE_MILLIS = 100;
 
@@ -59,10 +59,10 @@ final class Flight {
   final boolean untried;
 
   private final Context context;
-  private final Consumer<Flight> onEnd;
+  private final Consumer<InFlightCall> onEnd;
   private final Consumer<Runnable> inNextTurn;
   private final Requests requests;
-  private final FlightAttempt attempt;
+  private final AttemptHandle attempt;
 
   /** Whether an earlier attempt, under any leader, may have been applied. */
   private final boolean earlierInDoubt;
@@ -88,13 +88,13 @@ final class Flight {
   /** Ends the attempt on the loop. Any thread may set it, by completing the action's stage. */
   private volatile @Nullable Runnable completion;
 
-  Flight(
+  InFlightCall(
       Context context,
       Throttle.Choice choice,
       CallQueue queue,
       Key row,
       Call marked,
-      Consumer<Flight> onEnd,
+      Consumer<InFlightCall> onEnd,
       Consumer<Runnable> inNextTurn) {
     this.context = context;
     this.queue = queue;
@@ -109,7 +109,7 @@ final class Flight {
     call = marked;
     markedAt = context.loop.millis();
     requests = new Requests(marked);
-    attempt = new FlightAttempt(this, requests, marked.history().attempts());
+    attempt = new AttemptHandle(this, requests, marked.history().attempts());
     ServiceModel model = context.env.catalog().service(throttle.service());
     policy = model == null ? Retry.DEFAULT : model.service().retry();
   }

@@ -11,11 +11,12 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an action sees of its {@link Flight}. It notes what became of each thing that the action
- * sent, so that the flight can tell what may have reached the service. Any thread may use it.
+ * What an action sees of its {@link InFlightCall}. It notes what became of each thing that the
+ * action sent, so that the runtime can tell what may have reached the service. Any thread may use
+ * it.
  */
-final class FlightAttempt implements Attempt {
-  private final Flight flight;
+final class AttemptHandle implements Attempt {
+  private final InFlightCall flight;
   private final Requests requests;
   private final int number;
   private volatile boolean open;
@@ -32,7 +33,7 @@ final class FlightAttempt implements Attempt {
 
   private boolean returnedLastChange;
 
-  FlightAttempt(Flight flight, Requests requests, int number) {
+  AttemptHandle(InFlightCall flight, Requests requests, int number) {
     this.flight = flight;
     this.requests = requests;
     this.number = number;
@@ -136,7 +137,7 @@ final class FlightAttempt implements Attempt {
     }
     stage.whenComplete(
         (answer, thrown) -> {
-          Throwable cause = Flight.unwrap(thrown);
+          Throwable cause = InFlightCall.unwrap(thrown);
           note(isChange, answer, cause);
           flight.continueInTurn(
               () -> {
