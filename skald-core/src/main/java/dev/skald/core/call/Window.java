@@ -97,7 +97,9 @@ final class Window {
       }
       learn(now - began, now);
     }
-    inFlight--;
+    if (--inFlight < 0) {
+      throw new IllegalStateException("More calls have ended than began");
+    }
     bytes -= BYTES_PER_CALL + weight;
     sumOfStarts -= began;
   }

@@ -1,5 +1,6 @@
 package dev.skald.core.object;
 
+import dev.skald.core.channel.BadMessageException;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
@@ -90,6 +91,10 @@ final class StepKeys {
 
   /** The key must be there. */
   void remove(Key key) {
+    if (byKey[bucket(key.hashCode())] == 0 || byObject[objectBucket(key)] == 0) {
+      // A negative count would hide another step's key, and let that step run twice.
+      throw new BadMessageException("it frees the key of a step that was never recorded");
+    }
     count(key, -1);
     rows.delete(key);
   }
@@ -125,12 +130,12 @@ final class StepKeys {
   }
 
   private void count(Key key, int change) {
-    int keys = byKey[bucket(key.hashCode())] += change;
-    int objects = byObject[bucket(Bytes.getInt(key.bytes(), 1))] += change;
-    if (keys < 0 || objects < 0) {
-      // A count that is too low would hide another step's key, and let that step run twice.
-      throw new IllegalStateException("A step's key was freed, but had not been recorded");
-    }
+    byKey[bucket(key.hashCode())] += change;
+    byObject[objectBucket(key)] += change;
+  }
+
+  private int objectBucket(Key key) {
+    return bucket(Bytes.getInt(key.bytes(), 1));
   }
 
   private int bucket(int hash) {
