@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -98,16 +97,20 @@ class PacingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {10_000, 30_000})
-  void newSagasAreBackToNormalTenSecondsAfterABacklogHasDrained(int sagas) {
+  @ValueSource(ints = {10_000, 12_000, 30_000})
+  void newSagasDoNotQueueBehindTheRefusedWhoComeBackAsTheBacklogEnds(int sagas) {
     Market market = warm(1, 1, DEADLINE, 0);
-    crashWithBacklog(market, sagas);
+    long crash = crashWithBacklog(market, sagas);
     market.drain();
-    market.run(10);
-    long from = market.run(10);
-    long to = market.run(1);
+    long drained = market.run(30);
 
-    assertThat(market.p99(from, to)).as("%s", market).isLessThan(P99_MILLIS);
+    assertThat(market.visits)
+        .filteredOn(visit -> visit.at > crash + 5000 && visit.over && !visit.refused)
+        .hasSizeGreaterThan(25 * RATE)
+        .allSatisfy(visit -> assertThat(visit.wait).isLessThan(250));
+    assertThat(market.p99(drained + 10_000, drained + 20_000))
+        .as("%s", market)
+        .isLessThan(P99_MILLIS);
   }
 
   @Test
@@ -153,8 +156,8 @@ class PacingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, 100", "25, 500"})
-  void theCleanUpAfterTimeOutsIsNotLearntAsNormal(int slowSeconds, int leastRefunds) {
+  @ValueSource(ints = {10, 25})
+  void theCleanUpAfterTimeOutsIsNotLearntAsNormal(int slowSeconds) {
     Market market = new Market(seed, 1, 9, DEADLINE, 0, 0);
     market.rate = 600;
     market.run(10);
@@ -163,7 +166,7 @@ class PacingTest {
     market.latencyMillis = 50;
     market.run(45);
 
-    assertThat(market.refunds).isGreaterThan(leastRefunds);
+    assertThat(market.refunds).isGreaterThan(500);
     assertThat(market.peak(began)).as("%s", market).isLessThanOrEqualTo(900);
   }
 
