@@ -18,6 +18,9 @@ final class Channel {
 
   private static final long REWIND_GAP_MILLIS = 50;
 
+  /** The shard's own inbox drops a parcel too, if it is full or the parcel must follow others. */
+  private static final long OWN_RESEND_MILLIS = 400;
+
   final Backlog backlog;
   private final BatchContext context;
   private final Leaders leaders;
@@ -109,7 +112,6 @@ final class Channel {
     filling = parcel;
     fillingBatch = context.rows.batch();
     if (circular) {
-
       return parcel;
     }
     context.afterCommit(
@@ -214,11 +216,17 @@ final class Channel {
 
   /** Starts over, with a small window, if the receiver has moved or is silent. */
   void tick(long now) {
-    if (!sent.isEmpty() && !circular && leader.poll(now) != LeaderClient.Advice.WAIT) {
+    if (!sent.isEmpty() && overdue(now)) {
       window = FIRST_WINDOW;
       rewind(backlog.confirmed(), now);
     }
     sendWhatFits();
+  }
+
+  private boolean overdue(long now) {
+    return circular
+        ? now - Math.max(heardAt, rewoundAt) >= OWN_RESEND_MILLIS
+        : leader.poll(now) != LeaderClient.Advice.WAIT;
   }
 
   private void rewind(long number, long now) {
