@@ -99,3 +99,20 @@ Kernels before 6.6 keep `AlwaysPreTouch`. We had no such kernel to measure.
 The independent driver's `power-cut.json` failed with and without these changes, in one run each, while the load average was about 130
 and the driver itself was saturated. The gaps were 34 s with them and 23 s without, against a limit of 7 s. Those runs say nothing for the
 cache, and are too noisy to count against it. Each had over a million refusals.
+
+## After a power cut
+
+`power-cut.json` still fails. On a quiet machine its gap was 24.9 s with the cache's profiles and 23.4 s without, against a limit of 7. We then read one node's metrics and
+threads each second, on a moderately busy machine, in one run for each row.
+
+| | gap | the optimising compiler is done, after the kill |
+| --- | --- | --- |
+| As above | 14.0 s | about 22 s, having used 26 CPU-s |
+| With less inlining, and batches queued apart from single calls | 11.4 s | about 15 s, having used 10 CPU-s |
+
+Elections take under a second. Three things take the rest. The compiler needs two of the four cores for a quarter of a minute, and until then a turn costs several times its warm
+price. Single calls were refused along with the returning batches of events, again and again. And by the time the code is warm, the backlog is so long that the provider's
+budget needs another ten seconds for it.
+
+So nodes now run with less inlining, which [cost 3% of the warm speed](start-up-and-memory.md) when 0.1.0 declined it; the compiler's work has doubled since. And a congested queue
+refuses batches first. We kept one queue rather than two, since a second could let a call overtake the one that it says it follows.

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.simulation.Shop.Period;
 import dev.skald.simulation.load.Operator;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +43,30 @@ class AdmissionTest {
     }
 
     assertThat(checkouts.refusedShare(new Period(from, shop.now()))).as("%s", checkouts).isZero();
+  }
+
+  @Test
+  void aFloodOfBatchesGetsNoSingleCallRefused() {
+    Shop shop = new Shop(3, 4, 300, 1, app -> app.object("pest", new Pest(0, 0)));
+    byte[] work = Json.write(new Pest.Work(500, 1));
+    Shop.Stream singles =
+        shop.stream(id -> Request.call("pest", shop.anyKey(), "work", work, id)).rate(100);
+    List<Response> bulk = new ArrayList<>();
+    long from = shop.now();
+    for (int tick = 0; tick < 400; tick++) {
+      List<Request> batch = new ArrayList<>();
+      for (int i = 0; i < 400; i++) {
+        batch.add(Request.call("pest", shop.anyKey(), "work", work, tick + "-" + i));
+      }
+      shop.anyNode().submit(batch, bulk::addAll);
+      shop.run(0.01);
+    }
+    Period congested = new Period(from + 2000, shop.now());
+    shop.run(2);
+
+    assertThat(bulk.stream().filter(answer -> answer.code() == ResultCode.BUSY).count())
+        .isGreaterThan(bulk.size() / 4);
+    assertThat(singles.refusedShare(congested)).as("%s", singles).isZero();
   }
 
   @Test

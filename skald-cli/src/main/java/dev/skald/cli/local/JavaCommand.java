@@ -33,6 +33,9 @@ final class JavaCommand {
     }
     // Loading the node's own classes would otherwise start collections.
     command.add("-XX:MetaspaceSize=96m");
+    // Less inlining halves the compiler's work after a start, for about 3% of the warm speed.
+    command.addAll(
+        List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=100", "-XX:MaxInlineLevel=9"));
     // The JVM's statistics file is mapped memory, and a write to it can wait for a busy disk.
     command.add("-XX:+PerfDisableSharedMem");
     if (System.getProperty("os.name").equals("Linux")) {

@@ -48,6 +48,7 @@ final class RequestQueue {
     final List<Request> requests;
     final Response[] responses;
     final int bytes;
+    final boolean bulk;
     final long arrivedAt = context.loop.millis();
     Prefetch rows = Prefetch.NONE;
     int next;
@@ -61,6 +62,7 @@ final class RequestQueue {
       this.caller = caller;
       this.requests = requests;
       this.bytes = bytes;
+      bulk = callsSeveralObjects(requests);
       responses = new Response[requests.size()];
     }
 
@@ -100,6 +102,9 @@ final class RequestQueue {
   private long waitingBytes;
   private int waitingRequests;
 
+  /** How many of those belong to bulk groups. */
+  private int waitingInBulk;
+
   /** A queue that never {@code sheds} takes all that it is given, however long that must wait. */
   RequestQueue(Context context, Dispatcher dispatcher, ObjectEngine objects, boolean sheds) {
     this.objects = objects;
@@ -111,14 +116,30 @@ final class RequestQueue {
 
   void add(RequestFrames.Caller caller, List<Request> requests, int bytes) {
     Group group = new Group(caller, requests, bytes + 128 * requests.size());
-    if (sheds && congestion.excessMillis(waitingRequests, delayMillis(group.arrivedAt)) > 0) {
+    // Bulk work is refused first: any other is only for its own kind's share of the queue.
+    int queued = group.bulk ? waitingRequests : waitingRequests - waitingInBulk;
+    if (sheds && congestion.excessMillis(queued, delayMillis(group.arrivedAt)) > 0) {
       refuse(caller, requests);
     } else {
       group.rows = context.prefetch(requests, RequestQueue::listRows);
       waiting.add(group);
       waitingBytes += group.bytes;
-      waitingRequests += requests.size();
+      count(group, requests.size());
     }
+  }
+
+  private void count(Group group, int requests) {
+    waitingRequests += requests;
+    waitingInBulk += group.bulk ? requests : 0;
+  }
+
+  private static boolean callsSeveralObjects(List<Request> requests) {
+    return requests.size() > 1
+        && requests.getFirst() instanceof Request.Call first
+        && requests.stream()
+            .anyMatch(
+                other ->
+                    other instanceof Request.Call call && !call.address().equals(first.address()));
   }
 
   private static void listRows(List<Request> requests, Consumer<Key> needed) {
@@ -150,7 +171,7 @@ final class RequestQueue {
       if (group.next == 0) {
         each.remove();
         waitingBytes -= group.bytes;
-        waitingRequests -= group.requests.size();
+        count(group, -group.requests.size());
         refuse(group.caller, group.requests);
       }
     }
@@ -197,7 +218,7 @@ final class RequestQueue {
       }
 
       take(group, group.next++);
-      waitingRequests--;
+      count(group, -1);
       congestion.served(1);
       if (group.next == group.requests.size()) {
         waiting.remove();
