@@ -160,7 +160,7 @@ public final class Watchdog implements AutoCloseable {
     final Reactor loop;
     final @Nullable SideThread side;
     long turn;
-    long glances;
+    long chargeAt;
     long charged;
     long cpu;
     long loaded;
@@ -178,16 +178,28 @@ public final class Watchdog implements AutoCloseable {
         turn = 0;
       } else if (now != turn) {
         turn = now;
-        glances = 0;
+        chargeAt = System.nanoTime() + period.toNanos();
         charged = 0;
         cpu = threads.getThreadCpuTime(running.threadId());
         loaded = classes.getTotalLoadedClassCount();
         allocated = threads.getThreadAllocatedBytes(running.threadId());
       } else if (isGreedy(running, allocated)) {
         abandon(running, "has allocated over " + (mostBytes >> 20) + " MiB in one turn");
-      } else if (++glances % GLANCES == 0 && (charged += charge(running)) >= timeout.toNanos()) {
+      } else if (periodEnded() && (charged += charge(running)) >= timeout.toNanos()) {
         abandon(running, "has run for over " + timeout.toMillis() + " ms");
       }
+    }
+
+    /**
+     * Goes by the clock, since a busy machine stretches each glance, and the loop's shards would
+     * elect other leaders meanwhile. Periods that a pause has swallowed are not made up.
+     */
+    private boolean periodEnded() {
+      long late = System.nanoTime() - chargeAt;
+      if (late >= 0) {
+        chargeAt += period.toNanos() * (1 + late / period.toNanos());
+      }
+      return late >= 0;
     }
 
     private long charge(LoopThread running) {
