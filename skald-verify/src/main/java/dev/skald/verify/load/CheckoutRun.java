@@ -81,8 +81,7 @@ final class CheckoutRun {
 
   void start() {
     lane.engine.progress().started.increment();
-    int node = lane.engine.balancer.pick(lane.random);
-    sendStart(node == mix.avoided ? (node + 1) % lane.nodes() : node, this::started);
+    startAvoiding(mix.avoided);
     if (lane.chance(mix.duplicateShare)) {
       strands += mix.duplicates;
       for (int i = 0; i < mix.duplicates; i++) {
@@ -91,7 +90,13 @@ final class CheckoutRun {
     }
   }
 
-  private void started(Answer answer) {
+  private void startAvoiding(int avoided) {
+    int picked = lane.engine.balancer.pick(lane.random);
+    int node = picked == avoided ? (picked + 1) % lane.nodes() : picked;
+    sendStart(node, answer -> started(node, answer));
+  }
+
+  private void started(int node, Answer answer) {
     Status status = startStatus(answer);
     if (status != null) {
       saw(status);
@@ -99,7 +104,9 @@ final class CheckoutRun {
       ended = lane.now();
       endStrand();
     } else {
-      lane.retry(failures++, answer.retryAfterSeconds(), () -> sendStart(this::started));
+      // Even if no node seems healthy, any other is a better bet than one that gave no answer.
+      int avoided = answer.status() <= 0 ? node : -1;
+      lane.retry(failures++, answer.retryAfterSeconds(), () -> startAvoiding(avoided));
     }
   }
 
