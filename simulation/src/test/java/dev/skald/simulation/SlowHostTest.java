@@ -106,6 +106,20 @@ class SlowHostTest {
   }
 
   @Test
+  void aHostThatIsThreeTimesAsSlowAsBusyPeersKeepsItsShards() {
+    Stage.play(
+        new Layout(3, 2, SHARDS, SETTINGS),
+        1,
+        stage -> {
+          writeToEveryShard(stage);
+          Node slowest = stage.cluster.node(1);
+          stage.others(slowest).forEach(other -> hold(stage, other, () -> 8));
+          hold(stage, slowest, () -> 50);
+          assertThat(stage.time.runUntil(() -> slowest.host().health().slow(), 10_000)).isFalse();
+        });
+  }
+
+  @Test
   void aSlowHostServesAndLeadsWhenItIsNeeded() {
     Stage.play(
         new Layout(3, 2, SHARDS, SETTINGS),

@@ -261,7 +261,7 @@ public final class Directory {
         });
     Topology topology = context.env.topology();
     return new ClusterState(
-        topology, List.copyOf(metadata.nodes()), live, dead, led, heat.of(topology.shards()));
+        topology, List.copyOf(metadata.nodes()), live, dead, led, heat.of(topology.shards(), now));
   }
 
   private void plan(ClusterState state) {

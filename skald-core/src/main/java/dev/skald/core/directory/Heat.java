@@ -24,6 +24,12 @@ final class Heat {
 
   private static final double FALL = 0.65;
 
+  /**
+   * Leaders report at different moments, so any change of load makes some shards look hot at first.
+   */
+  private static final long LASTING_MILLIS = 10_000;
+
+  private final Map<Integer, Long> risingSince = new HashMap<>();
   private final Map<Integer, Double> loads = new HashMap<>();
   private final Map<Integer, Integer> heats = new TreeMap<>();
 
@@ -33,14 +39,18 @@ final class Heat {
   }
 
   /** The heat of each shard that has more than 1. */
-  Map<Integer, Integer> of(List<ShardSpec> shards) {
+  Map<Integer, Integer> of(List<ShardSpec> shards, long now) {
     double[] densities = shards.stream().mapToDouble(this::density).sorted().toArray();
     double usual = densities[(densities.length - 1) / 2];
     for (ShardSpec shard : shards) {
       double ratio = load(shard) / Math.max(usual * shard.share(), LEAST_HOT_LOAD / RISE);
       int heat = heats.getOrDefault(shard.id(), 1);
-      while (heat < MOST_HEAT && ratio >= RISE * heat) {
-        heat *= 2;
+      if (ratio < RISE * heat) {
+        risingSince.remove(shard.id());
+      } else if (now - risingSince.computeIfAbsent(shard.id(), id -> now) >= LASTING_MILLIS) {
+        while (heat < MOST_HEAT && ratio >= RISE * heat) {
+          heat *= 2;
+        }
       }
       while (heat > 1 && ratio < FALL * heat) {
         heat /= 2;

@@ -37,6 +37,11 @@ final class Rebalancer {
   // By node, as they will be once all orders are done.
   private final long[] held;
   private final long[] leading;
+  private final long[] leadingWidth;
+
+  /** As {@link #leading}, by node and then by slot. Shards of one slot share a loop. */
+  private final Map<Integer, Map<Integer, Long>> leadingBySlot = new TreeMap<>();
+
   private final int[] tasks;
 
   private int allowance;
@@ -50,6 +55,7 @@ final class Rebalancer {
     specimens = specimens();
     held = new long[nodes];
     leading = new long[nodes];
+    leadingWidth = new long[nodes];
     tasks = new int[nodes];
     allowance = Math.max(2, takers.size() / 2);
     shardCount = state.topology().shards().size();
@@ -175,8 +181,11 @@ final class Rebalancer {
     }
   }
 
+  /** Begins with the shards that share a loop with other leaders. */
   private void evenLeaders() {
-    for (ShardSpec shard : free()) {
+    Comparator<ShardSpec> byCompany =
+        Comparator.comparingLong(shard -> onLoop(shard.nodes().getFirst(), shard) - work(shard));
+    for (ShardSpec shard : free().stream().sorted(byCompany.reversed()).toList()) {
       int first = shard.nodes().getFirst();
       int least =
           shard.nodes().stream()
@@ -184,13 +193,30 @@ final class Rebalancer {
               .min(Comparator.comparingLong(node -> leading[node]))
               .orElse(first);
       if (least != first
-          && (state.nodes().get(first).leadsNothing()
-              || evens(leading[first] - leading[least], work(shard)))) {
+          && (state.nodes().get(first).leadsNothing() || relieves(first, least, shard))) {
         List<Integer> next = new ArrayList<>(shard.nodes());
         Collections.swap(next, 0, next.indexOf(least));
         issue(new Order(shard.id(), shard.epoch(), next));
       }
     }
+  }
+
+  /**
+   * A loop is one thread, so two leaders on it can be worse than a hot host. Heat alone therefore
+   * moves a leader only to a loop that stays less busy than the busiest on the host that it leaves.
+   */
+  private boolean relieves(int from, int to, ShardSpec shard) {
+    return evens(leading[from] - leading[to], work(shard))
+        && (evens(leadingWidth[from] - leadingWidth[to], width(shard))
+            || evens(Collections.max(slots(from).values()) - onLoop(to, shard), work(shard)));
+  }
+
+  private long onLoop(int node, ShardSpec shard) {
+    return slots(node).getOrDefault(shard.slot(), 0L);
+  }
+
+  private Map<Integer, Long> slots(int node) {
+    return leadingBySlot.computeIfAbsent(node, absent -> new TreeMap<>());
   }
 
   /** Whether handing a weight across a gap in load narrows it by enough to be worth the work. */
@@ -235,6 +261,8 @@ final class Rebalancer {
 
   private void weigh(ShardSpec shard, List<Integer> nodes, int sign) {
     leading[nodes.getFirst()] += sign * work(shard);
+    leadingWidth[nodes.getFirst()] += sign * width(shard);
+    slots(nodes.getFirst()).merge(shard.slot(), sign * work(shard), Long::sum);
     nodes.forEach(node -> held[node] += sign * width(shard));
   }
 

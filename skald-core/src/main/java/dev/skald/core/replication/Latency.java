@@ -21,6 +21,12 @@ final class Latency {
   /** Much lag is twice as long as the other follower takes, and this much more. */
   private static final long MUCH_LAG_NANOS = 7_000_000;
 
+  /**
+   * That factor grows by one for each such time that the other takes. The waits of busy hosts vary
+   * widely, and a busy peer has no room for another's shards.
+   */
+  private static final double BUSY_NANOS = 5e6;
+
   /** Some lag is half as long again, and this much more. */
   private static final long SOME_LAG_NANOS = 3_000_000;
 
@@ -62,7 +68,7 @@ final class Latency {
   /** How this follower has lately compared with {@code other}. */
   Lag behind(Latency other) {
     double others = Math.max(other.average, (double) other.waited(loop.nanos()));
-    if (average > 2 * others + MUCH_LAG_NANOS) {
+    if (average > (2 + others / BUSY_NANOS) * others + MUCH_LAG_NANOS) {
       return Lag.MUCH;
     }
     return average > 1.5 * others + SOME_LAG_NANOS ? Lag.SOME : Lag.NONE;

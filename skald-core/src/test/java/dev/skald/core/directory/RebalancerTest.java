@@ -62,11 +62,31 @@ class RebalancerTest {
     assertThat(new Rebalancer(state, orders, 0).plan()).noneMatch(o -> o.nodes().contains(20));
   }
 
+  @Test
+  void heatPutsTwoLeadersOnALoopOnlyToRelieveABusierOneAndOnlyWhileItLasts() {
+    List<NodeSpec> nodes = nodes(12, id -> "m" + id);
+    Topology even = Topology.even(12, 48);
+    Map<Integer, Integer> warm = Map.of(0, 2, even.shards().get(12).id(), 2);
+    assertThat(settle(even, nodes, warm).shards()).isEqualTo(even.shards());
+
+    Topology relieved = settle(even, nodes, Map.of(0, 8));
+    assertThat(relieved.shards()).filteredOn(shard -> shard.nodes().getFirst() == 0).hasSize(1);
+
+    assertThat(settle(relieved, nodes).shards())
+        .extracting(shard -> List.of(shard.nodes().getFirst(), shard.slot()))
+        .doesNotHaveDuplicates();
+  }
+
   private static Topology settle(Topology start, List<NodeSpec> nodes) {
+    return settle(start, nodes, Map.of());
+  }
+
+  private static Topology settle(
+      Topology start, List<NodeSpec> nodes, Map<Integer, Integer> heats) {
     Topology topology = start;
     for (int round = 0; round < 500; round++) {
       List<ShardSpec> changed = new ArrayList<>();
-      for (Order order : new Rebalancer(state(topology, nodes), List.of(), 4).plan()) {
+      for (Order order : new Rebalancer(state(topology, nodes, heats), List.of(), 4).plan()) {
         ShardSpec shard = topology.shardOf(order.shard());
         changed.addAll(order.splits() ? halves(shard) : List.of(shard.movedTo(order.nodes())));
       }
@@ -87,13 +107,18 @@ class RebalancerTest {
   }
 
   private static ClusterState state(Topology topology, List<NodeSpec> nodes) {
+    return state(topology, nodes, Map.of());
+  }
+
+  private static ClusterState state(
+      Topology topology, List<NodeSpec> nodes, Map<Integer, Integer> heats) {
     return new ClusterState(
         topology,
         nodes,
         nodes.stream().map(NodeSpec::id).collect(toSet()),
         Set.of(),
         topology.shards().stream().map(ShardSpec::id).collect(toSet()),
-        Map.of());
+        heats);
   }
 
   private static List<NodeSpec> nodes(int count, IntFunction<String> machine) {
