@@ -31,7 +31,9 @@ class OperationsTest {
       dueAt = System.currentTimeMillis() + 3000;
       cluster.call("customer/c/remind", "{'id':'r','at':" + dueAt + "}");
       Cli.succeed("down", "--dir", original);
-      shell("tar", "-cf", temp.resolve("backup.tar"), "-C", original, ".");
+      // Other tests link to the same jars meanwhile, which tar would take for a change to them.
+      shell("cp", "-a", original, temp.resolve("copy"));
+      shell("tar", "-cf", temp.resolve("backup.tar"), "-C", temp.resolve("copy"), ".");
 
       Cli.succeed("up", "--dir", original);
       assertThat(cluster.runSaga("checkout/after", CART)).isEqualTo("completed");
