@@ -113,6 +113,26 @@ class PacingTest {
         .isLessThan(P99_MILLIS);
   }
 
+  /** The next leader is elected at once, and has not seen whom the last one refused. */
+  @Test
+  void refusedClientsThatComeBackToAnotherLeaderCauseNoSurge() {
+    Market market = warm(3, 1, DEADLINE, 0);
+    market.latencyMillis = 15_000;
+    market.flood(0, 10_000, 10);
+    market.run(10);
+    // Other work keeps the shard committing, so the failover looks as short as it is.
+    market.startAll("loan", Market.Card.GOOD, 1);
+    market.run(0.02);
+    long crash = market.now();
+    int leader = market.cluster.leaders().get(0).leader();
+    market.cluster.node(leader).crash();
+    market.cluster.nodes().stream().filter(Node::up).forEach(node -> node.suspect(leader));
+    market.latencyMillis = 50;
+    market.run(14);
+
+    assertNoSurge(market, crash);
+  }
+
   @Test
   void newSagasPassALongBacklogWhichDrainsAtTheConfiguredLimit() {
     Market market = warm(1, 1, Duration.ofDays(1), 1000);

@@ -33,6 +33,11 @@ final class RefusedStarts {
         && (int) now - slots[slotOf(saga) + 1] <= KEPT_MILLIS;
   }
 
+  /** For how much longer a saga may be remembered. It is not positive if none is. */
+  long millisLeft(long now) {
+    return slots.length == 0 ? 0 : lastAt + KEPT_MILLIS - now;
+  }
+
   private static int slotOf(int saga) {
     return 2 * (saga & (SLOTS - 1));
   }

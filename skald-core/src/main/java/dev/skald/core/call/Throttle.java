@@ -305,7 +305,9 @@ final class Throttle {
   /** Saves what the next leader must know. An idle shard's rate falls to 0, and then it rests. */
   void tick() {
     int rate = demand.normalRate();
-    long left = slowStartUntil - context.loop.millis();
+    long now = context.loop.millis();
+    // The next leader can't tell refused clients from new ones, so it must start slowly.
+    long left = Math.max(slowStartUntil - now, refused.millisLeft(now));
     long until = left > 0 ? context.passed() + left : 0;
     if (Math.abs(rate - calls.normalRate()) > calls.normalRate() / 32
         || Math.abs(until - calls.slowStartUntil()) > HOLD_MILLIS) {
