@@ -1,5 +1,93 @@
 # The final check
 
+## 0.2.0
+
+The promises were checked from outside on **33b7a89f**, with real processes on one machine. Later commits were not checked, unless this section names them.
+
+**No promise about safety was broken. The limit on what a service sees after a host's death [is not kept](#the-surge-after-a-hosts-death) when the service was slow just before. Many targets for time were missed.**
+
+The machine had 32 cores and a load average of 70 to 180, so these runs say little about speed, and the misses can't be put down to either the code or the crowding. Each was run once.
+The sweep of seeds and planted bugs is not part of this check.
+
+| run | size | audit | missed |
+| --- | --- | --- | --- |
+| `skald verify`, all 11 faults, seed 791664646 | 44,953 checkouts | Passed | Six of nine gaps passed 2 s. The longest was 7.6 s. |
+| The same on 5 nodes, seed 319188769 | 33,567 | Passed | Five of nine. The longest was 8.3 s. |
+| The separately written driver: `bad-disks` at scale 0.4 | 7,598 | Passed | |
+| `host-death` at 0.15 | 16,731 | Passed | |
+| `late-steps` at 0.5 | 9,207 | Passed | |
+| `dead-then-restart` at 0.2 | 20,790 | Passed | A gap of 9.3 s against 6, and a p99 of 184 ms against 100. |
+| `power-cut` at 0.05 | 14,831 | Passed | A gap of 8.8 s against 7, and a p99 of 16.7 s afterwards. |
+| `slow-host` at 0.03 | 19,324 | Passed | A p99 of 1.2 s after the host recovered, and a provider's peak of 1.68 against 1.5. |
+| The probe, through kills, pauses, a split, empty and old disks, and two nodes down at once | 19,642 sagas | Passed | |
+| The probe, with a declared limit, through splits, `add-node`, `remove-node` and `upgrade` | 17,894 sagas | Passed | |
+| The probe, with a retention of 20 s, through kills, pauses, a split, and empty and old disks | 10,505 repeats of keys, and as many of sagas | Passed | |
+
+Gaps with no target were up to 23 s after `kill-all`, and 37 s around `short-history`. Earlier, at 0.1.0's side and with the same seed, `short-history` took 17 to 28 s, against 0.1.0's 19 to 24.
+
+### Each promise, and what covered it
+
+The probe is a throwaway application and driver that use only the public API and the Java client, with sagas started on its stream. It is not in the repository. Its service fails, loses replies,
+and rejects some repeats without looking at their keys. With the bugs `no-inbox-check` and `new-key-for-retry` planted, it reported both.
+
+| promise | covered by |
+| --- | --- |
+| Nothing acknowledged is lost; sagas end one way; money is conserved; nothing applies twice; senders' order; linearizable reads; refusals change nothing | All but the run with a short retention |
+| An end is final, and its effects and result are visible at once, in collections too | verify, probe |
+| A cancel that got 200 undoes the saga, and one that got 409 does not. A signal that got 200 is not lost to a time-out. | probe, with cancels racing signals, and signals racing time-outs |
+| A handler's start, signal, cancel and action each call back once, with the true outcome | probe: 42,226 callbacks and schedules |
+| Schedules fire once, never early, and not after a cancel | verify, the separate driver, probe |
+| A call keeps its key and its body, and a plain refusal after doubt settles nothing | probe, whose actions build a new body at each attempt |
+| The Java client keeps each object's order through retries | probe: 196,388 pipelined events, each forwarded twice |
+| A backup is one cut, with all that was answered before it, also when a node dies meanwhile | probe: two restores, audited in full |
+| A restored cluster makes no call until released, even across a kill, and repeated purchases keep their keys | probe |
+| Keys last their retention, an expired one never returns, and a saga's id used again gets new keys | probe: 1,756 lives of keys, and 1,698 of ids |
+| 0.1.0's data opens whole | On 1d5acfc3: all nodes of 0.1.0 were killed under load and upgraded. The audit of 18,181 checkouts passed. |
+| A brown-out stays within 1.5 times the normal rate, and obeys `Retry-After` | On 545add7b: `bench brown-out --scale 0.2` met every target, with peaks of 1.41 and 1.48. |
+
+**Not checked from outside:** syncing and power loss, wrong clocks, damaged or full disks, separate machines, more than five nodes, speed, deletion and erasure, migrations, cron, handlers that hang,
+scoped tokens, the feed of changes, and whether a declared limit is kept. The simulation or the tests cover most of these.
+
+**One false alarm.** The probe first timed a key's life from its own request, and saw one end after 18.3 s. A copy of an earlier request, held up in a paused node, can renew an expired key before that.
+Timed by the handler's own stamps, no key ended early, and four such renewals were seen in one run.
+
+### The surge after a host's death
+
+On 545add7b, at a load average of about 30, `bench host-death --scale 0.1` (seed 175594776) passed its audit and missed these targets:
+
+| backlog | measure | seen | target | 0.1.0 |
+| --- | --- | --- | --- | --- |
+| charges | The provider's peak over normal | 3.36 | 1.5 | 1.37 to 1.40 |
+| | Its accepted sagas that missed their deadline | 64% | 1% | 27% |
+| | Refunds, of the charges | 5.5% | 2% | 9.3% |
+| steps | The provider's peak over normal | 2.21 | 1.5 | Not compared |
+| | The p99, 10 s after the drain | 18.9 ms | 18.6 | Not compared |
+
+The first peak came in the two seconds after the kill, which is also when the provider recovers. We found one way for that to happen. A leader remembers whom it refused only in memory, and its successor started slowly only in proportion to the time without a leader. After a quick failover,
+refused clients therefore came back as new demand. Since e66a91a0, a leader that is refusing saves a slow start for its successor, for as long as it would have remembered them.
+
+The simulation reproduced this only once the shard committed something just before the crash: a shard that refuses everything seems to have been idle, and gets a long slow start anyway.
+The peak was then 2,097 calls a second against a limit of 499, and is within the limit with the change.
+
+**That was not the benchmark's cause, or not its only one.** With the change and the same seed, its backlog of charges passed the audit, but the peak was 3.60, 52% missed their deadline, refunds were 6.3%,
+and the p99 after the drain was 51 ms against 17. Calls had fallen to none before the kill, and were at about 1.4 times normal from two seconds after it. Neither peak, nor the missed deadlines, has been traced.
+A service that can't take such a second needs a declared limit.
+
+### Tests that changed since 0.1.0
+
+The changes to existing tests were read, and 0.1.0's `PacingTest` was run as it was against the new code. It first failed 8 of 32 cases, and after [the cache of refused sagas](one-budget-for-calls.md), two.
+
+| test | finding |
+| --- | --- |
+| `PacingTest` | Those six cases are as strict again. Two stay weaker, as the changelog says: higher demand beside a backlog, or beyond 10 s after an outage, is served in full. The old cases see 733 and 864 calls a second against 499. |
+| `StoreContract` | It had stopped scanning rows that expire. The scans are back, and pass. Rows may now stay for one more window after they expire. |
+| `HealthTest` | Weaker by design in one case: a restarted node with a map must fail `/health` for 2.5 s, not 10, while one of its replicas is missing. It must still not call itself whole. |
+| `PacerTest`, `ConsensusTest`, `GridTest`, and the grid's cases in `RelayTest` | They went with their mechanisms. The bound on failed retries has a new test. No test bounds an idle node's links to its grid neighbours any more, since there is no grid. |
+| JSON's `CodecTest` | Stricter: a field that is missing from a list's item is now an error, and not zero. |
+| The other replication tests, `OverloadTest`, `MovingTest`, `GrowthTest`, `HttpCallerTest`, `DeployTest`, and the benchmarks' limits | As strict, or stricter. |
+
+## 0.1.0
+
 The promises of 0.1.0 were listed, and checked from outside on **8d7e826**. The next change to the runtime, **4cd01dd**, to the order of calls, had
 [a shorter check](#the-shorter-check-of-4cd01dd) on one machine: a reading, 100,000 fresh seeds, `skald verify` and two runs of `host-death`. Nothing later was checked.
 Results are of 8d7e826, unless they name another commit, or are under that heading or [the earlier checks](#the-earlier-checks).
@@ -10,7 +98,7 @@ On 4cd01dd, no such promise was broken and no seed failed, but two of the three 
 
 Everything ran on AMD EPYC virtual machines, whose speeds can differ by a factor of two. Each figure is one run. A gap in service includes refusals and any wait in the driver.
 
-## What failed
+### What failed
 
 **In a grid, a node with one link left keeps shards that nobody else can reach.** Among [14 nodes](#a-grid-of-14-machines), one was cut for 40 s from all but a peer
 that shared two of its shards, but neither its row nor its column. For that time, 2 of the 64 probe objects could be read through that node alone, and the other 62 through each of the rest.
@@ -42,7 +130,7 @@ full, gave up to 3.7 s around a rebuild and a partition, and 3.5 s as a node too
 
 **Up to 48 checkouts took 35 s at a power loss on one node,** in six of seven outside overload. That is how long the client waits on a silent connection.
 
-## What was mended
+### What was mended
 
 | found on an earlier commit | on 8d7e826 |
 | --- | --- |
@@ -51,7 +139,7 @@ full, gave up to 3.7 s around a rebuild and a partition, and 3.5 s as a node too
 | Seed 1330502828 failed `EVERYTHING_ENDS` | It passes. A seed means the same run only on the same code, so this alone proves little. |
 | Around a partition of 3 s, checkouts' p99 was once 21 s | 3.2 to 3.4 s in three such partitions, and none took over 5 s. It had not recurred on 9037975 either. |
 
-## The runs
+### The runs
 
 | name | run | result |
 | --- | --- | --- |
@@ -68,7 +156,7 @@ full, gave up to 3.7 s around a rebuild and a partition, and 3.5 s as a node too
 | brown-out | `bench brown-out --scale 0.2`, seed 341136519, twice | The audits passed. The p99 missed. |
 | probe | 27 checks on a throwaway application, with real processes on one machine. It is not in the repository. | All passed. |
 
-## Each promise, and what covered it
+### Each promise, and what covered it
 
 These are the promises of the design, the README and the manual. The seeds check [the seven main ones](../docs/promises.md) too.
 The table names what checked each from outside.
@@ -131,7 +219,7 @@ written; the other limits of size and queues; placement by zone; the directory b
 a leader's machine that sleeps; a service's limit across machines, or with delays on the way; the Java client's order and retries; replacing tokens and certificates; the console, metrics and traces.
 The simulation or the tests cover most of these.
 
-## On separate machines
+### On separate machines
 
 Three nodes, each with 4 GiB and three loops on its own machine of 4 cores, with TLS. A fourth machine, of 8 cores, ran the clients and the
 simulated provider. The clients sent the mixed load, which has four events for each checkout. Power loss drops what
@@ -177,7 +265,7 @@ The p99 was under 0.2 s again 30 s after it. [The gaps](#what-failed) were long.
 
 Both runs had a fast clock, and the latest reminder recorded a time 26 hours ahead, [as documented](../docs/promises.md#when-a-shard-serves).
 
-### A grid of 14 machines
+#### A grid of 14 machines
 
 Each node had one core, one loop, 1 GiB and only the quick compiler, so the waits say little about speed. `rebuildAfter` was 20 s. One client sent the mixed load at 400 checkouts/s
 for 230 s, against the second run's provider. Of 92,110 checkouts, 477 were refused, and 304 were accepted but counted as misses. From 76 s on, 21 splits took the cluster from 42 shards to 63.
@@ -191,14 +279,14 @@ for 230 s, against the second run's provider. Of 92,110 checkouts, 477 were refu
 | 159 s | Another can't be heard for 3 s | A gap of 3.7 s, which began with the rebuild. |
 | 191 s | The dead node returns | It had 13 replicas by 220 s. Gaps of up to 3.5 s. |
 
-### After power loss on all nodes
+#### After power loss on all nodes
 
 This was traced on d469391 alone, where the gap was 24 and 28 s. **Writes succeed again after about 10 s. Then a crowd of new connections, and of retried
 work, swamps nodes that are still compiling.** Each node's queue of connections to accept was full, at 4,096, within 2 s of listening, and stayed nearly so for 9 to 20 s.
 The compilers took 1.0 to 1.5 of a node's 4 cores, and TLS handshakes were in 14 of 156 samples of the loops. The driver drops a probe's attempt after 1 s, and with it the
 connection, which then joins the queue again. How much of the gap is that, and how much is 429s, was not measured.
 
-## The shorter check of 4cd01dd
+### The shorter check of 4cd01dd
 
 **Every audit passed, and none of 100,000 fresh seeds failed. Two of the three runs missed targets for time.**
 
@@ -221,7 +309,7 @@ checks of permits, calls in flight and pace. Older work keeps its one turn in ei
 
 Separate machines, power loss, the grid, growth, `brown-out`, the probe and the planted bugs were not run again.
 
-## The earlier checks
+### The earlier checks
 
 None found a broken promise about safety.
 
@@ -244,7 +332,7 @@ All four saw `brown-out --scale 0.2` miss its p99 after the recovery, with 102 t
 On 16920f1, every promise also held with a round trip of 30 ms between nodes, with disks held to 400 operations a second, and with one disk full for 25 s. No gap was over 0.6 s.
 On nodes of 1 GiB, memory peaked at 805 MiB. On d469391, the separately written driver's five workloads passed, and memory peaked at 3,255 MiB of 4,096 in overload.
 
-### The simulation's two changes
+#### The simulation's two changes
 
 **Seed 1330580367: the test was wrong.** A checkpoint on a disk that was 512 times slower took 58.7 s of the 60 in which replicas must come to
 rest. The simulation now first waits for such work, for at most 120 s. On 9037975, the 120,000 seeds passed without that wait too.
