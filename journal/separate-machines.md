@@ -230,6 +230,80 @@ of 760 bytes each, against under 2 in a three-node cluster. The likely cause is 
 parcels shrink as the cluster grows, and each write is dear in these tunnels. [Relaying](relaying.md) tells what
 was done about it. These are not ceilings: the six hosts were a third idle.
 
+## Release 0.2.0, on twelve hosts of 4 cores
+
+At e4698611, with 36 shards, 8 GiB a node and the start-up cache. One client machine sent 6,000 checkouts and 30,000 events a second over plain HTTP/1.1
+to all nodes, for 350 s after a climb of 30, and the provider's median was 50 ms. The least round trip was 2 ms. The median host was 87% busy, its tunnel
+included. It is one run, with the faults one after another, and 0.1.0 was not run on the same machines.
+
+```sh
+skald verify drive --nodes $NODES --run a --client c --history a --checkouts-only --rate 6000 --events 30000 --warm-up 30 --seconds 350
+skald verify check --nodes $NODES --provider $PROVIDER --audit-one-in 20 a
+```
+
+**Every promise held.** Of 2,153,640 checkouts, 2 were refused and none was dropped. Of 10.8 million events, 1,190 were refused.
+
+| period | checkouts' p50, ms | p99 for each 10 s, ms | target |
+| --- | --- | --- | --- |
+| Calm, from 50 to 110 s | 68 to 76 | 133 to 160 | 50 and 90: **missed**. 0.1.0 had 68 and 125 on other machines. |
+| A host is cut off and loses power; a gap of 1.0 s | 80 | 1,417 | 2 s: met |
+| Its neighbour is killed 15 s later, and started after 1 s; a gap of 7.6 s | 77 to 114 | 21,496, 20,840 and 1,155 | |
+| The dead host returns | 75 to 78 | 172 to 307 | |
+| One host's disk does 200 operations a second, for 30 s | 74 to 77 | 297 at the onset, then 150 to 170 | 1.3 times normal: met |
+| One host's packets are 50 ms late, for 30 s | 59 to 67 | 627 at the onset, then 113 to 154 | Met |
+| One host loses 5% of its packets, for 30 s | 64 to 74 | 281 to 352 | **Missed** |
+| Twelve busy processes share one host's cores, for 30 s | 76 to 85 | 186 to 213 | **Missed** narrowly |
+
+- **A dead host and a restart.** Three shards lost their leader, and all had one again 5.7 s after the restarted process began, against a target of 5 s. It took 4.6 s
+  to open its port, and 1.1 s more to replay, be heard and elect. No other node failed `/health`. In another restart, of 3.6 s, stack dumps showed about 1.2 s in the
+  launcher and about 1.8 s reading the 1.9 GB of retained log on one thread. Checkouts that met the gap waited up to three times as long as it lasted; we did not trace why.
+- **The slow disk and the late packets** were each found within 2.3 s, and the host then led nothing and failed `/health`. It had its shards back within 10 s of the cure.
+- **Lost packets were not found.** We guess that TCP repairs most losses on the busy links between nodes within a round trip, so the host's answers to its leaders stay quick, while
+  its clients' and its provider's connections, with one packet in flight, wait for a time-out. Finding that would need another signal, such as the kernel's count of retransmissions.
+- **Nor were the shared cores,** which cost less.
+- One machine, which had also taken the longest to train its cache, was found slow three times with no fault of ours. The returning host was too, for 5.5 s, while it caught up.
+
+The same cluster then took the mixed load, at 1,500 checkouts a second, through 130 s of faults drawn at random: six power cuts of all twelve hosts, five of one host,
+four partitions and three pauses, each 2 to 6 s after the last had ended. **Every promise held,** with everything read back. Nodes were often cut again before they had
+started, so there were gaps of 24, 19 and 40 s, and of 225,795 checkouts 54,860 were refused and 243 accepted but counted as misses. No node logged an error.
+
+## Release 0.2.0, at the peak
+
+Twelve hosts of 8 cores with `loops = 4`, 48 shards and 16 GiB, four client machines, and a provider of median 300 ms and p99 1.5 s. The least round trip was 3 ms. The 43 million objects
+were written first, in about 80 s. Then came 25,000 checkouts and 200,000 events a second, and 2 million reminders. **Both runs were far shorter than the 15 minutes of the target.** The audit read back one object in 100.
+
+The first, of 250 s at e4698611, kept every promise and was much worse than 0.1.0. It refused 91,594 of 6.6 million checkouts and 4.0 of 52 million events, all through the run. Checkouts' p50 was 141 to 203 ms,
+and the last reminder fired after 67 s. Yet hosts were a third to a half idle. The refusals were on three hosts, and each of those led three shards on one loop. A profile showed one loop that never waited
+beside one that was mostly idle. The leaders had moved in the first seconds of load, when the directory [took a passing difference for hot shards](slow-hosts.md#load).
+
+The second, of 120 s after a climb of 40, was on fresh machines, with that mended (it landed as c3cf7770). No leader moved until the first fault. **Every promise held, and the target of 100 ms was missed throughout.**
+
+| period | checkouts' p50, ms | p99 for each 10 s, ms |
+| --- | --- | --- |
+| Calm, for 50 s | 104 to 117 | 180 to 239 |
+| The reminders fire; the last after 3.0 s | 107 to 127 | 264 to 322 |
+| One host's packets are 50 ms late from then on; it led nothing after 3 s | 114 to 136 | 1,319 to 2,441 |
+| Another host dies silently, 25 s later; a gap of 2.6 s for one client | 120 to 152 | 6,160, then 3,457 and 1,556 |
+
+Of 3.3 million checkouts, 246 were refused and none was dropped. Of 26.4 million events, 126,678 were refused, all of them from the first fault on, when their p50 rose from 50 ms to 6 to 11 s. Calm is about
+as in 0.1.0 (96 to 125, and 179 to 401). **A slow host is far from the target of 1.3 times normal here.** Its four shards each joined another leader on a loop, which probably can't carry two at this load; we did not check.
+
+## Release 0.2.0, on a hundred hosts
+
+Hosts of 2 cores with one loop and one shard each, flat out, by [the same method as before](#a-hundred-hosts), with 20 client machines. This is the first real run without the grid. **Twenty-five hosts were not run,** so there is no ratio, and 0.1.0 was not run on these machines.
+
+| build | checkouts a second, in the last 40 s | p50, ms | refused | times that a host was found slow |
+| --- | --- | --- | --- | --- |
+| 0.1.0, on other machines | 189,200 | 237 to 258 | | |
+| e4698611 | 49,200 | 191 to 283 | 2.6% | 77, on 32 hosts |
+| With no shedding onto a busy peer | 66,600 | about 300 | 1.2% | 7 |
+
+Every promise held for all 20 clients in the first run, and for the 12 whose audits had ended when the machines were given back in the second. Its rate is their mean times 20.
+
+**That is about a third of 0.1.0's rate, and we have not fully explained it.** In the first run, a host that was found slow left its neighbour with two shards on one loop. In the second, every host led one shard
+when we looked, and a node used about 0.6 of a core, but some hosts still refused starts for seconds on end. A refused checkout holds its place among a client's 2,500 for 10 s of retries, so 1.2% of them take about a sixth of the
+places, and others that succeed after retries take more. We did not find out whether those hosts were simply slower, or whether admission or the connections to all 99 peers are at fault.
+
 ## Seeds
 
 100,000 seeds take about a minute on 20 machines of 8 cores, each given its own `--first`. Each row used fresh seeds.

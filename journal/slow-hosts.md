@@ -45,3 +45,12 @@ Waiting 2 s was meant to keep one long pause from counting, since the average to
 The directory already evened leaders by their shards' ranges. A range is now multiplied by its shard's heat: its turns for each hash, over the median shard's,
 rounded to a power of two that changes only well past each step. With raw loads every report would have been a new plan. Turns stand in for time, since they are
 already counted and don't depend on the host. So a shard with few but costly turns is not seen as hot.
+
+That was not enough. [At the peak on real hosts](separate-machines.md#release-020-at-the-peak), the onset of the load reshuffled the leaders within three seconds, probably since those that had already reported
+the rise looked hot beside the rest. When the heat had gone, the counts were evened again by moving any shard, which left three leaders on one loop on three hosts, and 8% of events refused. The simulation charges nothing for a loop's
+work, so it could not have shown the harm. Heat must now last ten seconds. It moves a leader only to a loop that stays less busy than the hot one, and the leaders that share a loop are the first to be moved back.
+
+## Busy peers
+
+We had argued that a comparison can't find anyone slow when all are busy. [A hundred saturated hosts](separate-machines.md#release-020-on-a-hundred-hosts) gave 77 verdicts in 150 s. The factor now grows by one for each 5 ms that the other
+follower takes, and the same machines gave 7. The price is that where every follower takes over about 20 ms, as between distant regions, no host is ever found slow. The runs of `slow-host.json` above were before this change.
