@@ -1,0 +1,30 @@
+# Sweeping seeds for 0.2.0
+
+Most of the core was rewritten for 0.2.0, and each piece had met only a few thousand seeds. These sweeps ran fresh seeds on the whole.
+They ran on one busy machine, at 104 to 130 ms of CPU for each seed. [The final check](final-check.md) covers later commits.
+
+| commit | first seed | seeds | failed |
+| --- | --- | --- | --- |
+| e4698611 | 7,000,000 | 8,000 | none |
+| bfbd38af | 7,008,000 | 40,000 | none |
+| 1d5acfc3 | 7,100,000 | 73,980 | 7143757 |
+| 390e0175, which mends that | 7,200,000 | 48,494 | none |
+| 33b7a89f | 8,000,000 | 100,000 | none |
+
+## A shard's parcel to itself was not sent again
+
+Seed 7143757 failed `EVERYTHING_ENDS`: a shard that had just been split off kept 551 bytes in its outbox. A log of every parcel and receipt showed why.
+Its first parcel to itself had to follow one of its parent's, so its inbox dropped it and asked for it again. The sender ignores such a request for 50 ms
+after it has resent, and the inbox asks only once for each drop. A channel to another shard recovers by its time-out. In 0.2.0's rewrite, a channel
+to the shard itself had lost that time-out, so the parcel waited for further traffic or a new leader. Nothing was lost, but the work stood still.
+
+By the code, a full inbox drops a shard's own parcels in the same way. So the time-out is back, which covers every reason for a drop, and the
+exchange of receipts is unchanged. Only the case of the split has a test. Its first version passed without the fix, and failed as it should once
+it let 30 s pass after the split and looked before the final audit. The likely reason is that a leader moved, and a new leader sends everything afresh.
+
+## Planted bugs
+
+On bfbd38af, all 51 patches applied and were caught: 39 by the test that they name, and 12 by a seed below 200. Without a patch, those tests
+and seeds 1 to 300 passed. The 52nd, `own-parcel-not-resent`, came with the fix above, and its test catches it.
+
+Eight patches were later refreshed or renamed as the code under them was reworded. All 52 apply to 1cf9d293, but they were not run again.
