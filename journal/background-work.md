@@ -95,7 +95,7 @@ all that it points to, until the next marking. The sorter now orders plain numbe
 
 ## What is left
 
-At 16920f1, on a quiet machine at 446 CPU-µs a checkout, [all ten minutes were good](../docs/performance.md#with-43-million-objects). That build also
+At 16920f1, on a quiet machine at 446 CPU-µs a checkout, [all ten minutes were good](measurements-0.1.0.md#with-43-million-objects). That build also
 lacks [the cliff after a hiccup](admission.md), so we can't say how much was the machine. The three runs before it were on a slower one, at 480 CPU-µs a checkout, with other work on its other cores.
 The loops were 85% busy, and in two of the runs the p99 was over 100 ms with no compaction at all.
 

@@ -59,7 +59,7 @@ Not caused here: an old copy of a disk, flipped bits, and splits across machines
 
 ## The peak, on six hosts
 
-The current figures are in [the sizing guide](../docs/sizing.md). At dd400bd: six 8-core hosts with 36 shards and 16 GiB each, six client machines and a provider (median 300 ms, p99 1.5 s).
+Later figures are in [the sizing guide](../docs/sizing.md). At dd400bd: six 8-core hosts with 36 shards and 16 GiB each, six client machines and a provider (median 300 ms, p99 1.5 s).
 40 million wallets, 3 million items and 2 million reminders were written in 74 s. Then came 25,000 checkouts/s and 200,000
 events/s for **12 minutes**; at 18 MB/s a host, the 24 GB disks would not have held 15. One host was killed after 7 minutes,
 and started again a minute later. The audit read back one wallet, item and order in 100, and every reminder.
@@ -124,14 +124,14 @@ That run had seven hosts of 8 cores and five of 6:
 Of 23.0 million checkouts, 563 were refused and none was dropped. Of 184 million events, 8,033 were refused. Events' p99 was 64 to
 142 ms on twelve hosts, and reached 1 to 5 s in several periods during and after the rebuild.
 
-A second long run, near 3bb6c6f on twelve hosts of 8 cores, is in [the sizing guide](../docs/sizing.md#the-peak). It refused less, but its median was 96 to 125 ms.
+A second long run, near 3bb6c6f on twelve hosts of 8 cores, is in [0.1.0's sizing guide](measurements-0.1.0.md#the-peak). It refused less, but its median was 96 to 125 ms.
 We can't say whether the code or the machines made it slower. Its two periods with a p99 of 10 s may be the pacer's answer to a stall, which we did not log.
 
 The audit of 23 million checkouts uses one thread, and takes five minutes.
 
 ## A hundred hosts
 
-The method and the current figures are in [the sizing guide](../docs/sizing.md#scaling). Hosts had 2 cores, of which the tunnel took
+The method and the figures are in [0.1.0's sizing guide](measurements-0.1.0.md#scaling). Hosts had 2 cores, of which the tunnel took
 about 0.65. Each row is one run. The 25 are the mean of four clusters on the same 100 machines: against one cluster that we
 ran first, with fewer checkouts under way, the first row would have read 92%.
 
@@ -196,7 +196,7 @@ Four nodes on each of 150 machines of 2 cores. Making their folders took 16 s.
 | run | healthy after | load | replicas moved, of 36 needed |
 | --- | --- | --- | --- |
 | The first | 112 s | 3,000 checkouts/s kept the machines full, and it fell behind. Stopped after 90 s, unaudited. | |
-| Fewer pings, and slower first reports to the directory | 107 s | 2,000/s, with faults: [the manual's run](../docs/sizing.md#many-nodes). | about 740 |
+| Fewer pings, and slower first reports to the directory | 107 s | 2,000/s, with faults: [the manual's run](measurements-0.1.0.md#many-nodes). | about 740 |
 | The same, with reports relayed through the grid | 95 s | 2,000/s for 150 s, with faults. Every promise held. | 36 |
 
 We expected the slow start to come from 6,000 first reports a second, but spreading them gained only 5 s. Four JVMs on two cores need

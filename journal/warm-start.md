@@ -47,7 +47,22 @@ CPU-seconds of the event loops and of the optimising compiler (C2), at 2,000 che
 So the loops need a quarter less CPU in their first ten seconds of load, and the same once warm. A longer training gains nothing.
 **The cache holds profiles and no machine code, so C2 has about as much work as before, and only does it sooner.** With the classes but
 without the profiles (`-XX:-AOTReplayTraining`), at 500 a second, the loops took 10.2 CPU-s from 4 to 17 s, against 8.4 with them
-and 10.8 with no cache. We did not measure the highest rate with and without the cache.
+and 10.8 with no cache.
+
+## Do the profiles mislead the compiler?
+
+With the cache, 4 of 8 runs of the independent driver's checkout at 36,000 a second collapsed, against 0 of 2 without it. We guessed that profiles
+from a made-up application had led C2 to worse code. We then ran three settings in turn at e4698611, on a quiet machine, for 10 s after 20 of warm-up:
+
+| | p99, ms | CPU-µs a checkout | `power-cut.json`: gap | healthy after |
+| --- | --- | --- | --- | --- |
+| The cache | 10,428; 147; 7,660 | 333; 284; 304 | 24.9 s | 8.1 s |
+| The cache without its profiles | 4,936; 9,290; 3,287 | 248; 307; 276 | 23.4 s | 9.8 s |
+| No cache | 6,758; 108 | 266; 283 | not run | |
+
+**The guess did not hold: every setting collapsed,** and the one without profiles did so every time. That rate is at the edge of what the machine can do, where a
+backlog from the first seconds hardly drains. The two runs that kept up cost the same with the cache as without. The collapsed runs cost somewhat more with the
+profiles, but the ranges overlap, and so few runs can't rule out a loss of a tenth. We kept the default.
 
 ## The rehearsal stays
 
@@ -116,3 +131,6 @@ budget needs another ten seconds for it.
 
 So nodes now run with less inlining, which [cost 3% of the warm speed](start-up-and-memory.md) when 0.1.0 declined it; the compiler's work has doubled since. And a congested queue
 refuses batches first. We kept one queue rather than two, since a second could let a call overtake the one that it says it follows.
+
+On a quiet machine it [still failed](#do-the-profiles-mislead-the-compiler), with a gap of 25 s, so the cache alone does not cure a power cut.
+[Performance](../docs/performance.md#bad-days) has the latest run.
