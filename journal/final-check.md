@@ -7,7 +7,7 @@ The promises were checked from outside on **33b7a89f**, with real processes on o
 **No promise about safety was broken. The limit on what a service sees after a host's death [is not kept](#the-surge-after-a-hosts-death) when the service was slow just before. Many targets for time were missed.**
 
 The machine had 32 cores and a load average of 70 to 180, so these runs say little about speed, and the misses can't be put down to either the code or the crowding. Each was run once.
-The sweep of seeds and planted bugs is not part of this check.
+The [sweep of seeds and planted bugs](seed-sweep.md) is not part of this check.
 
 | run | size | audit | missed |
 | --- | --- | --- | --- |

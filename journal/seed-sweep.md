@@ -10,6 +10,17 @@ They ran on one busy machine, at 104 to 130 ms of CPU for each seed. [The final 
 | 1d5acfc3 | 7,100,000 | 73,980 | 7143757 |
 | 390e0175, which mends that | 7,200,000 | 48,494 | none |
 | 33b7a89f | 8,000,000 | 100,000 | none |
+| 1cf9d293 | 31,000,000 | 100,000 | 31024707 and 31064298 |
+
+## Two failures that are not mended
+
+Both replay on 1cf9d293 with `Simulate --replay`.
+
+- **31064298** fails `EVERYTHING_ENDS`, with cold reads, slow disks, and a death followed by a restart. Both shards have leaders, but one leader
+  keeps 4,685 bytes in its inbox and applies nothing more. This looks like a real stall. The unconfirmed guess is a prefetch that never completes,
+  since the inbox waits for the one at its head.
+- **31024707** fails `NOTHING_LEFT_BEHIND`, with a parked queue left. The audit ran just after the harness retried that queue, so the fault may
+  be the harness's. That is not confirmed.
 
 ## A shard's parcel to itself was not sent again
 
