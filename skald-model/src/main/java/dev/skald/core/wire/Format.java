@@ -2,12 +2,16 @@ package dev.skald.core.wire;
 
 /**
  * The versions of the encoding of everything that nodes store and send each other. Release 0.1.0
- * has version 1, and release 0.2.0 has version 2. {@code docs/compatibility.md} has the policy.
+ * has version 1, 0.2.0 has version 2, and 0.3.0 has version 3. {@code docs/compatibility.md} has
+ * the policy.
  *
  * <p>A node writes the version that its cluster has agreed on, which may be below {@link #newest}.
- * These are methods rather than constants, so that the compiler copies them into no other class.
+ * The bounds are methods, so that the compiler copies them into no other class.
  */
 public final class Format {
+  /** The version of release 0.3.0. Write what it added only once the cluster has agreed on it. */
+  public static final int V3 = 3;
+
   private Format() {}
 
   /** The oldest version of stored data that this release reads. */
@@ -22,7 +26,7 @@ public final class Format {
 
   /** The newest version that this release reads and writes. */
   public static int newest() {
-    return 2;
+    return 3;
   }
 
   public static boolean isReadable(int version) {
