@@ -69,6 +69,11 @@ public final class Rows {
     batch = committedBatch + 1;
   }
 
+  /** The format version that the cluster has agreed to write. It never goes down. */
+  public int format() {
+    return format.getAsInt();
+  }
+
   /** The open batch's number. */
   public long batch() {
     return batch;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.Position;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.List;
@@ -170,7 +171,7 @@ class RowsTest {
   @Test
   void aNewerFormatIsRefusedByName() {
     byte[] batch = rows.seal(0);
-    batch[0]++;
+    batch[0] = (byte) (Format.newest() + 1);
     assertThatThrownBy(() -> state.apply(new Position(1, 1), batch))
         .hasMessageContaining("newer release");
   }
