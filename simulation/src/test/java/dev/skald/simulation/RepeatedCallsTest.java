@@ -59,7 +59,12 @@ class RepeatedCallsTest {
     BiFunction<Bank, Attempt, CompletionStage<String>> run =
         (bank, attempt) -> attempt.http(bank.request.apply(attempt), Bank::read);
 
-    record Charge() implements ExternalStep<Bank, String> {
+    record Charge(Duration timeout) implements ExternalStep<Bank, String> {
+      @Override
+      public Retry retry(Retry usual) {
+        return usual.withTimeout(timeout);
+      }
+
       @Override
       public CompletionStage<String> run(Bank bank, Attempt attempt) {
         return bank.run.apply(bank, attempt);
@@ -143,7 +148,7 @@ class RepeatedCallsTest {
     }
   }
 
-  record Sale(boolean declarative) {}
+  record Sale(boolean declarative, Duration timeout) {}
 
   /** It is undone unless it is confirmed within a minute. */
   private static final Saga<Sale, String> SALE =
@@ -154,7 +159,8 @@ class RepeatedCallsTest {
             var charge =
                 plan.step(
                     "charge",
-                    (sale, done) -> sale.declarative ? new Bank.HttpCharge() : new Bank.Charge());
+                    (sale, done) ->
+                        sale.declarative ? new Bank.HttpCharge() : new Bank.Charge(sale.timeout));
             plan.awaitSignal("confirm", Boolean.class, Duration.ofMinutes(1));
             return charge;
           });
@@ -163,6 +169,8 @@ class RepeatedCallsTest {
   private static final int LOST = -1;
   private static final int SILENT = -2;
   private static final int UNREACHABLE = -3;
+  private static final int SLOW_500 = -4;
+  private static final int SLOW_200 = -5;
 
   private final Bank bank = new Bank();
   private final Cluster cluster =
@@ -180,6 +188,8 @@ class RepeatedCallsTest {
   /** The bank's answers in turn. It keeps giving the last. */
   private final List<Integer> script = new ArrayList<>();
 
+  private Duration timeout = Retry.DEFAULT.timeout();
+
   @BeforeEach
   void open() {
     cluster.outside().serve("bank.test", this::answer);
@@ -195,6 +205,12 @@ class RepeatedCallsTest {
     return switch (answer) {
       case LOST -> CompletableFuture.failedFuture(new IOException("reset"));
       case SILENT -> new CompletableFuture<>();
+      case SLOW_500, SLOW_200 -> {
+        CompletableFuture<Http.Response> later = new CompletableFuture<>();
+        Http.Response response = FakeResponse.status(answer == SLOW_200 ? 200 : 500);
+        cluster.time().afterMillis(6000, () -> later.complete(response));
+        yield later;
+      }
       default -> CompletableFuture.completedFuture(FakeResponse.status(answer));
     };
   }
@@ -422,6 +438,53 @@ class RepeatedCallsTest {
     assertThat(status()).isEqualTo("compensated");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {SLOW_500, SILENT})
+  void aResolutionWaitsForTheAttemptUnderWayAndAllowsNoOther(int fourth) {
+    beginFourthAttempt(fourth);
+
+    assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(200);
+    pass(60);
+    assertThat(status()).isEqualTo("compensated");
+    assertThat(seen).hasSize(4);
+  }
+
+  @Test
+  void aResolutionNeverContradictsTheAttemptThatItWaitedFor() {
+    beginFourthAttempt(SLOW_200);
+
+    Response answer = resolve("sale", "s", Map.of("applied", false, "repeat", true));
+    assertThat(answer.status()).isEqualTo(409);
+    assertThat(answer.body()).asString(UTF_8).contains("was applied");
+    pass(120);
+    assertThat(seen.stream().skip(4).map(FakeRequest::path)).containsExactly("/refunds");
+  }
+
+  @Test
+  void aResolutionThatTheAttemptBearsOutSucceeds() {
+    beginFourthAttempt(SLOW_200);
+
+    assertThat(resolve("sale", "s", Map.of("applied", true, "result", "done")).status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void anAttemptTooLongToWaitForIsFollowedByTimeToResolveTheCall() {
+    timeout = Duration.ofSeconds(20);
+    beginFourthAttempt(SILENT);
+
+    assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(429);
+    pass(30);
+    assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(200);
+    assertThat(seen).hasSize(4);
+  }
+
+  private void beginFourthAttempt(int answer) {
+    answers(500, 500, 500, answer, 200);
+    sell(false);
+    cluster.time().runUntil(() -> seen.size() == 4, 10_000);
+  }
+
   private void failTheRefund(int answer) {
     answers(200, answer);
     sell(true);
@@ -486,7 +549,7 @@ class RepeatedCallsTest {
   @Test
   void aTraceReachesTheServiceFromSagasTheirUndosAndObjects() {
     answers(200);
-    byte[] sale = Json.write(new Sale(true));
+    byte[] sale = Json.write(new Sale(true, timeout));
     client.askOk(new Request.Start(new Address("sale", "s"), sale, 0, TRACE, ""));
     pass(70);
     Request.Call tell = client.call("clerk", "c", new Clerk.Tell(0, false));
@@ -502,7 +565,7 @@ class RepeatedCallsTest {
   }
 
   private void sell(boolean declarative) {
-    client.askOk(Request.start("sale", "s", Json.write(new Sale(declarative)), 0));
+    client.askOk(Request.start("sale", "s", Json.write(new Sale(declarative, timeout)), 0));
   }
 
   private void tell(int mostAttempts, boolean listens) {
@@ -531,8 +594,8 @@ class RepeatedCallsTest {
         .path("stalled");
   }
 
-  private Response resolve(String type, String key, Map<String, Boolean> finding) {
+  private Response resolve(String type, String key, Map<String, ?> finding) {
     String call = stalled().findValue("call").asString();
-    return client.ask(Request.resolve(type, key, call, Json.write(finding)));
+    return cluster.ask(cluster.node(0), Request.resolve(type, key, call, Json.write(finding)));
   }
 }

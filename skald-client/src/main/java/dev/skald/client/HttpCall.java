@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * One HTTP request, for any node.
  *
  * @param path with its query, already encoded
- * @param hold how long the node is asked to hold its answer for a saga's end
+ * @param hold how long the node may hold its answer, as for a saga's end
  * @param hash that of the object or saga that it concerns, or any number
  */
 public record HttpCall(
@@ -57,7 +57,7 @@ public record HttpCall(
     return new HttpCall(method, path, body, checkIdempotencyKey(key), hold, hash);
   }
 
-  HttpCall withHold(Duration wait) {
+  public HttpCall withHold(Duration wait) {
     return new HttpCall(method, path, body, idempotencyKey, wait, hash);
   }
 

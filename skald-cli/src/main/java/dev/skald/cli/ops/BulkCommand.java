@@ -220,9 +220,7 @@ final class BulkCommand extends ClusterCommand {
       case RETRY -> HttpCall.of("POST", "v1", "admin", "retry", on.type, on.key);
       case CANCEL -> HttpCall.saga("POST", on.type, on.key, "cancel");
       case DISMISS -> HttpCall.of("POST", "v1", "admin", "dismiss", on.type, on.key, on.item);
-      case RESOLVE ->
-          HttpCall.of("POST", "v1", "admin", "resolve", on.type, on.key, on.item)
-              .withBody(on.outcome.getBytes(UTF_8));
+      case RESOLVE -> ResolveCommand.request(on.type, on.key, on.item, on.outcome.getBytes(UTF_8));
     };
   }
 

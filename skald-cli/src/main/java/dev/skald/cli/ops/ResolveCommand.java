@@ -6,6 +6,8 @@ import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
+import dev.skald.core.request.Request;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -69,9 +71,13 @@ final class ResolveCommand extends ClusterCommand {
             "--result must be JSON; a string needs its quotes, as in '\"ch_17\"'", e);
       }
     }
-    HttpCall resolve =
-        HttpCall.of("POST", "v1", "admin", "resolve", owner.type(), owner.key(), call);
-    return cluster.send(resolve.withBody(Json.write(outcome))).join();
+    return cluster.send(request(owner.type(), owner.key(), call, Json.write(outcome))).join();
+  }
+
+  static HttpCall request(String type, String key, String call, byte[] outcome) {
+    return HttpCall.of("POST", "v1", "admin", "resolve", type, key, call)
+        .withBody(outcome)
+        .withHold(Duration.ofMillis(Request.Resolve.WAIT_MILLIS));
   }
 
   @Override

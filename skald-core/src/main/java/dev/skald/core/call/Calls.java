@@ -9,6 +9,7 @@ import dev.skald.core.context.StalledWork;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ServiceModel;
+import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
@@ -296,7 +297,7 @@ public final class Calls implements CallIntake {
       flights.remove(flight);
       flight.throttle.ended(flight, ending);
       flight.throttle.calls.remove(flight.queue, flight.row);
-      outcomes.ended(flight, ending, listener);
+      resolutions.ended(flight, ending, listener);
     }
   }
 
@@ -326,14 +327,19 @@ public final class Calls implements CallIntake {
   }
 
   /** Settles a stalled call on an operator's word, or repeats it under a new key. */
-  public void resolve(Address owner, String idempotencyKey, byte[] body, Listener listener)
+  public void resolve(
+      Address owner,
+      String idempotencyKey,
+      byte[] body,
+      Consumer<Response> answer,
+      Listener listener)
       throws Failure {
     StalledWork.Item item = context.stalledWork.find(owner, StalledWork.Kind.CALL, idempotencyKey);
     if (item == null) {
       throw new Failure(ResultCode.NOT_FOUND, owner + " has no stalled call with that key");
     }
     Key row = new Key(item.work());
-    resolutions.resolve(queueOf(row), row, body, listener);
+    resolutions.resolve(queueOf(row), row, body, answer, listener);
   }
 
   private ServiceQueue queueOf(Key row) {
@@ -385,6 +391,7 @@ public final class Calls implements CallIntake {
     if (now >= nextDeadlineCheck) {
       nextDeadlineCheck = now + DEADLINE_CHECK_MILLIS;
       flights.forEach(flight -> flight.checkDeadline(now));
+      resolutions.tick(now);
       services.values().forEach(Throttle::tick);
       permitServers.values().forEach(PermitServer::tick);
     }

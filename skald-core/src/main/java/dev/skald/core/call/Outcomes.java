@@ -30,7 +30,8 @@ final class Outcomes {
     this.ages = ages;
   }
 
-  void ended(InFlightCall flight, Ending ending, Calls.Listener listener) {
+  /** Any next attempt waits for {@code restMillis} at least. */
+  void ended(InFlightCall flight, Ending ending, long restMillis, Calls.Listener listener) {
     ServiceQueue calls = flight.throttle.calls;
     Call call = flight.call();
     History history = call.history();
@@ -46,7 +47,8 @@ final class Outcomes {
                 : "it was refused, but an earlier attempt may have been applied: "
                     + refused.reason();
         long wait = Math.min(ages.least(call) / 4, LONGEST_REFUSED_MILLIS);
-        failed(flight, call.with(history.failed(reason)), wait, true, listener);
+        failed(
+            flight, call.with(history.failed(reason)), Math.max(wait, restMillis), true, listener);
       }
       case Ending.Failed failed -> {
         history = history.failed(failed.reason());
@@ -60,7 +62,8 @@ final class Outcomes {
                 || failed.waitMillis() > STALLED_WAIT_MILLIS
                 || failed.cause() == Ending.Cause.APPLICATION
                 || flight.window.closed();
-        failed(flight, call.with(history), failed.waitMillis(), stalled, listener);
+        long wait = Math.max(failed.waitMillis(), restMillis);
+        failed(flight, call.with(history), wait, stalled, listener);
       }
     }
   }

@@ -1,14 +1,26 @@
 package dev.skald.core.call;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
+import dev.skald.core.json.Migrations;
+import dev.skald.core.model.Address;
+import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -21,11 +33,28 @@ final class Resolutions {
    */
   private record Finding(boolean applied, @Nullable JsonNode result, @Nullable Boolean repeat) {}
 
+  /**
+   * A finding that has been checked against its call.
+   *
+   * @param result what an applied call returned, as it is stored
+   */
+  private record Resolution(boolean applied, boolean repeat, byte[] result) {}
+
+  /** A resolution that waits for an attempt to end, until a time on the loop's clock. */
+  private record Waiter(Resolution resolution, Consumer<Response> answer, long until) {}
+
   private static final Codec<Finding> FINDING = Codec.of(Finding.class);
+  private static final Response DONE = Response.ok(new JsonObject().toBytes());
+
+  /** How long a call rests after an attempt that outlasted an operator's wait. */
+  private static final long REST_MILLIS = 60_000;
 
   private final Context context;
   private final KeyAges ages;
   private final Outcomes outcomes;
+
+  /** By the row of the attempt. An entry stays until that ends, even if nobody waits any more. */
+  private final Map<Key, List<Waiter>> waiting = new LinkedHashMap<>();
 
   Resolutions(Context context, KeyAges ages, Outcomes outcomes) {
     this.context = context;
@@ -62,14 +91,77 @@ final class Resolutions {
         listener);
   }
 
-  void resolve(ServiceQueue calls, Key row, byte[] body, Calls.Listener listener) throws Failure {
-    CallQueue queue = ServiceQueue.queueOf(row);
-    Call call = calls.get(row);
-    if (calls.isTaken(queue, row)) {
-      throw new Failure(
-          ResultCode.CONFLICT, "an attempt at that call is under way; try again when it has ended");
+  /** Answers now or, if an attempt is under way, in the batch that records its end. */
+  void resolve(
+      ServiceQueue calls, Key row, byte[] body, Consumer<Response> answer, Calls.Listener listener)
+      throws Failure {
+    Resolution resolution = check(calls.name, calls.get(row), body);
+    if (calls.isTaken(ServiceQueue.queueOf(row), row)) {
+      long until = context.loop.millis() + Request.Resolve.WAIT_MILLIS;
+      waiting
+          .computeIfAbsent(row, unused -> new ArrayList<>())
+          .add(new Waiter(resolution, answer, until));
+    } else {
+      record(calls, row, resolution, listener);
+      answer.accept(DONE);
     }
-    Finding finding = context.user.parse(call.owner(), FINDING, body, Request.MAX_BODY).value();
+  }
+
+  /** Records how an attempt has ended, and then the resolutions that waited for it. */
+  void ended(InFlightCall flight, Ending ending, Calls.Listener listener) {
+    List<Waiter> waiters = waiting.isEmpty() ? null : waiting.remove(flight.row);
+    outcomes.ended(flight, ending, waiters == null ? 0 : REST_MILLIS, listener);
+    if (waiters == null) {
+      return;
+    }
+    Call call = flight.call();
+    Resolution settled =
+        ending instanceof Ending.Applied applied
+            ? new Resolution(true, false, isRead(call) ? applied.result() : Bytes.EMPTY)
+            : new Resolution(false, false, Bytes.EMPTY);
+    for (Waiter waiter : waiters) {
+      StalledWork.Item item =
+          context.stalledWork.find(call.owner(), StalledWork.Kind.CALL, call.idempotencyKey());
+      if (item != null) {
+        settled = waiter.resolution;
+        record(flight.throttle.calls, new Key(item.work()), settled, listener);
+      }
+      waiter.answer.accept(agree(waiter.resolution, settled) ? DONE : overtaken(settled));
+    }
+  }
+
+  private static boolean agree(Resolution one, Resolution other) {
+    return one.applied == other.applied
+        && one.repeat == other.repeat
+        && Arrays.equals(one.result, other.result);
+  }
+
+  private static Response overtaken(Resolution settled) {
+    String result = new String(Migrations.untagged(settled.result), UTF_8);
+    return Response.problem(
+        ResultCode.CONFLICT,
+        Failure.shorten(
+            "nothing was recorded, since an attempt was under way and the call has been settled: it "
+                + (settled.applied ? "was applied" : "was not applied")
+                + (result.isEmpty() ? "" : ", with the result " + result)));
+  }
+
+  /** Turns away the resolutions that have waited as long as their requests may. */
+  void tick(long now) {
+    for (List<Waiter> waiters : waiting.values()) {
+      while (!waiters.isEmpty() && waiters.getFirst().until <= now) {
+        String why =
+            "an attempt at that call is still under way; once it has ended, no other is made for %d s, so try again"
+                .formatted(REST_MILLIS / 1000);
+        waiters.removeFirst().answer.accept(Response.problem(ResultCode.BUSY, why));
+      }
+    }
+  }
+
+  private Resolution check(String service, Call call, byte[] body) throws Failure {
+    // The code that reads a result is the service's, so the owner's quarantine does not bar it.
+    Address reader = new Address("service", service);
+    Finding finding = context.user.parse(reader, FINDING, body, Request.MAX_BODY).value();
     boolean repeat = Boolean.TRUE.equals(finding.repeat());
     if (finding.applied() && repeat) {
       throw new Failure(ResultCode.INVALID, "only a call that was not applied can be repeated");
@@ -80,30 +172,33 @@ final class Resolutions {
           "that call must be applied: have it repeated under a new key, or do it by hand and"
               + " resolve it as applied");
     }
-    byte[] result = finding.applied() ? resultOf(calls.name, call, finding) : Bytes.EMPTY;
-    calls.remove(queue, row);
+    if (!finding.applied() || !isRead(call)) {
+      return new Resolution(finding.applied(), repeat, Bytes.EMPTY);
+    }
+    Codec<Object> codec = InFlightCall.actionOf(context, service, call).resultCodec();
+    byte[] result = Json.write(finding.result());
+    return new Resolution(
+        true, false, context.user.parse(reader, codec, result, Call.MAX_RESULT).json());
+  }
+
+  /** Whether anything uses the call's result. */
+  private static boolean isRead(Call call) {
+    return call.purpose() == Call.Purpose.ACTION
+        ? call.replyTo() != null
+        : call.purpose() != Call.Purpose.UNDO;
+  }
+
+  private void record(ServiceQueue calls, Key row, Resolution resolution, Calls.Listener listener) {
+    Call call = calls.get(row);
+    calls.remove(ServiceQueue.queueOf(row), row);
     outcomes.forget(call, true);
-    if (finding.applied()) {
-      listener.applied(calls.name, call, result);
-    } else if (repeat) {
+    if (resolution.applied) {
+      listener.applied(calls.name, call, resolution.result);
+    } else if (resolution.repeat) {
       listener.stalled(call, "");
       outcomes.queue(calls, context.passed(), call.with(call.history().underNewKey()), listener);
     } else {
       listener.refused(calls.name, call, "an operator found that it was not applied");
     }
-  }
-
-  private byte[] resultOf(String service, Call call, Finding finding) throws Failure {
-    boolean unread =
-        call.purpose() == Call.Purpose.UNDO
-            || (call.purpose() == Call.Purpose.ACTION && call.replyTo() == null);
-    if (unread) {
-      return Bytes.EMPTY;
-    }
-    Codec<Object> codec = InFlightCall.actionOf(context, service, call).resultCodec();
-    return context
-        .user
-        .parse(call.owner(), codec, Json.write(finding.result()), Call.MAX_RESULT)
-        .json();
   }
 }

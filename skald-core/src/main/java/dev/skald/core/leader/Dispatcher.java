@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher {
   private static final int DEFAULT_PAGE = 100;
   private static final int MAX_PAGE = 1000;
-  private static final Response DONE = Response.ok(new JsonObject().toBytes());
 
   private final Context context;
   private final Outbox outbox;
@@ -118,10 +117,8 @@ final class Dispatcher {
         answer.accept(Response.ok(new JsonObject().number("dismissed", count).toBytes()));
       }
       case Request.Pause pause -> answer.accept(pause(pause));
-      case Request.Resolve resolve -> {
-        calls.resolve(resolve.address(), resolve.callKey(), resolve.body(), callOwners);
-        answer.accept(DONE);
-      }
+      case Request.Resolve resolve ->
+          calls.resolve(resolve.address(), resolve.callKey(), resolve.body(), answer, callOwners);
       case Request.Cut cut -> {
         long number = context.cuts.reach(cut.number());
         answer.accept(

@@ -57,7 +57,7 @@ public sealed interface Request {
         || this instanceof Journal);
   }
 
-  /** How long it may wait for a saga to end. */
+  /** How long it may wait for a saga, or an attempt at a call, to end. */
   default int waitMillis() {
     return 0;
   }
@@ -292,6 +292,14 @@ public sealed interface Request {
    * @param body {@code {"applied": true, "result"?}} or {@code {"applied": false}}
    */
   record Resolve(Address address, String callKey, byte[] body) implements Addressed {
+    /** The longest wait for an attempt that is under way. It outlasts the default time-out. */
+    public static final int WAIT_MILLIS = 11_000;
+
+    @Override
+    public int waitMillis() {
+      return WAIT_MILLIS;
+    }
+
     /** A second copy finds no such call, which would deny what the first one did. */
     @Override
     public boolean repeatable() {
