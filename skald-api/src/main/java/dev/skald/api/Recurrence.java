@@ -5,7 +5,9 @@ import java.time.ZoneId;
 
 /** When a repeating schedule falls due. Occurrences missed in an outage fire as one. */
 public sealed interface Recurrence {
-  /** At a fixed rate, counted from when the schedule is set. */
+  /**
+   * At a fixed rate, counted from when the schedule is set. The period is in whole milliseconds.
+   */
   static Recurrence every(Duration period) {
     return new Every(period);
   }

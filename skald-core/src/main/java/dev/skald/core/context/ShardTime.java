@@ -7,11 +7,15 @@ import dev.skald.core.port.Loop;
 public final class ShardTime {
   private static final long MAX_CLOCK_LEAD_MILLIS = 1000;
 
+  /** A shard that has not run for longer than this has had an outage, not just a new leader. */
+  private static final long OUTAGE_MILLIS = 2000;
+
   private final ShardClock clock;
   private final Loop loop;
   private final long idleMillis;
   private long now;
   private long passed;
+  private long resumedAt;
 
   /** {@code committed} is the time of the shard's last batch. */
   ShardTime(ShardClock clock, Loop loop, long committed) {
@@ -19,12 +23,17 @@ public final class ShardTime {
     this.loop = loop;
     passed = committed;
     readClocks();
+    resumedAt = passed;
     idleMillis = now - committed;
   }
 
   /** Called at the start of each round of work. */
   public void readClocks() {
+    long before = passed;
     passed = Math.max(passed, clock.passed());
+    if (passed - before > OUTAGE_MILLIS) {
+      resumedAt = passed;
+    }
     now = Math.max(passed, clock.now());
   }
 
@@ -38,6 +47,16 @@ public final class ShardTime {
    */
   public long passed() {
     return passed;
+  }
+
+  /** When this leader began, or last went on after its time had leapt, as it does over a pause. */
+  public long resumedAt() {
+    return resumedAt;
+  }
+
+  /** Whether work that fell due then, and is still to do, has waited out an outage. */
+  public boolean wasInOutage(long due) {
+    return resumedAt - due > OUTAGE_MILLIS;
   }
 
   /** Whether {@link #now} and {@link #passed} are close. */

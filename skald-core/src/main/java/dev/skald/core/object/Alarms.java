@@ -65,15 +65,24 @@ final class Alarms {
       return;
     }
     Recurrence recurrence = null;
+    long occurrence = schedule.occurrence();
     try {
       recurrence = schedule.recurrence();
+      if (recurrence != null) {
+        occurrence = Occurrences.placedAgain(recurrence, occurrence, schedule.offset());
+        if (occurrence > context.passed()) {
+          schedules.replace(
+              timer, schedule, schedule.forOccurrence(recurrence, occurrence, context.passed()));
+          return;
+        }
+      }
       Turns.Done done =
           turns.runEvent(
               object, turns.handler(timer.object(), schedule.handler()), schedule.body());
-      consume(timer, schedule, recurrence);
+      consume(timer, schedule, recurrence, occurrence);
       turns.apply(object, done, entry(timer, schedule, Entry.Verdict.APPLIED, ""));
     } catch (Refusal refusal) {
-      consume(timer, schedule, recurrence);
+      consume(timer, schedule, recurrence, occurrence);
       turns.record(
           object,
           entry(timer, schedule, Entry.Verdict.REFUSED, Failure.shorten(refusal.getMessage())));
@@ -99,18 +108,31 @@ final class Alarms {
 
   private void putOff(ScheduleBook.Timer timer, Schedule schedule, CodeName code, int failures) {
     long due = spacing.next(code, context.passed(), context.time.retryTime(Math.max(1, failures)));
-    schedules.replace(timer, schedule, schedule.at(schedule.occurrence(), due, failures));
+    schedules.replace(timer, schedule, schedule.dueAt(due, failures));
   }
 
   private void consume(
-      ScheduleBook.Timer timer, Schedule schedule, @Nullable Recurrence recurrence) {
-    long next =
-        recurrence == null
-            ? Occurrences.NEVER
-            : Occurrences.next(recurrence, schedule.occurrence(), context.passed());
+      ScheduleBook.Timer timer,
+      Schedule schedule,
+      @Nullable Recurrence recurrence,
+      long occurrence) {
     schedules.replace(
-        timer, schedule, next == Occurrences.NEVER ? null : schedule.at(next, next, 0));
+        timer, schedule, recurrence == null ? null : following(schedule, recurrence, occurrence));
     context.counters.add(Counters.Count.SCHEDULES_FIRED, 1);
+  }
+
+  /**
+   * Occurrences that fell due in an outage fire as one. Each that only waited, behind other work or
+   * a failing handler, fires by itself.
+   */
+  private @Nullable Schedule following(Schedule schedule, Recurrence recurrence, long occurrence) {
+    boolean outage = context.time.wasInOutage(schedule.due());
+    boolean missed = outage && schedule.occurrence() >= schedule.due();
+    long next =
+        Occurrences.next(recurrence, occurrence, missed ? context.time.resumedAt() : occurrence);
+    // Those that were waiting when an outage began keep their place, which marks that beginning.
+    long notBefore = outage && !missed ? schedule.due() : context.passed();
+    return next == Occurrences.NEVER ? null : schedule.forOccurrence(recurrence, next, notBefore);
   }
 
   private static Entry entry(
@@ -130,10 +152,7 @@ final class Alarms {
         new ScheduleBook.Timer(object, ObjectRow.load(context.rows, object).life, name);
     Schedule schedule = schedules.get(timer);
     if (schedule != null && schedule.failures() > 0) {
-      schedules.replace(
-          timer,
-          schedule,
-          schedule.at(schedule.occurrence(), context.passed(), schedule.failures()));
+      schedules.replace(timer, schedule, schedule.dueAt(context.passed(), schedule.failures()));
     }
   }
 }

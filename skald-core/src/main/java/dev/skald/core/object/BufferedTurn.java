@@ -162,11 +162,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
     Recurrence recurrence =
         Occurrences.settled(
             given, (low, high) -> useShard(() -> context.loop.random().nextInt(low, high + 1)));
-    long first = Occurrences.next(recurrence, now, now);
-    if (first == Occurrences.NEVER) {
-      throw new IllegalArgumentException(recurrence + " never occurs");
-    }
-    schedule(name, recurrence, first, event);
+    schedule(name, recurrence, Occurrences.first(recurrence, now), event);
   }
 
   private void schedule(

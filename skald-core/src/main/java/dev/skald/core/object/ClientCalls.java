@@ -177,14 +177,18 @@ final class ClientCalls {
 
   @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
   private static Object invoke(Handler handler, Object message, Object state, BufferedTurn turn)
-      throws Refusal {
-    return switch (handler.kind()) {
-      case EVENT -> ((Event<Object>) message).apply(state, turn);
-      case COMMAND -> ((Command<Object, Object>) message).apply(state, turn);
-      case QUERY -> new Reply<>(state, ((Query<Object, Object>) message).read(state, turn));
-      case STEP, STEP_WITH_RESULT, CALLBACK ->
-          throw new IllegalStateException("not open to clients");
-    };
+      throws Refusal, Failure {
+    try {
+      return switch (handler.kind()) {
+        case EVENT -> ((Event<Object>) message).apply(state, turn);
+        case COMMAND -> ((Command<Object, Object>) message).apply(state, turn);
+        case QUERY -> new Reply<>(state, ((Query<Object, Object>) message).read(state, turn));
+        case STEP, STEP_WITH_RESULT, CALLBACK ->
+            throw new IllegalStateException("not open to clients");
+      };
+    } catch (InvalidRecurrenceException invalid) {
+      throw new Failure(ResultCode.INVALID, String.valueOf(invalid.getMessage()));
+    }
   }
 
   static Key keyOf(Address address, String idempotencyKey) {

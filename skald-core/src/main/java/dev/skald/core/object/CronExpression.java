@@ -1,5 +1,7 @@
 package dev.skald.core.object;
 
+import static java.util.stream.Collectors.joining;
+
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
@@ -7,8 +9,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntBinaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,12 +51,13 @@ record CronExpression(
   private static final String VALUE = "(\\+?[0-9]{1,9}|[a-z]+)";
   private static final Pattern ITEM =
       Pattern.compile("(?:\\*|(?=/)|" + VALUE + "(?:-" + VALUE + ")?)(?:/([0-9]{1,9}))?");
-  private static final Pattern RANDOM = Pattern.compile(VALUE + "?~" + VALUE + "?");
+  private static final Pattern RANDOM =
+      Pattern.compile(VALUE + "?~" + VALUE + "?(?:/([0-9]{1,9}))?");
 
   /** 29 February falls on a given day of the week at least this often. */
   private static final int LONGEST_WAIT_YEARS = 40;
 
-  /** Throws IllegalArgumentException, naming the field, if the text is not valid. */
+  /** Throws InvalidRecurrenceException, naming the field, if the text is not valid. */
   static CronExpression parse(String text) {
     String[] fields = fields(text);
     long[] bits = new long[fields.length];
@@ -66,39 +71,61 @@ record CronExpression(
     return new CronExpression(bits[0], bits[1], bits[2], bits[3], weekdays, eitherDay);
   }
 
-  /** Replaces each random range, such as {@code 0~30}, with a value that {@code pick} chooses. */
+  /**
+   * Replaces each random range, such as {@code 0~30}, with a value that {@code pick} chooses. With
+   * a step, as in {@code 0~30/10}, it chooses where the steps begin.
+   */
   static String withChoicesMade(String text, IntBinaryOperator pick) {
     String[] fields = fields(text);
     for (int i = 0; i < fields.length; i++) {
       Field field = FIELDS.get(i);
-      fields[i] =
-          RANDOM
-              .matcher(fields[i])
-              .replaceAll(
-                  range -> {
-                    int low = valueOf(range.group(1), field, field.min);
-                    int high = endOf(range.group(2), field, low, field.max);
-                    return Integer.toString(pick.applyAsInt(low, high));
-                  });
+      fields[i] = mapItems(fields[i], item -> choose(item, field, pick));
     }
     return String.join(" ", fields);
   }
 
-  /** Spells out a day field such as a star with a step, so that either day field is enough. */
-  static String withEitherDay(String text) {
-    String[] fields = fields(text);
-    if (!fields[2].equals("*") && !fields[4].equals("*")) {
-      fields[2] = fields[2].replace("*", "1-31");
-      fields[4] = fields[4].replace("*", "0-7");
+  private static String choose(String item, Field field, IntBinaryOperator pick) {
+    Matcher range = RANDOM.matcher(item);
+    if (!range.matches()) {
+      return item;
     }
+    int low = valueOf(range.group(1), field, field.min);
+    int high = endOf(range.group(2), field, low, field.max);
+    if (range.group(3) == null) {
+      return Integer.toString(pick.applyAsInt(low, high));
+    }
+    int step = Integer.parseInt(range.group(3));
+    if (step == 0) {
+      throw invalid(field, item);
+    }
+    return pick.applyAsInt(low, Math.min(high, low + step - 1)) + "-" + high + "/" + step;
+  }
+
+  /**
+   * Rewrites an expression of format 1 so that it means here what it meant there. Either day field
+   * was enough unless one was a star, alone or with a step of 1. The name of Sunday stood for 7,
+   * but open-ended steps from 7 began at 0.
+   */
+  static String fromFirstFormat(String text) {
+    String[] fields = fields(text);
+    String day = fields[2].equals("*/1") ? "*" : fields[2];
+    String weekday = fields[4].equals("*/1") ? "*" : fields[4].replace("sun", "7");
+    weekday = mapItems(weekday, item -> item.replaceFirst("^\\+?0*7/", "0/"));
+    boolean either = !day.equals("*") && !weekday.equals("*");
+    fields[2] = either ? day.replace("*", "1-31") : day;
+    fields[4] = either ? weekday.replace("*", "0-7") : weekday;
     return String.join(" ", fields);
+  }
+
+  private static String mapItems(String field, UnaryOperator<String> change) {
+    return Stream.of(field.split(",", -1)).map(change).collect(joining(","));
   }
 
   private static String[] fields(String text) {
     String plain = text.strip().toLowerCase(Locale.ROOT);
     String[] fields = NICKNAMES.getOrDefault(plain, plain).split("\\s+", -1);
     if (fields.length != FIELDS.size()) {
-      throw new IllegalArgumentException(
+      throw new InvalidRecurrenceException(
           "A cron expression has five fields (minute, hour, day of month, month, day of week), or"
               + " is one of @hourly, @daily, @weekly, @monthly and @yearly, unlike \""
               + text
@@ -148,8 +175,8 @@ record CronExpression(
     return value;
   }
 
-  private static IllegalArgumentException invalid(Field field, String text) {
-    return new IllegalArgumentException(
+  private static InvalidRecurrenceException invalid(Field field, String text) {
+    return new InvalidRecurrenceException(
         "\"%s\" is not valid in a cron expression's %s, which goes from %s to %s"
             .formatted(text, field.name, field.min, field.max));
   }

@@ -10,12 +10,14 @@ import java.time.zone.ZoneRules;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntBinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Works out when a recurring schedule is next due. */
 final class Occurrences {
   /** The answer for a schedule with no more occurrences, such as 30 February. */
   static final long NEVER = -1;
 
+  private static final long DAY_MILLIS = 86_400_000;
   private static final int CACHED_EXPRESSIONS = 1024;
   private static final Map<String, CronExpression> PARSED = new ConcurrentHashMap<>();
 
@@ -32,14 +34,67 @@ final class Occurrences {
     };
   }
 
+  /** The first occurrence of a schedule that is set at {@code now}. */
+  static long first(Recurrence recurrence, long now) {
+    long first = next(recurrence, now, now);
+    if (first == NEVER) {
+      throw new InvalidRecurrenceException(recurrence + " never occurs");
+    }
+    return first;
+  }
+
+  /** What to keep beside an occurrence, so that {@link #placedAgain} knows its local time. */
+  static @Nullable ZoneOffset offsetAt(@Nullable Recurrence recurrence, long occurrence) {
+    return recurrence instanceof Recurrence.Cron cron
+        ? cron.zone().getRules().getOffset(Instant.ofEpochMilli(occurrence))
+        : null;
+  }
+
+  /**
+   * Where this node's rules for the time zone put a stored occurrence. The JDK that worked it out
+   * may have had other rules.
+   */
+  static long placedAgain(Recurrence recurrence, long occurrence, @Nullable ZoneOffset offset) {
+    if (!(recurrence instanceof Recurrence.Cron cron)) {
+      return occurrence;
+    }
+    if (offset == null) {
+      return nearest(cron, occurrence);
+    }
+    return offset.equals(offsetAt(cron, occurrence))
+        ? occurrence
+        : LocalDateTime.ofInstant(Instant.ofEpochMilli(occurrence), offset)
+            .atZone(cron.zone())
+            .toInstant()
+            .toEpochMilli();
+  }
+
+  /**
+   * Formats 1 and 2 keep no local time. An instant that the cron does not name stands for the next
+   * that it does, unless a nearer one is less than a day earlier.
+   */
+  private static long nearest(Recurrence.Cron cron, long instant) {
+    long later = nextCron(cron, instant - 1);
+    if (later == instant || later == NEVER) {
+      return instant;
+    }
+    long earlier = nextCron(cron, instant - Math.min(later - instant, DAY_MILLIS));
+    return earlier < instant ? earlier : later;
+  }
+
   /** The recurrence as it is stored: a cron's random ranges are settled once, when it is set. */
   static Recurrence settled(Recurrence recurrence, IntBinaryOperator pick) {
+    if (recurrence instanceof Recurrence.Every(Duration period)
+        && !period.equals(Duration.ofMillis(period.toMillis()))) {
+      throw new InvalidRecurrenceException(
+          "A period must be a whole number of milliseconds, not " + period);
+    }
     return recurrence instanceof Recurrence.Cron cron && cron.expression().contains("~")
         ? Recurrence.cron(CronExpression.withChoicesMade(cron.expression(), pick), cron.zone())
         : recurrence;
   }
 
-  /** Throws IllegalArgumentException if the expression is not valid. */
+  /** Throws InvalidRecurrenceException if the expression is not valid. */
   static CronExpression parse(String expression) {
     if (PARSED.size() > CACHED_EXPRESSIONS) {
       PARSED.clear();

@@ -4,12 +4,14 @@ import dev.skald.api.Recurrence;
 import dev.skald.core.context.Failure;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Row;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +19,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rule its recurrence, still encoded, since this node may not know its time zone
  * @param occurrence the time that it is firing for
- * @param due when to try it, which is later after a failure
+ * @param due when to try it, which is later after a failure or behind another occurrence
+ * @param offset a cron's offset from UTC at that occurrence, from format 3 on
  */
-record Schedule(String handler, byte[] body, byte[] rule, long occurrence, long due, int failures)
+record Schedule(
+    String handler,
+    byte[] body,
+    byte[] rule,
+    long occurrence,
+    long due,
+    int failures,
+    @Nullable ZoneOffset offset)
     implements Row {
   private static final int ONCE = 0;
   private static final int EVERY = 1;
   private static final int CRON = 3;
 
-  /** As format 1 stored it, when any day field but a lone star counted as restricted. */
+  /** As format 1 stored it, whose day fields had other rules. */
   private static final int EITHER_DAY_CRON = 2;
 
   static Schedule of(String handler, byte[] body, @Nullable Recurrence recurrence, long first) {
@@ -36,12 +46,27 @@ record Schedule(String handler, byte[] body, byte[] rule, long occurrence, long 
       case Recurrence.Cron cron ->
           rule.u8(CRON).string(cron.expression()).string(cron.zone().getId());
     }
-    return new Schedule(handler, body, rule.toBytes(), first, first, 0);
+    return new Schedule(
+        handler, body, rule.toBytes(), first, first, 0, Occurrences.offsetAt(recurrence, first));
   }
 
   static Schedule read(Input in) {
     return new Schedule(
-        in.string(), in.bytes(), readRule(in), in.varlong(), in.varlong(), in.varint());
+        in.string(),
+        in.bytes(),
+        readRule(in),
+        in.varlong(),
+        in.varlong(),
+        in.varint(),
+        in.remaining() > 0 ? readOffset(in) : null);
+  }
+
+  private static ZoneOffset readOffset(Input in) {
+    try {
+      return ZoneOffset.ofTotalSeconds(in.i32());
+    } catch (DateTimeException outOfRange) {
+      throw new MalformedException("a schedule's offset from UTC is out of range");
+    }
   }
 
   private static byte[] readRule(Input in) {
@@ -67,7 +92,7 @@ record Schedule(String handler, byte[] body, byte[] rule, long occurrence, long 
         case EVERY -> Recurrence.every(Duration.ofMillis(in.varlong()));
         case CRON, EITHER_DAY_CRON -> {
           String expression =
-              kind == CRON ? in.string() : CronExpression.withEitherDay(in.string());
+              kind == CRON ? in.string() : CronExpression.fromFirstFormat(in.string());
           Occurrences.parse(expression);
           yield Recurrence.cron(expression, ZoneId.of(in.string()));
         }
@@ -84,6 +109,9 @@ record Schedule(String handler, byte[] body, byte[] rule, long occurrence, long 
   @Override
   public void writeTo(Output out) {
     out.string(handler).bytes(body).raw(rule).varint(occurrence).varint(due).varint(failures);
+    if (offset != null) {
+      out.i32(offset.getTotalSeconds());
+    }
   }
 
   @Override
@@ -91,7 +119,26 @@ record Schedule(String handler, byte[] body, byte[] rule, long occurrence, long 
     return body.length + handler.length() + rule.length;
   }
 
-  Schedule at(long occurrence, long due, int failures) {
-    return new Schedule(handler, body, rule, occurrence, due, failures);
+  /** The same occurrence, to be tried at another time. */
+  Schedule dueAt(long time, int failures) {
+    return new Schedule(handler, body, rule, occurrence, time, failures, offset);
+  }
+
+  /** Another occurrence. If it has passed, {@code notBefore} is its place among those due. */
+  Schedule forOccurrence(Recurrence recurrence, long next, long notBefore) {
+    return new Schedule(
+        handler,
+        body,
+        rule,
+        next,
+        Math.max(next, notBefore),
+        0,
+        Occurrences.offsetAt(recurrence, next));
+  }
+
+  Schedule inFormat(int format) {
+    return format >= Format.V3 || offset == null
+        ? this
+        : new Schedule(handler, body, rule, occurrence, due, failures, null);
   }
 }

@@ -60,7 +60,7 @@ final class ScheduleBook {
       }
     }
     if (after != null) {
-      timers.add(timerKey(timer, after.due()), after);
+      timers.add(timerKey(timer, after.due()), after.inFormat(context.rows.format()));
       context.rows.insert(row, new DueAt(after.due()));
     }
   }

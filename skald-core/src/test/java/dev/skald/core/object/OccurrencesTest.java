@@ -10,12 +10,14 @@ import dev.skald.core.wire.Output;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OccurrencesTest {
   private static final ZoneId LONDON = ZoneId.of("Europe/London");
@@ -71,6 +73,36 @@ class OccurrencesTest {
     assertThatThrownBy(stored::recurrence)
         .isInstanceOf(Failure.class)
         .hasMessageContaining("Mars/Olympus");
+  }
+
+  /** Kazakhstan went from +06:00 to +05:00 in 2024, and Jordan from +02:00 in winter to +03:00. */
+  @ParameterizedTest
+  @CsvSource({
+    "0 9 17 * *, Asia/Almaty, 03:00, +06:00, 04:00",
+    "'0 8,9 17 * *', Asia/Almaty, 03:00, +06:00, 04:00",
+    "0 9 17 * *, Asia/Almaty, 04:00, +05:00, 04:00",
+    "0 9 17 * *, Asia/Amman, 07:00, +02:00, 06:00",
+    "0 9 17 * *, Asia/Almaty, 03:00, , 04:00",
+    "0 9 17 * *, Asia/Almaty, 04:00, , 04:00",
+    "0 9 17 * *, Asia/Amman, 07:00, , 06:00"
+  })
+  void anOccurrenceKeepsItsLocalTimeWhenTheRulesOfItsZoneChange(
+      String cron, ZoneId zone, String stored, ZoneOffset offset, String expected) {
+    long occurrence = Instant.parse("2027-01-17T" + stored + ":00Z").toEpochMilli();
+
+    assertThat(Occurrences.placedAgain(Recurrence.cron(cron, zone), occurrence, offset))
+        .isEqualTo(Instant.parse("2027-01-17T" + expected + ":00Z").toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,", "3,Z"})
+  void theOffsetIsStoredFromFormatThreeOn(int format, ZoneOffset expected) {
+    Output row = new Output(64);
+    Schedule.of("tick", new byte[0], Recurrence.cron("@daily", LONDON), 1_800_000_000_000L)
+        .inFormat(format)
+        .writeTo(row);
+
+    assertThat(Schedule.read(new Input(row.toBytes())).offset()).isEqualTo(expected);
   }
 
   private static List<String> firings(String cron, String after, int count) {
@@ -159,6 +191,25 @@ class OccurrencesTest {
         .isEqualTo(Recurrence.cron("59 5 * * 2", LONDON));
     assertThat(Occurrences.settled(random, Math::min))
         .isEqualTo(Recurrence.cron("0 2 * * 0", LONDON));
+  }
+
+  @Test
+  void aRandomRangeWithAStepStaysWithinItsRange() {
+    Recurrence random = Recurrence.cron("0~30/10,~/15 20~22/5 * * *", LONDON);
+
+    assertThat(Occurrences.settled(random, Math::max))
+        .isEqualTo(Recurrence.cron("9-30/10,14-59/15 22-22/5 * * *", LONDON));
+    assertThat(Occurrences.settled(random, Math::min))
+        .isEqualTo(Recurrence.cron("0-30/10,0-59/15 20-22/5 * * *", LONDON));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1~2~3", "~~", "5~10-20", "*/1~5", "0~30/0", "*~5"})
+  void aRandomRangeIsAWholeItem(String minute) {
+    Recurrence random = Recurrence.cron(minute + " * * * *", LONDON);
+
+    assertThatThrownBy(() -> Occurrences.next(Occurrences.settled(random, Math::min), 0, 0))
+        .hasMessageContaining("minute");
   }
 
   @ParameterizedTest

@@ -1,0 +1,141 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Recurrence;
+import dev.skald.api.Turn;
+import dev.skald.core.json.Json;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import org.junit.jupiter.api.Test;
+
+/** Every occurrence of a recurring schedule fires once, unless an outage has merged it. */
+class SchedulesTest {
+  record Meter(int ticks, Instant failsUntil) {
+    @Exposed
+    record Every(Duration period, Duration failing) implements Event<Meter> {
+      @Override
+      public Meter apply(Meter meter, Turn<Meter> turn) {
+        turn.schedule("tick", Recurrence.every(period), new Tick());
+        return new Meter(0, turn.now().plus(failing));
+      }
+    }
+
+    @Exposed
+    record Cron(String expression) implements Event<Meter> {
+      @Override
+      public Meter apply(Meter meter, Turn<Meter> turn) {
+        turn.schedule("tick", Recurrence.cron(expression, ZoneOffset.UTC), new Tick());
+        return meter;
+      }
+    }
+
+    record Tick() implements Event<Meter> {
+      @Override
+      public Meter apply(Meter meter, Turn<Meter> turn) {
+        if (turn.now().isBefore(meter.failsUntil)) {
+          throw new IllegalStateException("not yet");
+        }
+        return new Meter(meter.ticks + 1, meter.failsUntil);
+      }
+    }
+  }
+
+  private final Cluster cluster =
+      new Cluster(
+          App.named("meters").object("meter", new Meter(0, Instant.EPOCH)),
+          new Layout(3, 1, 1, Settings.DEFAULT),
+          1,
+          null);
+
+  private Response ask(Request request) {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    return cluster.ask(cluster.node(0), request);
+  }
+
+  private Response send(String handler, Event<Meter> event) {
+    return ask(Request.call("meter", "m", handler, Json.write(event), handler));
+  }
+
+  /** Returns when the schedule was set. */
+  private long every(Duration period, Duration failing) {
+    assertThat(send("every", new Meter.Every(period, failing)).status()).isEqualTo(200);
+    return cluster.time().trueMillis();
+  }
+
+  private int ticksAt(long millis) {
+    cluster.time().runFor(millis - cluster.time().trueMillis());
+    return Json.tree(ask(Request.read("meter", "m")).body()).at("/state/ticks").asInt();
+  }
+
+  @Test
+  void aPeriodShorterThanAHeartbeatLosesNoOccurrence() {
+    long start = every(Duration.ofMillis(10), Duration.ZERO);
+
+    assertThat(ticksAt(start + 10_000)).isBetween(985, 1002);
+  }
+
+  @Test
+  void occurrencesThatWaitedBehindAFailingOneAllFire() {
+    long start = every(Duration.ofSeconds(10), Duration.ofSeconds(45));
+
+    assertThat(ticksAt(start + 44_000)).isZero();
+    assertThat(ticksAt(start + 125_000)).isEqualTo(12);
+  }
+
+  @Test
+  void occurrencesThatWaitedAreNotMergedByALaterOutage() {
+    long start = every(Duration.ofSeconds(10), Duration.ofSeconds(45));
+    assertThat(ticksAt(start + 41_000)).isZero();
+
+    cluster.nodes().forEach(Node::losePower);
+    cluster.time().runFor(86_400_000);
+    cluster.nodes().forEach(Node::start);
+
+    // The four that waited, and one for the day. The retry's own time may let one more pass.
+    assertThat(ticksAt(start + 86_449_500)).isBetween(5, 7);
+  }
+
+  @Test
+  void occurrencesMissedInAnOutageFireAsOne() {
+    long start = every(Duration.ofSeconds(10), Duration.ZERO);
+    assertThat(ticksAt(start + 15_000)).isEqualTo(1);
+
+    cluster.nodes().forEach(Node::losePower);
+    cluster.time().runFor(86_400_000);
+    cluster.nodes().forEach(Node::start);
+
+    assertThat(ticksAt(start + 86_419_500)).isEqualTo(2);
+    assertThat(ticksAt(start + 86_421_000)).isEqualTo(3);
+  }
+
+  @Test
+  void aPeriodThatCanNotBeKeptIsRefused() {
+    Response answer =
+        send("every", new Meter.Every(Duration.ofSeconds(1).dividedBy(7), Duration.ZERO));
+
+    assertThat(answer.status()).isEqualTo(400);
+    assertThat(Caller.detail(answer)).contains("whole number of milliseconds");
+  }
+
+  @Test
+  void aClientIsToldWhatIsWrongWithItsCronExpression() {
+    Response wrong = send("cron", new Meter.Cron("61 * * * *"));
+    Response never = send("cron", new Meter.Cron("0 0 30 2 *"));
+
+    assertThat(wrong.status()).isEqualTo(400);
+    assertThat(Caller.detail(wrong)).contains("minute");
+    assertThat(never.status()).isEqualTo(400);
+    assertThat(Caller.detail(never)).contains("never occurs");
+  }
+}
