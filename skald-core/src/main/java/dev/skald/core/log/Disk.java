@@ -28,7 +28,7 @@ public interface Disk {
     void close();
   }
 
-  /** Writes start and end at multiples of this. It is at least 32, and part of the format. */
+  /** Writes start and end at multiples of this. It is at least 64, and part of the format. */
   int blockSize();
 
   List<String> list() throws IOException;

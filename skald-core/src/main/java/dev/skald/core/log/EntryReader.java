@@ -19,9 +19,15 @@ final class EntryReader {
 
   private EntryReader() {}
 
-  /** Gives the entries at {@code places}, the first being {@code from}, up to any damage. */
+  /**
+   * Gives the entries at {@code places}, the first being {@code from}, up to any damage.
+   *
+   * @throws IOException if the first can't be read for now, and no store has it. The log would seem
+   *     to end there.
+   */
   static List<Log.Entry> read(
-      SegmentCatalog catalog, ShardIndex shard, long from, List<ShardIndex.Place> places) {
+      SegmentCatalog catalog, ShardIndex shard, long from, List<ShardIndex.Place> places)
+      throws IOException {
     List<Log.Entry> entries = new ArrayList<>(places.size());
     byte[] span = Bytes.EMPTY;
     int spanStart = 0;
@@ -32,7 +38,15 @@ final class EntryReader {
       if (i > lastInSpan) {
         lastInSpan = lastNear(places, i);
         spanStart = place.offset();
-        span = bytes(segment, spanStart, end(places.get(lastInSpan)));
+        try {
+          span = segment.file.read(spanStart, end(places.get(lastInSpan)) - spanStart);
+        } catch (IOException e) {
+          if (i == 0 && catalog.unreadable(shard, from, segment) && from >= shard.first) {
+            throw e;
+          }
+          LOG.debug("The log's segment {} can't be read", segment.name(), e);
+          break;
+        }
       }
       Write write =
           LogFormat.record(
@@ -65,14 +79,5 @@ final class EntryReader {
 
   private static int end(ShardIndex.Place place) {
     return place.offset() + place.size();
-  }
-
-  private static byte[] bytes(Segment segment, int from, int to) {
-    try {
-      return segment.file.read(from, to - from);
-    } catch (IOException e) {
-      LOG.debug("The log's segment {} can't be read", segment.name(), e);
-      return Bytes.EMPTY;
-    }
   }
 }

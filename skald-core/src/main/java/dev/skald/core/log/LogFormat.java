@@ -14,15 +14,30 @@ import org.jspecify.annotations.Nullable;
  * so nothing left from a file's earlier use can pass for new.
  */
 final class LogFormat {
-  static final int SEGMENT_HEADER = 32;
+  static final int SEGMENT_HEADER = 36;
   static final int FRAME_HEADER = 16;
   static final int RECORD_HEADER = 37;
 
   private static final int MAGIC = 0x534B4C47; // "SKLG"
   private static final int VERSION = 1;
+  private static final int HEADER_FIELDS = 28;
+  private static final int END_FIELDS = 12;
   private static final Write.Kind[] KINDS = Write.Kind.values();
 
-  record Header(long sequence, long salt, int capacity) {}
+  /**
+   * What a segment's first block says.
+   *
+   * @param sized whether the file was made as long as its capacity, so that a shorter one has been
+   *     cut. A second checksum says so, which releases before 0.3.0 neither write nor read.
+   */
+  record Header(long sequence, long salt, int capacity, boolean sized) {}
+
+  /** Where the durable frames of the newest segment end. */
+  record End(long sequence, int offset) {
+    boolean isBeyond(End other) {
+      return sequence != other.sequence ? sequence > other.sequence : offset > other.offset;
+    }
+  }
 
   private LogFormat() {}
 
@@ -33,13 +48,14 @@ final class LogFormat {
   static void putHeader(ByteBuffer out, Header header, int block) {
     out.clear().putInt(MAGIC).putInt(VERSION);
     out.putLong(header.sequence()).putLong(header.salt()).putInt(header.capacity());
-    out.putInt(checksum(0, 0, out.slice(0, SEGMENT_HEADER - 4)));
+    out.putInt(checksum(0, 0, out.slice(0, HEADER_FIELDS)));
+    out.putInt(header.sized() ? sizedMark(header.salt()) : 0);
     finish(out, block);
   }
 
   /** Gives null for a damaged header. */
   static @Nullable Header header(byte[] bytes) {
-    int covered = SEGMENT_HEADER - 4;
+    int covered = HEADER_FIELDS;
     if (bytes.length < SEGMENT_HEADER
         || Bytes.getInt(bytes, 0) != MAGIC
         || Bytes.getInt(bytes, covered) != checksum(0, 0, ByteBuffer.wrap(bytes, 0, covered))) {
@@ -50,7 +66,28 @@ final class LogFormat {
       throw new IllegalStateException(
           "the log has format " + version + ", and this release reads format " + VERSION);
     }
-    return new Header(Bytes.getLong(bytes, 8), Bytes.getLong(bytes, 16), Bytes.getInt(bytes, 24));
+    long salt = Bytes.getLong(bytes, 16);
+    boolean sized = Bytes.getInt(bytes, covered + 4) == sizedMark(salt);
+    return new Header(Bytes.getLong(bytes, 8), salt, Bytes.getInt(bytes, 24), sized);
+  }
+
+  private static int sizedMark(long salt) {
+    return (int) Bytes.mix(salt) | 1;
+  }
+
+  static void putEnd(ByteBuffer out, End end, int block) {
+    out.clear().putLong(end.sequence()).putInt(end.offset());
+    out.putInt(checksum(MAGIC, 0, out.slice(0, END_FIELDS)));
+    finish(out, block);
+  }
+
+  /** Gives null for a mark that is torn or damaged. */
+  static @Nullable End end(byte[] bytes) {
+    return bytes.length >= END_FIELDS + 4
+            && Bytes.getInt(bytes, END_FIELDS)
+                == checksum(MAGIC, 0, ByteBuffer.wrap(bytes, 0, END_FIELDS))
+        ? new End(Bytes.getLong(bytes, 0), Bytes.getInt(bytes, 8))
+        : null;
   }
 
   static int frameSize(List<Write> writes, int block) {

@@ -24,6 +24,7 @@ final class LogWriter {
   private final SegmentCatalog catalog;
   private final SegmentPool pool;
   private final Runnable onSynced;
+  private final EndMark endMark;
   private final Runnable nextFrame = this::nextFrame;
   private final Runnable syncFrame = this::syncFrame;
 
@@ -48,6 +49,7 @@ final class LogWriter {
     this.catalog = catalog;
     this.pool = pool;
     this.onSynced = onSynced;
+    endMark = new EndMark(disk);
     this.buffer = disk.allocate(disk.blockSize());
   }
 
@@ -93,7 +95,15 @@ final class LogWriter {
         LOG.debug("The log was not sealed, which loses nothing", e);
       }
     }
+    markEnd();
     segment.file.close();
+  }
+
+  private void markEnd() {
+    Segment newest = catalog.newest();
+    if (newest != null) {
+      endMark.save(newest);
+    }
   }
 
   private void nextFrame() {
@@ -166,6 +176,9 @@ final class LogWriter {
     if (trouble != null) {
       trouble = null;
       LOG.info("The log can be written again");
+    }
+    if (frame.isEmpty()) {
+      markEnd();
     }
     catalog.apply(target, frame, target.end + buffer.limit());
     if (!frame.isEmpty() && frame.getFirst().kind() != Write.Kind.OPENING) {

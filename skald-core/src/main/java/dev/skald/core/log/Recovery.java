@@ -46,6 +46,7 @@ final class Recovery {
       if (!used.isEmpty()) {
         replay(catalog);
       }
+      checkMark(catalog.newest());
       catalog.segments().forEach(segment -> opened.remove(segment.file));
       closeOpened();
       clearAway(names);
@@ -69,7 +70,7 @@ final class Recovery {
     List<Write> first = scanner.next();
     if (first != null) {
       used.add(new Used(segment, SegmentCatalog.Opening.of(first.getFirst().payload())));
-    } else if (!scanner.findsLaterFrame()) {
+    } else if (!scanner.findsLaterFrame() && !segment.isCut()) {
       unused.add(name);
     }
   }
@@ -136,10 +137,23 @@ final class Recovery {
       lastEnd = scanner.offset();
       catalog.apply(newest, frame, lastEnd);
     }
-    if (scanner.findsLaterFrame()) {
+    if (scanner.findsLaterFrame() || newest.isCut()) {
       found(newest.name(), scanner.offset());
     }
     makeDurable(newest.file, lastStart, lastEnd);
+  }
+
+  private void checkMark(@Nullable Segment newest) throws IOException {
+    LogFormat.End marked = EndMark.read(disk);
+    LogFormat.End reached =
+        newest == null ? new LogFormat.End(0, 0) : new LogFormat.End(newest.sequence, newest.end);
+    if (marked != null && marked.isBeyond(reached)) {
+      if (damage == null) {
+        boolean sameSegment = marked.sequence() == reached.sequence();
+        found(Segment.name(marked.sequence()), sameSegment ? reached.offset() : 0);
+      }
+      EndMark.delete(disk);
+    }
   }
 
   /**

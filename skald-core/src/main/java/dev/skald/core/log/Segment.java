@@ -1,5 +1,7 @@
 package dev.skald.core.log;
 
+import java.io.IOException;
+
 /** One file of the log. What changes in it is guarded by the {@link SegmentCatalog}. */
 final class Segment {
   static final String SUFFIX = ".log";
@@ -14,6 +16,8 @@ final class Segment {
   /** When to move on to the next segment. A large frame may go past it. */
   final int capacity;
 
+  private final boolean sized;
+
   /** Where the synced frames end. */
   int end;
 
@@ -24,6 +28,7 @@ final class Segment {
     this.sequence = header.sequence();
     this.salt = header.salt();
     this.capacity = header.capacity();
+    this.sized = header.sized();
     this.end = end;
   }
 
@@ -34,6 +39,11 @@ final class Segment {
 
   String name() {
     return name(sequence);
+  }
+
+  /** Whether the file is shorter than it was made. */
+  boolean isCut() throws IOException {
+    return sized && file.size() < capacity;
   }
 
   long weight() {

@@ -68,7 +68,7 @@ final class SegmentPool {
 
   /** Starts a new log with a segment that takes no more room than is written to it. */
   static Segment createFirst(Disk disk, long salt) throws IOException {
-    return create(disk, NEW, new LogFormat.Header(1, salt, 0), false);
+    return create(disk, NEW, new LogFormat.Header(1, salt, 0, false), false);
   }
 
   /** Gives a file its header, and only then its place in the log. */
@@ -76,10 +76,13 @@ final class SegmentPool {
       throws IOException {
     Disk.File file = disk.open(from);
     try {
-      if (fill) {
-        file.fill(header.capacity());
-      }
       ByteBuffer block = disk.allocate(disk.blockSize());
+      int size = LogFormat.roundUp(header.capacity(), disk.blockSize());
+      if (fill) {
+        file.fill(size);
+      } else if (file.size() < size) {
+        file.write(size - disk.blockSize(), block);
+      }
       LogFormat.putHeader(block, header, disk.blockSize());
       file.write(0, block);
       file.sync();
@@ -208,7 +211,7 @@ final class SegmentPool {
     String from = free.isEmpty() ? NEW : free.getFirst();
     long grown = Long.highestOneBit(catalog.usedBytes());
     int capacity = Math.clamp(grown, limits.smallestSegment(), limits.largestSegment());
-    LogFormat.Header next = new LogFormat.Header(nextSequence, random.nextLong(), capacity);
+    LogFormat.Header next = new LogFormat.Header(nextSequence, random.nextLong(), capacity, true);
     Segment segment = create(disk, from, next, !starved());
     nextSequence++;
     return segment;

@@ -2,14 +2,19 @@ package dev.skald.core.log;
 
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A replica's view of the log, which runs ahead of what is durable. It belongs to one loop. */
 final class ShardLog implements Log {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardLog.class);
+
   /** The parts that all replicas share. */
   record Shared(SegmentCatalog catalog, LogWriter writer, SegmentPool pool, LogThreads threads) {}
 
@@ -133,13 +138,22 @@ final class ShardLog implements Log {
     List<ShardIndex.Place> places = shared.catalog().places(durable, from, to, maxBytes);
     Read read = new Read();
     reads.add(read);
-    shared
-        .threads()
-        .background(
-            () -> {
-              List<Entry> entries = EntryReader.read(shared.catalog(), durable, from, places);
-              loop.execute(() -> finish(read, entries, done));
-            });
+    Consumer<List<Entry>> finish = entries -> loop.execute(() -> finish(read, entries, done));
+    shared.threads().background(() -> readUntilItCan(from, places, true, finish));
+  }
+
+  private void readUntilItCan(
+      long from, List<ShardIndex.Place> places, boolean report, Consumer<List<Entry>> done) {
+    try {
+      done.accept(EntryReader.read(shared.catalog(), durable, from, places));
+    } catch (IOException e) {
+      if (report) {
+        LOG.error("Shard {} waits until its log can be read: {}", shard, e.getMessage());
+      }
+      shared
+          .threads()
+          .later(LogWriter.RETRY_MILLIS, () -> readUntilItCan(from, places, false, done));
+    }
   }
 
   @Override

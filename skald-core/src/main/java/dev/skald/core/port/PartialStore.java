@@ -42,6 +42,11 @@ public abstract class PartialStore implements Store {
   }
 
   @Override
+  public void awaitReadable(Runnable done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public boolean damaged() {
     return false;
   }

@@ -17,7 +17,7 @@ public interface Storage {
   /** Closes and deletes an open store, once its work is done. It may be opened after that. */
   void dropStore(int shard, Loop loop, Runnable done);
 
-  /** What {@link #saveMap} last saved, or null if there is nothing or it can't be read. */
+  /** What {@link #saveMap} last saved, or null if there is nothing. */
   byte @Nullable [] loadMap();
 
   /** Replaces the node's copy of the map atomically and durably, trying until it can. */

@@ -142,6 +142,12 @@ public interface Store {
   /** Sets the contents aside, and leaves the store empty at {@link Position#NONE}. */
   void discard(Runnable done);
 
+  /**
+   * Follows a read that failed with no {@linkplain DamagedException#proven proof} of damage. Calls
+   * back once all earlier work is done, and that read works or the store is {@link #damaged}.
+   */
+  void awaitReadable(Runnable done);
+
   /** Whether any read or background work has found damage. */
   boolean damaged();
 

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one replica running. If its store proves damaged, sets that aside and rebuilds from peers.
+ * If it merely can't be read, keeps it, and starts the replica again once it can.
  */
 final class ShardSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(ShardSupervisor.class);
@@ -46,6 +47,9 @@ final class ShardSupervisor {
 
   /** A later epoch, which waits while a snapshot is being installed. */
   private @Nullable ShardSpec pending;
+
+  /** Why the replica is stopped until its store can be read, if it is. */
+  private @Nullable String unreadable;
 
   private long invitedAt;
   private boolean closed;
@@ -111,7 +115,7 @@ final class ShardSupervisor {
       return;
     }
     try {
-      Shard opened = new Shard(env, spec, loop, log, store, counters, childReceiver, this::rebuild);
+      Shard opened = new Shard(env, spec, loop, log, store, counters, childReceiver, this::failed);
       shard = opened;
       if (first) {
         opened.replica().waiveGuard(0);
@@ -119,7 +123,7 @@ final class ShardSupervisor {
       opened.replica().start();
       assumedLost.forEach(opened.replica()::assumeLost);
     } catch (DamagedException damage) {
-      rebuild(damage);
+      failed(damage);
     }
   }
 
@@ -138,7 +142,7 @@ final class ShardSupervisor {
       return shard != null && question.test(shard);
     } catch (DamagedException damage) {
       if (shard != null) {
-        rebuild(damage);
+        failed(damage);
       }
       return false;
     }
@@ -146,7 +150,7 @@ final class ShardSupervisor {
 
   void tick(Willingness willingness) {
     if (shard != null && store.damaged()) {
-      rebuild(new DamagedException("its store failed a checksum", null));
+      rebuild(new DamagedException("its store is damaged", null));
     }
     if (pending != null) {
       follow(pending);
@@ -175,6 +179,41 @@ final class ShardSupervisor {
     }
   }
 
+  private void failed(DamagedException failure) {
+    if (unreadable != null) {
+      return;
+    }
+    if (failure.proven()) {
+      rebuild(failure);
+      return;
+    }
+    unreadable = String.valueOf(failure.getMessage());
+    LOG.error("Shard {} stops here until its store can be read: {}", spec.id(), unreadable);
+    stopReplica();
+    store.awaitReadable(this::resume);
+  }
+
+  private void resume() {
+    unreadable = null;
+    if (closed) {
+      return;
+    }
+    if (store.damaged()) {
+      rebuild(new DamagedException("its store is damaged", null));
+    } else {
+      LOG.info("Shard {} starts again here, since its store can be read.", spec.id());
+      open(false);
+    }
+  }
+
+  private void stopReplica() {
+    Shard stopping = shard;
+    shard = null;
+    if (stopping != null) {
+      stopping.close();
+    }
+  }
+
   private void rebuild(DamagedException damage) {
     if (spec.nodes().size() == 1) {
       throw new BeyondRepairException(spec.id(), "is damaged", damage);
@@ -183,10 +222,7 @@ final class ShardSupervisor {
         "Shard {} is damaged here, and will be rebuilt from its peers. Check this disk. Cause: {}",
         spec.id(),
         damage.getMessage());
-    if (shard != null) {
-      shard.close();
-      shard = null;
-    }
+    stopReplica();
     log.clear();
     store.discard(() -> open(false));
   }
@@ -204,8 +240,8 @@ final class ShardSupervisor {
             0,
             0,
             false,
-            "setting its store aside",
-            "its store is damaged",
+            unreadable != null ? "waiting until its store can be read" : "setting its store aside",
+            unreadable != null ? unreadable : "its store is damaged",
             counters.totals(),
             Map.of(),
             Map.of(),

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The layout of a data folder, whose it is, and the lock that keeps a second process out. */
 final class DataFolder implements AutoCloseable {
   private static final String IDENTITY = "identity.properties";
+  private static final String LOG = "log";
 
   /** Closing any channel on a file frees the process's lock on it, so never open one twice. */
   private static final Set<Path> IN_USE = ConcurrentHashMap.newKeySet();
@@ -39,6 +40,10 @@ final class DataFolder implements AutoCloseable {
       throw inUse(root);
     }
     try {
+      // Someone may have deleted the file of the process that is using the folder.
+      if (FileDisk.isInUse(root.resolve(LOG))) {
+        throw inUse(root);
+      }
       FileChannel lock = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
       if (lock.tryLock() == null) {
         lock.close();
@@ -52,7 +57,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   Path log() {
-    return root.resolve("log");
+    return root.resolve(LOG);
   }
 
   Path stores() {
@@ -80,7 +85,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   boolean isEmpty() throws IOException {
-    return !Files.exists(root.resolve(IDENTITY)) && isEmpty(log()) && isEmpty(stores());
+    return !Folders.exists(root.resolve(IDENTITY)) && isEmpty(log()) && isEmpty(stores());
   }
 
   /** Makes an empty folder this node's, or checks that it already is. */
@@ -129,7 +134,7 @@ final class DataFolder implements AutoCloseable {
   /** Returns the version of the folder's format. */
   private int checkIdentity(String clusterId, int node) throws IOException {
     Path file = root.resolve(IDENTITY);
-    if (!Files.exists(file)) {
+    if (!Folders.exists(file)) {
       throw refusal("has data but no " + IDENTITY + ". Restore the whole folder, or empty it");
     }
     Properties identity = new Properties();
@@ -171,6 +176,6 @@ final class DataFolder implements AutoCloseable {
   }
 
   private static boolean isEmpty(Path folder) throws IOException {
-    return !Files.exists(folder) || Folders.names(folder).isEmpty();
+    return !Folders.exists(folder) || Folders.names(folder).isEmpty();
   }
 }

@@ -6,6 +6,9 @@ import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,8 +20,10 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.Status;
 
 /**
@@ -53,6 +58,7 @@ final class Database implements AutoCloseable {
   final Family journal;
   final KeyFilters filters;
   private final RocksSettings settings;
+  private final Path folder;
 
   /** Whether an {@link Ingestion} is under way, or the last one failed. */
   boolean ingesting;
@@ -62,15 +68,18 @@ final class Database implements AutoCloseable {
   /** The latest first. Their spans never overlap. */
   private volatile List<ExpiryWindow> windows;
 
-  Database(Path folder, RocksSettings settings, Mode mode) throws RocksDBException {
+  Database(Path folder, RocksSettings settings, Mode mode) throws IOException, RocksDBException {
     this(folder, settings, mode, KeyFilters.none());
   }
 
-  Database(Path folder, RocksSettings settings, Mode mode, KeyFilters filters)
-      throws RocksDBException {
+  private Database(Path folder, RocksSettings settings, Mode mode, KeyFilters filters)
+      throws IOException, RocksDBException {
+    this.folder = folder;
     this.settings = settings;
     this.filters = filters;
-    ManifestCheck.requireReadable(folder);
+    if (mode != Mode.CREATE) {
+      ManifestCheck.requireReadable(folder);
+    }
     List<byte[]> names = RocksDB.listColumnFamilies(settings.rowFiles, folder.toString());
     List<ExpiryWindow.Span> spans = spansOf(names);
     List<ColumnFamilyDescriptor> families = new ArrayList<>();
@@ -78,7 +87,12 @@ final class Database implements AutoCloseable {
     families.add(new ColumnFamilyDescriptor(JOURNAL_NAME, settings.journal));
     spans.forEach(span -> families.add(new ColumnFamilyDescriptor(span.name(), settings.window)));
     List<ColumnFamilyHandle> handles = new ArrayList<>();
-    try (DBOptions options = new DBOptions(settings.database)) {
+    // The database keeps its own references to these, until it is closed.
+    try (DBOptions options = new DBOptions(settings.database);
+        SstFileManager manager = mode == Mode.WRITE ? RocksSettings.newFileManager() : null) {
+      if (manager != null) {
+        options.setSstFileManager(manager);
+      }
       options.setCreateIfMissing(mode == Mode.CREATE);
       options.setCreateMissingColumnFamilies(mode == Mode.CREATE);
       rocks =
@@ -100,6 +114,61 @@ final class Database implements AutoCloseable {
     windows = List.copyOf(found);
   }
 
+  /**
+   * Opens a database that has all its files, and has got at least as far as {@code saved}. RocksDB
+   * checks neither: it opens only a few of the tables, and takes a damaged record of its manifest
+   * for the end. Opening to write deletes the tables that it then does not know, so check a
+   * database by opening it to read first.
+   */
+  static Database openWhole(
+      Path folder, RocksSettings settings, Mode mode, KeyFilters filters, Position saved)
+      throws IOException, RocksDBException {
+    Database database = new Database(folder, settings, mode, filters);
+    try {
+      database.requireFiles();
+      long reached = database.position().index();
+      if (reached < saved.index()) {
+        throw new DamagedFilesException(
+            "it has gone back from entry " + saved.index() + " to entry " + reached);
+      }
+      return database;
+    } catch (IOException | RocksDBException | RuntimeException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  /** Opens a database that nothing is writing to, for a look at it. */
+  static Database inspect(Path folder, RocksSettings settings, Position saved)
+      throws IOException, RocksDBException {
+    return openWhole(folder, settings, Mode.READ, KeyFilters.none(), saved);
+  }
+
+  /** Checks that the manifest is there, and each table at its full length. */
+  void requireFiles() throws IOException {
+    ManifestCheck.in(folder);
+    for (LiveFileMetaData table : rocks.getLiveFilesMetaData()) {
+      // A compaction may have replaced it since it was listed.
+      if (!isAtFullLength(table) && isLive(table)) {
+        throw new DamagedFilesException(
+            "the table " + folder + table.fileName() + " is missing or has the wrong length");
+      }
+    }
+  }
+
+  private boolean isAtFullLength(LiveFileMetaData table) throws IOException {
+    try {
+      return Files.size(Path.of(folder + table.fileName())) == table.size();
+    } catch (NoSuchFileException absent) {
+      return false;
+    }
+  }
+
+  private boolean isLive(LiveFileMetaData table) {
+    return rocks.getLiveFilesMetaData().stream()
+        .anyMatch(live -> live.fileName().equals(table.fileName()));
+  }
+
   private static List<ExpiryWindow.Span> spansOf(List<byte[]> families) {
     return families.stream()
         .map(ExpiryWindow.Span::named)
@@ -108,22 +177,13 @@ final class Database implements AutoCloseable {
         .toList();
   }
 
-  /** Whether a failure lies in the files, rather than in something that may pass. */
+  /** Whether a failure proves that the files are wrong. Any other may pass. */
   static boolean isDamage(Exception failure) {
-    return isMissingFile(failure)
+    return failure instanceof DamagedFilesException
         || (failure instanceof RocksDBException rocks
             && rocks.getStatus() != null
             && (rocks.getStatus().getCode() == Status.Code.Corruption
                 || String.valueOf(rocks.getMessage()).contains("Column family not found")));
-  }
-
-  /** Whether RocksDB could not find a file, which need not be one of the database's own. */
-  static boolean isMissingFile(Exception failure) {
-    return failure instanceof RocksDBException rocks
-        && rocks.getStatus() != null
-        && (rocks.getStatus().getCode() == Status.Code.NotFound
-            || String.valueOf(rocks.getMessage()).contains("No such file")
-            || String.valueOf(rocks.getMessage()).contains("does not exist"));
   }
 
   /** Whether a key's table is one whose rows go into windows once they have an expiry. */

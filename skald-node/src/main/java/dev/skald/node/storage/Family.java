@@ -119,7 +119,9 @@ final class Family {
       return true;
     } catch (RocksDBException e) {
       Status.Code code = e.getStatus() == null ? null : e.getStatus().getCode();
-      boolean gone = code == Status.Code.InvalidArgument && Database.isMissingFile(e);
+      boolean gone =
+          code == Status.Code.InvalidArgument
+              && String.valueOf(e.getMessage()).contains("does not exist");
       if (code == Status.Code.Aborted || gone) {
         return false;
       }

@@ -9,15 +9,21 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The log's folder. It bypasses the page cache where the file system allows, which saves CPU and
  * leaves the cache to the stores. Threads that use it must not be interrupted.
+ *
+ * <p>An open file is locked, and its sync fails once it has lost its name. So nothing is
+ * acknowledged that the next process would not find.
  */
 final class FileDisk implements Disk {
   private static final int BLOCK = 4096;
@@ -54,9 +60,30 @@ final class FileDisk implements Disk {
   public File open(String name) throws IOException {
     Path path = folder.resolve(name);
     FileChannel direct = openDirect(path);
-    return direct != null
-        ? new OpenFile(direct, false)
-        : new OpenFile(FileChannel.open(path, CREATE, READ, WRITE), true);
+    FileChannel channel = direct != null ? direct : FileChannel.open(path, CREATE, READ, WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw new IOException(path + " is in use by another process");
+      }
+      return new OpenFile(path, channel, direct == null);
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  /** Whether another process has a file of the folder open. This one must have none. */
+  static boolean isInUse(Path folder) throws IOException {
+    for (String name : Folders.exists(folder) ? Folders.names(folder) : List.<String>of()) {
+      try (FileChannel channel = FileChannel.open(folder.resolve(name), READ)) {
+        if (channel.tryLock(0, Long.MAX_VALUE, true) == null) {
+          return true;
+        }
+      } catch (NoSuchFileException justRenamed) {
+        // The newest segment stays where it is.
+      }
+    }
+    return false;
   }
 
   @Override
@@ -100,11 +127,23 @@ final class FileDisk implements Disk {
     }
   }
 
+  private static @Nullable Object identityOf(Path file) throws IOException {
+    try {
+      return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    } catch (NoSuchFileException e) {
+      throw new IOException(file + " has been deleted", e);
+    }
+  }
+
   private final class OpenFile implements File {
+    private final Path path;
+    private final @Nullable Object identity;
     private final FileChannel channel;
     private final boolean cached;
 
-    OpenFile(FileChannel channel, boolean cached) {
+    OpenFile(Path path, FileChannel channel, boolean cached) throws IOException {
+      this.path = path;
+      identity = identityOf(path);
       this.channel = channel;
       this.cached = cached;
     }
@@ -145,6 +184,9 @@ final class FileDisk implements Disk {
     @Override
     public void sync() throws IOException {
       channel.force(false);
+      if (!Objects.equals(identity, identityOf(path))) {
+        throw new IOException(path + " has been replaced");
+      }
     }
 
     @Override

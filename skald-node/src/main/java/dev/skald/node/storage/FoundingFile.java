@@ -38,7 +38,7 @@ public final class FoundingFile {
 
   private FoundingFile(Path file) throws IOException {
     this.file = file;
-    state = State.parse(Files.exists(file) ? Files.readString(file) : "");
+    state = State.parse(Folders.exists(file) ? Files.readString(file) : "");
   }
 
   /** Call it before the folder is opened. It founds {@code shards} if a ticket has been taken. */

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.skald.core.port.Position;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -11,7 +12,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +44,7 @@ final class Ingestion {
     // Listing the folder takes long, since it may hold a day's journal files.
     if (afterFailure) {
       clearMarks(folder);
-    } else if (mark != null) {
+    } else {
       Files.delete(mark);
     }
     database.ingesting = false;
@@ -57,11 +57,8 @@ final class Ingestion {
     }
   }
 
-  static @Nullable Path mark(Path folder) throws IOException {
+  static Path mark(Path folder) throws IOException {
     Path manifest = ManifestCheck.in(folder);
-    if (manifest == null) {
-      return null;
-    }
     String name = MARK + manifest.getFileName() + "-" + Files.size(manifest);
     return Files.write(folder.resolve(name), new byte[0]);
   }
@@ -73,22 +70,20 @@ final class Ingestion {
   static void withdrawIfFailed(Path folder, RocksSettings settings)
       throws IOException, RocksDBException {
     Path manifest = ManifestCheck.in(folder);
-    if (manifest == null) {
-      return;
-    }
-    String prefix = manifest.getFileName() + "-";
-    long marked =
-        marks(folder, prefix).stream()
-            .mapToLong(name -> Long.parseLong(name.substring(name.lastIndexOf('-') + 1)))
-            .min()
-            .orElse(-1);
-    if (marked < 0 || !lacksAFile(folder, settings)) {
+    if (marks(folder, "").isEmpty() || isWhole(folder, settings)) {
       return;
     }
     byte[] whole = Files.readAllBytes(manifest);
+    List<Integer> ends = ManifestCheck.recordEnds(whole);
+    // If RocksDB has begun another manifest since the mark, only its last record is in doubt.
+    long marked =
+        marks(folder, manifest.getFileName() + "-").stream()
+            .mapToLong(name -> Long.parseLong(name.substring(name.lastIndexOf('-') + 1)))
+            .min()
+            .orElse(ends.size() < 2 ? whole.length : ends.get(ends.size() - 2));
     boolean cured = false;
     try {
-      cured = cutUntilItOpens(manifest, ManifestCheck.recordEnds(whole), marked, settings);
+      cured = cutUntilItOpens(manifest, ends, marked, settings);
     } finally {
       if (!cured) {
         int kept = (int) Files.size(manifest);
@@ -107,7 +102,7 @@ final class Ingestion {
         try (FileChannel channel = FileChannel.open(manifest, WRITE)) {
           channel.truncate(end);
         }
-        if (!lacksAFile(folder, settings)) {
+        if (isWhole(folder, settings)) {
           LOG.warn("{} named the table of a failed checkpoint, which is withdrawn", manifest);
           return true;
         }
@@ -116,13 +111,14 @@ final class Ingestion {
     return false;
   }
 
-  private static boolean lacksAFile(Path folder, RocksSettings settings) throws RocksDBException {
+  private static boolean isWhole(Path folder, RocksSettings settings)
+      throws IOException, RocksDBException {
     try {
-      new Database(folder, settings, Database.Mode.READ).close();
-      return false;
-    } catch (RocksDBException e) {
-      if (Database.isMissingFile(e)) {
-        return true;
+      Database.inspect(folder, settings, Position.NONE).close();
+      return true;
+    } catch (IOException | RocksDBException e) {
+      if (Database.isDamage(e)) {
+        return false;
       }
       throw e;
     }

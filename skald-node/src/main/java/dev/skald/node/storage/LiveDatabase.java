@@ -6,7 +6,6 @@ import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,6 +14,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -23,11 +23,16 @@ import org.slf4j.LoggerFactory;
 /**
  * The database that a store reads from now. Any thread may read. Only the store's thread writes to
  * it or replaces it, and the lock keeps the replacing from happening under a read.
+ *
+ * <p>The replica above it goes on while it is closed and opened again. So every opening must find
+ * all that has been saved, and only {@link #start} and {@link #discard} can leave it empty.
  */
 final class LiveDatabase {
   private static final Logger LOG = LoggerFactory.getLogger(LiveDatabase.class);
-  private static final long SHORTAGE_RETRY_NANOS = 250_000_000;
-  private static final long RENEWAL_RETRY_NANOS = 1_000_000;
+  private static final long FIRST_RETRY_NANOS = 1_000_000;
+
+  /** A loop's other shards wait while a read is tried again, for twice this in all. */
+  private static final long LAST_RETRY_NANOS = 128_000_000;
 
   private interface Query<T> {
     @Nullable T ask(Database database) throws RocksDBException;
@@ -43,6 +48,11 @@ final class LiveDatabase {
   /** Null only if no database could be created or opened at all. */
   private volatile @Nullable Database database;
 
+  private volatile Position saved = Position.NONE;
+
+  /** Repeats the last read that was given up without proof of damage. */
+  private volatile Query<?> failedRead = Database::position;
+
   private volatile boolean writable;
   private volatile boolean renewing;
   private volatile boolean empty;
@@ -56,27 +66,33 @@ final class LiveDatabase {
   }
 
   /** Opens what is there. On a full disk that may be for reading only, or nothing yet. */
-  Position start(boolean onlyCopy) throws IOException, RocksDBException {
+  void start(boolean onlyCopy) throws IOException, RocksDBException {
+    empty = folder.isVacant();
     try {
       reopen();
-      return position();
     } catch (IOException | RocksDBException e) {
-      if (empty || !Database.isDamage(e)) {
-        if (database == null && !empty) {
-          throw e;
-        }
-        return position();
-      }
-      if (onlyCopy) {
+      if (!empty && !onlyCopy && Database.isDamage(e)) {
+        LOG.error(
+            "DAMAGE in {}: {}. It is set aside, and peers will supply it",
+            folder.path,
+            e.getMessage());
+        discard();
+        start(false);
+      } else if (!empty && (database == null || Database.isDamage(e))) {
         throw e;
       }
-      LOG.error(
-          "DAMAGE in {}: {}. It is set aside, and peers will supply it",
-          folder.path,
-          e.getMessage());
-      discard();
-      return start(false);
     }
+    Database open = database;
+    saved = open == null ? Position.NONE : open.position();
+  }
+
+  /** How far the durable contents go. */
+  Position saved() {
+    return saved;
+  }
+
+  void noteSaved(Position position) {
+    saved = position;
   }
 
   /** Gives the database, opened again if a failure left it unfit for writing. */
@@ -108,9 +124,10 @@ final class LiveDatabase {
     }
   }
 
-  /** Switches to the staged contents. */
-  void replace() throws IOException, RocksDBException {
-    writable = false;
+  /** Switches to the staged contents, which go as far as {@code position}. */
+  void replace(Position position) throws IOException, RocksDBException {
+    saved = position;
+    empty = false;
     reopen();
   }
 
@@ -124,21 +141,14 @@ final class LiveDatabase {
     writable = false;
     renewing = true;
     try {
-      switchTo(openStandIn());
-      switchTo(new Database(folder.path, settings, Database.Mode.WRITE, filters));
-      writable = true;
+      switchTo(open(Database.Mode.READ));
+      becomeWritable();
+    } catch (IOException | RocksDBException e) {
+      // This proves nothing: a compaction that was just ending may have deleted a file.
+      LOG.debug("{} is opened again while reads wait", folder.path, e);
+      reopen();
     } finally {
       renewing = false;
-    }
-  }
-
-  private Database openStandIn() throws RocksDBException {
-    try {
-      return new Database(folder.path, settings, Database.Mode.READ, filters);
-    } catch (RocksDBException e) {
-      // A compaction that was just ending may have deleted a file. A second time, it is no race.
-      requireNonNull(database).rocks.cancelAllBackgroundWork(true);
-      return new Database(folder.path, settings, Database.Mode.READ, filters);
     }
   }
 
@@ -164,16 +174,12 @@ final class LiveDatabase {
       close();
       filters.forget();
       folder.setAside();
+      saved = Position.NONE;
       empty = true;
       damaged = false;
     } finally {
       replacing.unlock();
     }
-  }
-
-  Position position() throws RocksDBException {
-    Database open = database;
-    return open == null ? Position.NONE : open.position();
   }
 
   /** Whether there is certainly no such row. It never waits. */
@@ -183,12 +189,14 @@ final class LiveDatabase {
   }
 
   byte @Nullable [] get(byte[] key) {
-    return read(open -> open.get(key));
+    Query<byte[]> query = open -> open.get(key);
+    return read(query, query);
   }
 
   /** Null stands for a row that is absent, but also for one in a window or that can't be read. */
   List<byte[]> getEach(List<byte[]> keys) {
-    List<byte[]> values = read(open -> open.rocks.multiGetAsList(keys));
+    Query<List<byte[]>> query = open -> open.rocks.multiGetAsList(keys);
+    List<byte[]> values = read(query, query);
     return values != null ? values : Collections.nCopies(keys.size(), null);
   }
 
@@ -199,12 +207,24 @@ final class LiveDatabase {
           visited[0] = key;
           return visitor.visit(key, value);
         };
-    read(
-        open -> {
-          byte[] last = visited[0];
-          open.scan(last == null ? from : Arrays.copyOf(last, last.length + 1), to, remembering);
-          return true;
-        });
+    Function<Store.RowVisitor, Query<Boolean>> goOn =
+        next ->
+            open -> {
+              byte[] last = visited[0];
+              open.scan(last == null ? from : Arrays.copyOf(last, last.length + 1), to, next);
+              return true;
+            };
+    read(goOn.apply(remembering), goOn.apply((key, value) -> false));
+  }
+
+  /** Whether the read that last failed works now. It may find damage instead. */
+  boolean readsAgain() {
+    try {
+      read(failedRead, failedRead);
+      return true;
+    } catch (DamagedException stillFails) {
+      return false;
+    }
   }
 
   /** The files of the tables in use, or none if they can't be listed now. */
@@ -233,19 +253,32 @@ final class LiveDatabase {
     return stopped;
   }
 
-  /** Notes a failure if it shows damage, and says whether it does. */
+  /**
+   * Notes a failure if it, or a look at the files, proves damage, and says whether it does. A
+   * shortage or an I/O error can strike every node at once, and must not have replicas discarded.
+   */
   boolean noteDamage(Exception failure) {
-    if (Database.isMissingFile(failure) && (database != null || empty)) {
-      // It may have been a temporary file. Opening the store again looks for all of its own.
-      writable = false;
-      return false;
-    }
-    boolean damage = Database.isDamage(failure);
-    if (damage && !damaged) {
+    Exception proof = Database.isDamage(failure) ? failure : lookForMissingFile();
+    if (proof != null && !damaged) {
       damaged = true;
-      LOG.error("DAMAGE in {}: {}", folder.path, failure.getMessage());
+      LOG.error("DAMAGE in {}: {}", folder.path, proof.getMessage());
     }
-    return damage;
+    return proof != null;
+  }
+
+  private @Nullable DamagedFilesException lookForMissingFile() {
+    reading.lock();
+    try {
+      Database open = database;
+      if (open != null && !renewing) {
+        open.requireFiles();
+      }
+      return null;
+    } catch (IOException e) {
+      return e instanceof DamagedFilesException proof ? proof : null;
+    } finally {
+      reading.unlock();
+    }
   }
 
   /** Asks compactions to end, from any thread, so that nothing keeps the node from stopping. */
@@ -290,90 +323,94 @@ final class LiveDatabase {
     }
   }
 
-  private void reopen() throws IOException, RocksDBException {
-    Path replaced = null;
+  /** Closes the database, and opens it from its files. It may be left open for reading only. */
+  void reopen() throws IOException, RocksDBException {
+    Path replaced = folder.newScratchPath();
+    writable = false;
     stopCompacting();
     replacing.lock();
     try {
-      empty = !folder.isStaged() && !Files.exists(folder.path);
-      if (empty) {
+      if (empty && !folder.isStaged()) {
         folder.stageEmpty(settings);
       }
       close();
-      if (folder.isStaged()) {
-        filters.forget();
-        replaced = folder.switchToStaged();
-        damaged = false;
-      }
+      openForReading(replaced);
       empty = false;
-      Ingestion.withdrawIfFailed(folder.path, settings);
-      openBestWay();
-      Ingestion.clearMarks(folder.path);
+      becomeWritable();
     } finally {
       replacing.unlock();
-      if (replaced != null) {
-        Folders.deleteScratch(replaced);
-      }
+      Folders.deleteScratch(replaced);
     }
   }
 
-  private void openBestWay() throws RocksDBException {
-    try {
-      database = new Database(folder.path, settings, Database.Mode.WRITE, filters);
-      writable = true;
-    } catch (RocksDBException e) {
-      if (!Database.isDamage(e)) {
-        database = new Database(folder.path, settings, Database.Mode.READ, filters);
-      }
-      throw e;
+  /** Finishes what a failure left half done. Contents that are replaced go to {@code replaced}. */
+  private Database openForReading(Path replaced) throws IOException, RocksDBException {
+    if (folder.isStaged()) {
+      filters.forget();
+      damaged = false;
+      folder.switchToStaged(replaced);
     }
+    Ingestion.withdrawIfFailed(folder.path, settings);
+    Database open = open(Database.Mode.READ);
+    database = open;
+    return open;
   }
 
-  /** Gives null if the store is empty. */
-  private <T> @Nullable T read(Query<T> query) {
-    while (true) {
-      long wait;
+  /** Takes the place of a read-only instance, which has shown that the files are whole. */
+  private void becomeWritable() throws IOException, RocksDBException {
+    folder.sync();
+    switchTo(open(Database.Mode.WRITE));
+    Ingestion.clearMarks(folder.path);
+    writable = true;
+  }
+
+  private Database open(Database.Mode mode) throws IOException, RocksDBException {
+    return Database.openWhole(folder.path, settings, mode, filters, saved);
+  }
+
+  /**
+   * Gives null if the store is empty.
+   *
+   * @param probe reads what {@code query} failed to, with no effect, for {@link #readsAgain}
+   */
+  private <T> @Nullable T read(Query<T> query, Query<?> probe) {
+    for (long wait = FIRST_RETRY_NANOS; ; LockSupport.parkNanos(wait)) {
       reading.lock();
       try {
         if (stopped) {
           throw new ClosedException();
         }
         Database open = database;
-        return empty ? null : query.ask(open != null ? open : openForReading());
-      } catch (RocksDBException e) {
-        wait = renewing ? RENEWAL_RETRY_NANOS : waitAfter(e);
+        return empty ? null : query.ask(open != null ? open : openForReaders());
+      } catch (IOException | RocksDBException e) {
+        if (renewing) {
+          continue;
+        }
+        String problem = folder.path + " can't be read: " + e.getMessage();
+        if (noteDamage(e)) {
+          throw new DamagedException(problem, e);
+        } else if (wait >= LAST_RETRY_NANOS) {
+          failedRead = probe;
+          throw DamagedException.unproven(problem, e);
+        }
+        wait *= 2;
       } finally {
         reading.unlock();
       }
-      LockSupport.parkNanos(wait);
     }
   }
 
-  private synchronized Database openForReading() throws RocksDBException {
+  private synchronized Database openForReaders() throws IOException, RocksDBException {
     Database open = database;
-    if (open == null) {
-      open = new Database(folder.path, settings, Database.Mode.READ, filters);
-      database = open;
+    if (open != null) {
+      return open;
     }
-    return open;
-  }
-
-  /**
-   * Says how long to wait out a shortage of files or memory, and throws for any other failed read.
-   * A shortage can strike every node at once, so it must not pass for damage and have replicas
-   * discarded.
-   */
-  private long waitAfter(RocksDBException failure) {
-    String message = String.valueOf(failure.getMessage());
-    if (message.contains("Too many open files") || message.contains("Cannot allocate memory")) {
-      LOG.error("{} can't be read for now, so its loop waits: {}", folder.path, message);
-      return SHORTAGE_RETRY_NANOS;
+    Path replaced = folder.newScratchPath();
+    try {
+      return openForReading(replaced);
+    } finally {
+      Folders.deleteScratch(replaced);
     }
-    if (!noteDamage(failure)) {
-      damaged = true;
-      LOG.error("{} can't be read: {}", folder.path, message);
-    }
-    throw new DamagedException(folder.path + " can't be read: " + message, failure);
   }
 
   /** The store was read after it had been closed. */

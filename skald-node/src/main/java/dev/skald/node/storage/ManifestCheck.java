@@ -8,9 +8,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 
 /**
  * Checks the framing of RocksDB's list of files before RocksDB reads it. Its own reader loops for
@@ -29,35 +26,46 @@ final class ManifestCheck {
   private ManifestCheck() {}
 
   /** Allows the unfinished end that a crash can leave. */
-  static void requireReadable(Path folder) throws RocksDBException {
-    walk(read(folder), new ArrayList<>());
+  static void requireReadable(Path folder) throws IOException {
+    walk(Files.readAllBytes(in(folder)), new ArrayList<>());
   }
 
-  static void requireComplete(Path folder) throws RocksDBException {
-    if (!walk(read(folder), new ArrayList<>())) {
-      throw failure(Status.Code.Corruption, "the manifest is missing or cut short");
+  static void requireComplete(Path folder) throws IOException {
+    if (!walk(Files.readAllBytes(in(folder)), new ArrayList<>())) {
+      throw new DamagedFilesException("the manifest is cut short");
     }
   }
 
-  /** The manifest in use, or null if there is none. */
-  static @Nullable Path in(Path folder) throws IOException {
+  /** The manifest in use. It is damage if there is none. */
+  static Path in(Path folder) throws IOException {
+    String name = currentName(folder);
+    while (!name.matches("MANIFEST-[0-9]{1,20}") || !Folders.exists(folder.resolve(name))) {
+      // An open database may just have moved on to another.
+      String missing = name;
+      name = currentName(folder);
+      if (name.equals(missing)) {
+        throw new DamagedFilesException("the manifest is missing");
+      }
+    }
+    return folder.resolve(name);
+  }
+
+  private static String currentName(Path folder) throws IOException {
     try {
-      String name = Files.readString(folder.resolve("CURRENT"), ISO_8859_1).strip();
-      boolean exists = name.matches("MANIFEST-[0-9]{1,20}") && Files.exists(folder.resolve(name));
-      return exists ? folder.resolve(name) : null;
+      return Files.readString(folder.resolve("CURRENT"), ISO_8859_1).strip();
     } catch (NoSuchFileException e) {
-      return null;
+      throw new DamagedFilesException("the file CURRENT is missing");
     }
   }
 
-  static List<Integer> recordEnds(byte[] manifest) throws RocksDBException {
+  static List<Integer> recordEnds(byte[] manifest) throws DamagedFilesException {
     List<Integer> ends = new ArrayList<>();
     walk(manifest, ends);
     return ends;
   }
 
   /** Adds where each record ends, and says whether the last one does. */
-  private static boolean walk(byte[] bytes, List<Integer> ends) throws RocksDBException {
+  private static boolean walk(byte[] bytes, List<Integer> ends) throws DamagedFilesException {
     boolean clean = true;
     int type = UNWRITTEN;
     for (int block = 0; block < bytes.length; block += BLOCK) {
@@ -66,7 +74,7 @@ final class ManifestCheck {
       while (end - at >= HEADER) {
         type = bytes[at + 6] & 0xFF;
         if (type > LAST_FRAGMENT) {
-          throw failure(Status.Code.Corruption, "the manifest has a bad record at byte " + at);
+          throw new DamagedFilesException("the manifest has a bad record at byte " + at);
         }
         clean &= type != UNWRITTEN;
         at += HEADER + (bytes[at + 4] & 0xFF) + ((bytes[at + 5] & 0xFF) << 8);
@@ -78,19 +86,5 @@ final class ManifestCheck {
       clean &= at == end || (at < end && end < bytes.length);
     }
     return clean && (type == WHOLE || type == LAST_FRAGMENT);
-  }
-
-  /** Gives nothing if there is no manifest, which RocksDB reports in its own words. */
-  private static byte[] read(Path folder) throws RocksDBException {
-    try {
-      Path manifest = in(folder);
-      return manifest == null ? new byte[0] : Files.readAllBytes(manifest);
-    } catch (IOException e) {
-      throw failure(Status.Code.IOError, e.toString());
-    }
-  }
-
-  private static RocksDBException failure(Status.Code code, String message) {
-    return new RocksDBException(message, new Status(code, Status.SubCode.None, message));
   }
 }

@@ -30,8 +30,11 @@ final class MapFile {
     } catch (NoSuchFileException neverSaved) {
       return null;
     } catch (IOException e) {
-      LOG.error("{} can't be read, and will be learned from peers: {}", path, e.toString());
-      return null;
+      // Taking it for absent would have the node forget the moves and splits that it has acted on.
+      throw new StorageException(
+          "%s can't be read (%s). If that lasts and the node has peers, empty its data folder."
+              .formatted(path, e),
+          e);
     }
   }
 

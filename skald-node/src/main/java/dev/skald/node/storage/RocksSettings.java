@@ -114,7 +114,7 @@ final class RocksSettings implements AutoCloseable {
     journalFiles = own(new Options(database, journal));
     fileWriting = own(new EnvOptions(database));
     // The files of checkpoints, whose options are made by now, are never held back.
-    database.setRateLimiter(pace.limiter).setSstFileManager(own(newFileManager()));
+    database.setRateLimiter(pace.limiter);
     database.setUseDirectReads(limits.directReads());
     ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
   }
@@ -133,13 +133,13 @@ final class RocksSettings implements AutoCloseable {
     pace.close();
   }
 
-  private static SstFileManager newFileManager() {
-    try {
-      return new SstFileManager(
-          Env.getDefault(), null, DELETED_BYTES_A_SECOND, 1, DELETED_BYTES_A_STEP);
-    } catch (RocksDBException e) {
-      throw new StorageException("RocksDB can't be set up: " + e.getMessage());
-    }
+  /**
+   * Each database needs its own, closed with it. After a full disk, a manager's recovery thread
+   * outlives a database that is closed, and deadlocks with the next one that runs out of room.
+   */
+  static SstFileManager newFileManager() throws RocksDBException {
+    return new SstFileManager(
+        Env.getDefault(), null, DELETED_BYTES_A_SECOND, 1, DELETED_BYTES_A_STEP);
   }
 
   private CompactionOptionsUniversal tiers(int amplificationPercent) {

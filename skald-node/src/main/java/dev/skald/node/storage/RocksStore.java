@@ -18,6 +18,7 @@ final class RocksStore implements Store {
   private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
   private static final long FIRST_RETRY_MILLIS = 100;
   private static final long LONGEST_RETRY_MILLIS = 2000;
+  private static final long READ_RETRY_MILLIS = 500;
   private static final long COMPACTION_POLL_MILLIS = 20;
   private static final int MOST_COMPACTION_POLLS = 250;
 
@@ -37,7 +38,6 @@ final class RocksStore implements Store {
   /** Checkpoints that met damage. They end when the contents are replaced. */
   private final List<Runnable> parked = new ArrayList<>();
 
-  private Position saved;
   private volatile Position reported;
   private volatile @Nullable String trouble;
 
@@ -62,12 +62,12 @@ final class RocksStore implements Store {
     exportSource =
         new SnapshotExport.Source(settings, threads.pool("export", 1), loop, this::exportFailed);
     try {
-      saved = live.start(onlyCopy);
+      live.start(onlyCopy);
     } catch (IOException | RocksDBException | RuntimeException e) {
       live.stop();
       throw e;
     }
-    reported = saved;
+    reported = live.saved();
   }
 
   @Override
@@ -137,17 +137,8 @@ final class RocksStore implements Store {
   public void adopt(Export copy, Consumer<Boolean> done) {
     worker.execute(
         () -> {
-          try {
-            folder.stage(((SnapshotExport) copy).folder());
-          } catch (IOException e) {
-            LOG.warn("{} could not take its parent's files: {}", folder.path, e.toString());
-          }
+          boolean staged = replaceWith(((SnapshotExport) copy).folder(), copy.position());
           copy.close();
-          boolean staged = folder.isStaged();
-          if (staged) {
-            persist(this::switchOver);
-            releaseParked();
-          }
           report(() -> done.accept(staged));
         });
   }
@@ -157,12 +148,26 @@ final class RocksStore implements Store {
     worker.execute(
         () -> {
           if (persist(live::discard)) {
-            saved = Position.NONE;
             upkeep.writer.contentsReplaced();
             releaseParked();
             report(done);
           }
         });
+  }
+
+  @Override
+  public void awaitReadable(Runnable done) {
+    threads.later(
+        READ_RETRY_MILLIS,
+        () ->
+            worker.execute(
+                () -> {
+                  if (live.stopped() || live.readsAgain() || live.damaged()) {
+                    report(done);
+                  } else {
+                    awaitReadable(done);
+                  }
+                }));
   }
 
   @Override
@@ -219,7 +224,7 @@ final class RocksStore implements Store {
   }
 
   private void save(Changes changes, Position position) throws IOException, RocksDBException {
-    if (saved.index() > position.index()) {
+    if (live.saved().index() > position.index()) {
       return;
     }
     // This comes first, because it may free the room that the rest needs.
@@ -227,7 +232,7 @@ final class RocksStore implements Store {
     reserve.requireNotLent();
     awaitCompaction(live.forWriting());
     upkeep.writer.save(live.forWriting(), changes, position, upkeep.time());
-    saved = position;
+    live.noteSaved(position);
   }
 
   /** Holding checkpoints back slows the shard, which leaves compaction the CPU that it needs. */
@@ -271,11 +276,24 @@ final class RocksStore implements Store {
   private @Nullable Export tryExport() {
     Path path = folder.newScratchPath();
     try {
-      return new SnapshotExport(live.forWriting(), path, exportSource);
+      SnapshotExport export = new SnapshotExport(live.forWriting(), path, exportSource);
+      requireWhole(export);
+      return export;
     } catch (IOException | RocksDBException e) {
       exportFailed(e);
       Folders.deleteScratch(path);
       return null;
+    }
+  }
+
+  private void requireWhole(SnapshotExport export) throws IOException, RocksDBException {
+    try {
+      export.requireWhole();
+    } catch (IOException | RocksDBException e) {
+      if (Database.isDamage(e)) {
+        live.reopen(); // Only the store's own files can show that the fault is not the copy's.
+      }
+      throw new IOException("its copy can't be opened: " + e.getMessage(), e);
     }
   }
 
@@ -285,10 +303,24 @@ final class RocksStore implements Store {
     }
   }
 
-  private void switchOver() throws IOException, RocksDBException {
-    live.replace();
-    upkeep.writer.contentsReplaced();
-    saved = live.position();
+  /** Takes a whole, synced folder as the contents, and says whether it has. */
+  private boolean replaceWith(Path contents, Position position) {
+    boolean[] staged = {true};
+    try {
+      folder.stage(contents);
+    } catch (IOException e) {
+      LOG.warn("{} may not have taken new contents: {}", folder.path, e.toString());
+      // What failed may have been the sync after the rename.
+      staged[0] = false;
+      persist(() -> staged[0] = folder.isStaged());
+    }
+    if (staged[0]) {
+      // There is no way back now. New contents that prove damaged show up as such.
+      persist(() -> live.replace(position));
+      upkeep.writer.contentsReplaced();
+      releaseParked();
+    }
+    return staged[0];
   }
 
   private void releaseParked() {
@@ -297,7 +329,7 @@ final class RocksStore implements Store {
   }
 
   private void report(Runnable done) {
-    Position reached = saved;
+    Position reached = live.saved();
     upkeep.contentsChanged();
     loop.execute(
         () -> {
@@ -327,12 +359,10 @@ final class RocksStore implements Store {
     public void install(Consumer<Boolean> done) {
       worker.execute(
           () -> {
-            boolean installed = attempt(this::stage) || folder.isStaged();
-            if (installed) {
-              // There is no way back now. New contents that prove damaged show up as such.
-              persist(RocksStore.this::switchOver);
-              releaseParked();
-            }
+            Position[] position = {Position.NONE};
+            boolean installed =
+                attempt(() -> position[0] = files.verify(settings))
+                    && replaceWith(files.folder, position[0]);
             files.end();
             report(() -> done.accept(installed));
           });
@@ -341,11 +371,6 @@ final class RocksStore implements Store {
     @Override
     public void abandon() {
       worker.execute(files::end);
-    }
-
-    private void stage() throws IOException, RocksDBException {
-      files.verify(settings);
-      folder.stage(files.folder);
     }
 
     private boolean attempt(Reserve.Work work) {

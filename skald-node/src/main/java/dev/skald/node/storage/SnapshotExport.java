@@ -47,6 +47,12 @@ final class SnapshotExport implements Store.Export {
     }
   }
 
+  /** RocksDB copies the manifest without reading it, so it may not describe these files. */
+  void requireWhole() throws IOException, RocksDBException {
+    ManifestCheck.requireComplete(folder);
+    Database.inspect(folder, source.settings(), position).close();
+  }
+
   /** A whole database, which RocksDB has synced. */
   Path folder() {
     return folder;

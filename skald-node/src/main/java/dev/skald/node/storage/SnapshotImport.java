@@ -3,6 +3,7 @@ package dev.skald.node.storage;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,8 +48,8 @@ final class SnapshotImport {
     }
   }
 
-  /** Makes the files durable, and checks every block of them. */
-  void verify(RocksSettings settings) throws IOException, RocksDBException {
+  /** Makes the files durable, and checks every block of them. Gives their position. */
+  Position verify(RocksSettings settings) throws IOException, RocksDBException {
     require(!over, "it has already ended");
     for (Store.Part part : parts) {
       require(Files.size(pathOf(part)) == part.size(), "a part is incomplete");
@@ -56,9 +57,9 @@ final class SnapshotImport {
     }
     Folders.sync(folder);
     ManifestCheck.requireComplete(folder);
-    try (Database database = new Database(folder, settings, Database.Mode.READ)) {
+    try (Database database = Database.inspect(folder, settings, Position.NONE)) {
       database.rocks.verifyChecksum();
-      database.position();
+      return database.position();
     }
   }
 

@@ -55,33 +55,43 @@ final class StoreFolder {
     return scratch.toFile().getUsableSpace() > (4 << 20);
   }
 
-  boolean isStaged() {
-    return Files.exists(next());
+  boolean isStaged() throws IOException {
+    return Folders.exists(next());
   }
 
-  /** Puts staged contents in place of a closed store's, and gives a path to delete. */
-  Path switchToStaged() throws IOException {
-    Path old = newScratchPath();
-    if (Files.exists(path)) {
+  /** Whether there are no contents, in place or staged. */
+  boolean isVacant() throws IOException {
+    return !isStaged() && !Folders.exists(path);
+  }
+
+  /** Puts staged contents in place of a closed store's, which it moves to {@code old}. */
+  void switchToStaged(Path old) throws IOException {
+    if (Folders.exists(path)) {
       Folders.move(path, old);
     }
     Folders.move(next(), path);
-    return old;
+  }
+
+  /** Makes a switch durable, whose own sync may have failed. */
+  void sync() throws IOException {
+    Folders.sync(path.resolveSibling("."));
   }
 
   /** Moves a closed store out of the way, in place of any set aside before. */
   void setAside() throws IOException {
-    if (Files.exists(path)) {
-      Path aside = path.resolveSibling(name + ".damaged");
-      Folders.delete(aside);
-      Folders.move(path, aside);
+    Path aside = path.resolveSibling(name + ".damaged");
+    for (Path contents : List.of(path, next())) {
+      if (Folders.exists(contents)) {
+        Folders.delete(aside);
+        Folders.move(contents, aside);
+      }
     }
   }
 
   /** Deletes a closed store. A crash leaves all of it or none. */
   void delete() throws IOException {
     for (Path contents : List.of(next(), path)) {
-      if (Files.exists(contents)) {
+      if (Folders.exists(contents)) {
         Path doomed = newScratchPath();
         Folders.move(contents, doomed);
         Folders.delete(doomed);

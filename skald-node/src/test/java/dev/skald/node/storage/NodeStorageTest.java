@@ -1,5 +1,6 @@
 package dev.skald.node.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,11 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeStorageTest {
   private final TestLoop loop = new TestLoop();
@@ -64,6 +68,94 @@ class NodeStorageTest {
     assertThatThrownBy(() -> open(true)).hasMessageContaining("000000000002.log is damaged");
     try (NodeStorage storage = open(false)) {
       assertThat(storage.openLog(0, loop.loop).lastIndex()).isEqualTo(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cut", "cut after a crash", "cut to its header", "zeroed", "deleted"})
+  void aLogThatHasLostItsEndIsDamaged(String how) throws IOException {
+    try (NodeStorage storage = open(true)) {
+      Log log = storage.openLog(0, loop.loop);
+      for (long index = 2; index <= 9; index++) {
+        append(log, index, 100);
+      }
+    }
+    Path segment = data.resolve("log/000000000002.log");
+    byte[] whole = Files.readAllBytes(segment);
+    byte[] start = Arrays.copyOf(whole, how.endsWith("header") ? 4096 : 5 * 4096);
+    Files.write(segment, how.equals("zeroed") ? Arrays.copyOf(start, whole.length) : start);
+    for (String name : Folders.names(data.resolve("log"))) {
+      boolean later = name.endsWith(".log") && !name.endsWith("1.log");
+      if (how.equals("deleted") ? later : how.startsWith("cut ") && name.equals("end")) {
+        Files.delete(data.resolve("log").resolve(name));
+      }
+    }
+
+    assertThatThrownBy(() -> open(true).close())
+        .hasMessageContaining("000000000002.log is damaged");
+    try (NodeStorage storage = open(false)) {
+      Log log = storage.openLog(0, loop.loop);
+      assertThat(log.lastIndex()).isLessThan(5);
+      append(log, log.lastIndex() + 1, 100);
+    }
+    open(true).close();
+  }
+
+  @Test
+  void nothingIsAcknowledgedIntoALogThatHasBeenDeleted() throws IOException {
+    try (NodeStorage storage = open(false)) {
+      Log log = storage.openLog(0, loop.loop);
+      append(log, 2, 100);
+      Files.delete(data.resolve("log/000000000002.log"));
+
+      log.append(new Log.Entry(3, 3, 3, Rows.value(3, 100)), 2);
+
+      ErasureTest.await(() -> log.trouble() != null || !loop.tasks.isEmpty());
+      assertThat(log.trouble()).contains("has been deleted");
+      assertThat(loop.tasks).isEmpty();
+    }
+  }
+
+  @Test
+  void aSecondProcessIsKeptOutEvenIfTheLockFileWasDeleted() throws Exception {
+    try (NodeStorage storage = open(true)) {
+      append(storage.openLog(0, loop.loop), 2, 100);
+      Files.delete(data.resolve("lock"));
+      Path underWay = Files.createFile(data.resolve("scratch/under-way"));
+
+      Process second = SecondProcess.start(data);
+
+      assertThat(new String(second.getInputStream().readAllBytes(), UTF_8)).contains("is in use");
+      assertThat(underWay).exists();
+    }
+  }
+
+  /** Opens a data folder, and exits. */
+  static final class SecondProcess {
+    private SecondProcess() {}
+
+    static Process start(Path data) throws IOException {
+      return new ProcessBuilder(
+              Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+              "-cp",
+              System.getProperty("java.class.path"),
+              SecondProcess.class.getName(),
+              data.toString())
+          .redirectErrorStream(true)
+          .start();
+    }
+
+    public static void main(String[] args) {
+      NodeStorage.open(Path.of(args[0]), "c", 1, true, Rows.limits(0, 8 << 20), failure -> {})
+          .close();
+    }
+  }
+
+  @Test
+  void aMapThatCantBeReadIsNotTakenForAbsent() throws IOException {
+    Files.createSymbolicLink(data.resolve("map"), data.resolve("map"));
+    try (NodeStorage storage = open(false)) {
+      assertThatThrownBy(storage::loadMap).hasMessageContaining("can't be read");
     }
   }
 

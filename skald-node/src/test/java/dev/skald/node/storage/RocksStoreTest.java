@@ -86,7 +86,7 @@ class RocksStoreTest extends StoreContract {
   }
 
   @Test
-  void aFailedCheckpointDoesNotExcuseAnotherMissingTable() throws IOException {
+  void aFailedCheckpointDoesNotExcuseAnotherMissingTable() throws Exception {
     leaveAFailedIngestion();
     Files.delete(tables().getFirst());
     Path manifest = ManifestCheck.in(data.resolve("stores/0"));

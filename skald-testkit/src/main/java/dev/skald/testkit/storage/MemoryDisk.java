@@ -24,6 +24,7 @@ final class MemoryDisk implements Disk {
 
   private final Map<String, MemoryFile> files = new TreeMap<>();
   boolean full;
+  boolean unreadable;
 
   /** Whether what a failed sync drops can still be read until the power fails, as from a cache. */
   boolean cached;
@@ -150,7 +151,10 @@ final class MemoryDisk implements Disk {
     }
 
     @Override
-    public byte[] read(long offset, int length) {
+    public byte[] read(long offset, int length) throws IOException {
+      if (unreadable) {
+        throw new IOException("Input/output error");
+      }
       return offset >= size
           ? Bytes.EMPTY
           : Arrays.copyOfRange(bytes, (int) offset, (int) Math.min(size, offset + length));

@@ -33,6 +33,9 @@ final class MemoryStore implements Store {
 
     boolean full();
 
+    /** Whether reads fail for now, with nothing damaged. */
+    boolean unreadable();
+
     /** How long a read takes that misses the caches, or 0 while none does. */
     int missMicros();
 
@@ -191,6 +194,13 @@ final class MemoryStore implements Store {
   }
 
   @Override
+  public void awaitReadable(Runnable done) {
+    process.later(
+        RETRY_MILLIS,
+        () -> once(() -> report(home.unreadable() ? () -> awaitReadable(done) : done)));
+  }
+
+  @Override
   public boolean damaged() {
     return damaged;
   }
@@ -210,6 +220,9 @@ final class MemoryStore implements Store {
   }
 
   private void check(byte[] key) {
+    if (home.unreadable()) {
+      throw DamagedException.unproven("Input/output error", null);
+    }
     if (Arrays.equals(key, home.contents().damagedKey)) {
       damaged = true;
       throw new DamagedException("a row of the store fails its checksum", null);

@@ -54,6 +54,7 @@ public final class SimStorage {
   private long closedSegments;
   private int slowdown = 1;
   private int missMicros;
+  private boolean unreadable;
   private long missesOnLoops;
 
   /** Makes an empty disk, whose log retains from 8 to 128 KiB as the seed has it. */
@@ -183,6 +184,16 @@ public final class SimStorage {
     disk.log.full = full;
   }
 
+  /** Has the stores' reads fail, as in a shortage of descriptors, with nothing damaged. */
+  public void setUnreadable(boolean unreadable) {
+    this.unreadable = unreadable;
+  }
+
+  /** Has the log's reads fail, with nothing damaged. */
+  public void setLogUnreadable(boolean unreadable) {
+    disk.log.unreadable = unreadable;
+  }
+
   /** Multiplies every latency; 1 is normal. */
   public void setSlowdown(int factor) {
     slowdown = factor;
@@ -299,6 +310,11 @@ public final class SimStorage {
     @Override
     public boolean full() {
       return disk.log.full;
+    }
+
+    @Override
+    public boolean unreadable() {
+      return unreadable;
     }
 
     @Override
