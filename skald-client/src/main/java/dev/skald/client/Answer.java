@@ -1,6 +1,8 @@
 package dev.skald.client;
 
+import dev.skald.core.json.ProblemDocument;
 import java.time.Duration;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 
@@ -8,36 +10,56 @@ import tools.jackson.databind.node.JsonNodeFactory;
  * What came of one attempt.
  *
  * @param unknown whether the attempt may have had an effect that this answer doesn't report
- * @param local whether the client made it up, for lack of one from a node
  */
-record Answer(int status, JsonNode body, boolean unknown, Duration retryAfter, boolean local) {
+record Answer(int status, JsonNode body, boolean unknown, Duration retryAfter, Source source) {
   static final Answer QUEUED_TOO_LONG = local(429, "The request timed out behind others", false);
 
-  static Answer of(int status, JsonNode body, Duration retryAfter) {
-    return new Answer(status, body, status > 500, retryAfter, false);
+  /** The statuses that say something about an object or a saga, which only Skald can know. */
+  private static final Set<Integer> VERDICTS = Set.of(404, 409, 410, 412, 422);
+
+  enum Source {
+    SKALD,
+    /** Such as a proxy. Whatever it says, it may have passed the request on. */
+    STRANGER,
+    /** The client made it up, for lack of an answer. */
+    CLIENT
+  }
+
+  /** What {@code sender} answered. {@code body} is a missing node if it was not JSON. */
+  static Answer of(String sender, int status, JsonNode body, Duration retryAfter) {
+    if (status / 100 == 2 ? !body.isMissingNode() : ProblemDocument.describes(body, status)) {
+      return new Answer(status, body, status > 500, retryAfter, Source.SKALD);
+    }
+    boolean turnedAway = status / 100 == 3 || status / 100 == 4;
+    String detail = sender + " answered " + status + ", but not as a Skald node does";
+    return new Answer(
+        turnedAway ? status : 502, problem(detail), true, retryAfter, Source.STRANGER);
   }
 
   /** An answer that the client gives itself. */
   static Answer local(int status, String detail, boolean unknown) {
-    return new Answer(
-        status,
-        JsonNodeFactory.instance.objectNode().put("detail", detail),
-        unknown,
-        Duration.ZERO,
-        true);
+    return new Answer(status, problem(detail), unknown, Duration.ZERO, Source.CLIENT);
+  }
+
+  private static JsonNode problem(String detail) {
+    return JsonNodeFactory.instance.objectNode().put("detail", detail);
   }
 
   Answer withUnknown(boolean mayHaveRun) {
-    return new Answer(status, body, mayHaveRun, retryAfter, local);
+    return new Answer(status, body, mayHaveRun, retryAfter, source);
   }
 
   boolean succeeded() {
     return status / 100 == 2;
   }
 
-  /** 502 and 504 come from proxies, and settle as little as 503. */
+  /** Whether Skald itself gave that status. */
+  boolean says(int verdict) {
+    return status == verdict && source == Source.SKALD;
+  }
+
   boolean worthRetrying() {
-    return status == 429 || (status >= 502 && status <= 504);
+    return status == 408 || status == 429 || status == 502 || status == 503;
   }
 
   String detail() {
@@ -45,12 +67,22 @@ record Answer(int status, JsonNode body, boolean unknown, Duration retryAfter, b
   }
 
   /**
-   * This answer as an error. A refusal or a conflict is stored under the key, and so settles
-   * earlier attempts too. After any other error, one of those may still arrive and succeed.
+   * This answer as the error of a write. A refusal or a conflict is stored under the key, and so
+   * settles earlier attempts too. After any other error, one of those may still arrive and succeed.
    */
   SkaldException failure(boolean earlierUnknown, String idempotencyKey) {
-    boolean settles = status == 422 || status == 409;
+    boolean settles = says(422) || says(409);
     return new SkaldException(
-        detail(), status, !settles && (unknown || earlierUnknown), idempotencyKey);
+        detail(), shownStatus(), !settles && (unknown || earlierUnknown), idempotencyKey);
+  }
+
+  /** This answer as the error of a read, which has no effect whatever became of it. */
+  SkaldException failureOfRead() {
+    return new SkaldException(detail(), shownStatus(), false, "");
+  }
+
+  /** A caller would take a proxy's 404 to mean that there is no such saga. */
+  int shownStatus() {
+    return source == Source.STRANGER && VERDICTS.contains(status) ? 502 : status;
   }
 }

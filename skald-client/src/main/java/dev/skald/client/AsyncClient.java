@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The methods of {@link SkaldClient}, returning futures. A future fails with a {@link Refusal} or a
@@ -71,7 +72,7 @@ public final class AsyncClient {
   public <S> CompletableFuture<S> state(Class<S> type, String key) {
     return requests
         .send(HttpCall.object("GET", catalog.objectOf(type).name(), key))
-        .thenApply(answer -> Json.mapper().treeToValue(answer.path("state"), type));
+        .thenApply(answer -> AnswerJson.<S>value(field(answer, "state"), type));
   }
 
   public CompletableFuture<JournalPage> journal(
@@ -122,7 +123,7 @@ public final class AsyncClient {
   }
 
   @SuppressWarnings("NullAway") // An event has no result, which is null in a future of Void.
-  private <R> CompletableFuture<R> submit(
+  <R> CompletableFuture<R> submit(
       Message<?> message, String key, String idempotencyKey, boolean fresh) {
     Handler handler = catalog.handlerOf(message);
     if (!handler.exposed()) {
@@ -141,18 +142,26 @@ public final class AsyncClient {
                 idempotencyKey,
                 fresh,
                 transport.deadline()))
-        .thenApply(result -> type == null ? null : Json.mapper().treeToValue(result, type));
+        .thenApply(result -> type == null ? null : AnswerJson.<R>value(result, type));
   }
 
   private CompletableFuture<SagaStatus> status(HttpCall call) {
-    return requests.send(call).thenApply(SagaStatus::read);
+    return requests.send(call).thenApply(answer -> SagaStatus.read(answer, call.writes()));
   }
 
   private CompletableFuture<JournalPage> page(HttpCall call, String cursor, int limit) {
-    return requests.send(call.page(cursor, limit)).thenApply(JournalPage::read);
+    return requests
+        .send(call.page(cursor, limit))
+        .thenApply(page -> JournalPage.read(field(page, "entries"), page.path("next")));
   }
 
-  private String freshKey() {
+  private static JsonNode field(JsonNode answerToRead, String name) {
+    return answerToRead
+        .optional(name)
+        .orElseThrow(() -> new SkaldException("The answer has no \"" + name + '"', 502, false, ""));
+  }
+
+  String freshKey() {
     return keyPrefix + Long.toString(keys.incrementAndGet(), Character.MAX_RADIX);
   }
 

@@ -60,9 +60,7 @@ final class Batcher {
     }
     for (Batch batch : batches) {
       router.refreshIfDue();
-      transport
-          .attempt(batch.node, batch.request())
-          .thenAccept(answer -> answered(batch, batch.split(answer)));
+      transport.attempt(batch.node, batch.request()).thenAccept(answer -> answered(batch, answer));
     }
     if (!settled.isEmpty()) {
       int bytes = settled.stream().mapToInt(Call::size).sum();
@@ -97,12 +95,16 @@ final class Batcher {
     }
   }
 
-  private void answered(Batch batch, List<Answer> answers) {
+  private void answered(Batch batch, Answer whole) {
+    List<Answer> answers = batch.split(whole);
     change(
         settled -> {
           inFlight[batch.node]--;
           for (int i = 0; i < answers.size(); i++) {
             Call call = batch.calls.get(i);
+            if (batch.mustBeHalved(whole)) {
+              call.halveBatch(answers.size());
+            }
             batch.lines.get(i).heard(call, answers.get(i));
             if (call.settled()) {
               settled.add(call);

@@ -31,9 +31,13 @@ final class Call {
   /** What this attempt must follow. */
   String after = "";
 
+  /** The most calls in a batch that it travels in. */
+  int largestBatch = Batch.MAX_CALLS;
+
   private Answer last = Answer.QUEUED_TOO_LONG;
   private boolean unknown;
   private boolean settled;
+  private boolean halved;
 
   Call(Address address, String handler, byte[] body, String key, boolean fresh, long deadline) {
     this.address = address;
@@ -68,16 +72,21 @@ final class Call {
     }
   }
 
+  /** Its batch of {@code size} was turned away whole, perhaps for another call's fault. */
+  void halveBatch(int size) {
+    largestBatch = size / 2;
+    halved = true;
+  }
+
   void heard(Answer answer) {
-    last = answer;
     unknown |= answer.unknown();
-    settled = !answer.worthRetrying() && !(answer.status() == 412 && !after.isEmpty());
+    boolean notItsOwn = halved || (answer.says(412) && !after.isEmpty());
+    halved = false;
+    last = notItsOwn ? Answer.QUEUED_TOO_LONG : answer;
+    settled = !notItsOwn && !answer.worthRetrying();
   }
 
   void giveUp() {
-    if (last.status() == 412) {
-      last = Answer.QUEUED_TOO_LONG;
-    }
     settled = true;
   }
 
@@ -105,10 +114,10 @@ final class Call {
   void complete() {
     if (last.succeeded()) {
       result.complete(last.body());
-    } else if (last.status() == 422) {
+    } else if (last.says(422)) {
       result.completeExceptionally(new Refusal(last.detail()));
     } else if (idempotencyKey.isEmpty()) {
-      result.completeExceptionally(new SkaldException(last.detail(), last.status(), false, ""));
+      result.completeExceptionally(last.failureOfRead());
     } else {
       result.completeExceptionally(failure());
     }

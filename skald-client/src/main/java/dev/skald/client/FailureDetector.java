@@ -149,7 +149,7 @@ final class FailureDetector {
     node.probing = false;
     // Any other error is a proxy's that does not pass the probe on, and says nothing of health.
     node.avoided = answer.worthRetrying();
-    if (!answer.local()) {
+    if (answer.source() != Answer.Source.CLIENT) {
       for (Node other : nodes) {
         if (other.silentMillis > 0 && other.witnessMillis < 0 && other.index != node.index) {
           other.witnessMillis = tookMillis;

@@ -49,6 +49,10 @@ public record HttpCall(
     return new HttpCall(method, longer, body, idempotencyKey, hold, hash);
   }
 
+  boolean writes() {
+    return !method.equals("GET");
+  }
+
   public HttpCall withBody(byte[] json) {
     return new HttpCall(method, path, json, idempotencyKey, hold, hash);
   }

@@ -26,10 +26,10 @@ public record JournalPage(List<Entry> entries, Optional<String> next) {
       JsonNode result,
       String reason) {}
 
-  static JournalPage read(JsonNode json) {
+  static JournalPage read(JsonNode entries, JsonNode next) {
     return new JournalPage(
-        json.path("entries").valueStream().map(JournalPage::entry).toList(),
-        json.path("next").stringValueOpt().filter(cursor -> !cursor.isEmpty()));
+        entries.valueStream().map(JournalPage::entry).toList(),
+        next.stringValueOpt().filter(cursor -> !cursor.isEmpty()));
   }
 
   private static Entry entry(JsonNode json) {

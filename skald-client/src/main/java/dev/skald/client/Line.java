@@ -92,7 +92,7 @@ final class Line {
     if (call.settled()) {
       noteDoubt(call);
       // A call that failed leaves no key for the next to name.
-      mustRewind |= !answer.succeeded() && answer.status() != 422;
+      mustRewind |= !answer.succeeded() && !answer.says(422);
       failures = mustRest ? failures : 0;
     } else if (!mustRewind || answer.status() != 429) {
       // A 429 behind a failure only keeps the order, and is no reason to rest.

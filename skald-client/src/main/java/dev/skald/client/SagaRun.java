@@ -109,21 +109,21 @@ final class SagaRun implements SagaStream.Receiver {
     } else if (input != null) {
       fail(answer.failure(earlierUnknown, ""));
     } else if (polls == 0) {
-      fail(new SkaldException(answer.detail(), answer.status(), false, ""));
+      fail(answer.failureOfRead());
     } else {
       // A failed poll is a failed read, but the caller must not take it to mean that nothing began.
       fail(
           new SkaldException(
-              "The saga has started. " + answer.detail(), answer.status(), true, ""));
+              "The saga has started. " + answer.detail(), answer.shownStatus(), true, ""));
     }
   }
 
   private void acknowledged(Answer answer) {
     SagaStatus status;
     try {
-      status = SagaStatus.read(answer.body());
-    } catch (RuntimeException notAStatus) {
-      fail(new SkaldException("The answer is no saga's status", 502, true, ""));
+      status = SagaStatus.read(answer.body(), starts);
+    } catch (SkaldException notAStatus) {
+      fail(notAStatus);
       return;
     }
     input = null;

@@ -1,6 +1,5 @@
 package dev.skald.client;
 
-import dev.skald.core.json.Json;
 import java.util.Locale;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
@@ -34,9 +33,16 @@ public record SagaStatus(
     COMPENSATED
   }
 
-  static SagaStatus read(JsonNode json) {
+  /** Throws SkaldException if it is none, which leaves the outcome of a {@code write} unknown. */
+  static SagaStatus read(JsonNode json, boolean write) {
+    Phase phase;
+    try {
+      phase = Phase.valueOf(json.path("status").stringValue("").toUpperCase(Locale.ROOT));
+    } catch (IllegalArgumentException notAPhase) {
+      throw new SkaldException("The answer is no saga's status", 502, write, "");
+    }
     return new SagaStatus(
-        Phase.valueOf(json.path("status").asString().toUpperCase(Locale.ROOT)),
+        phase,
         text(json.path("step")),
         text(json.path("reason")),
         text(json.path("stalled")),
@@ -59,12 +65,12 @@ public record SagaStatus(
     if (purged) {
       throw new IllegalStateException("The saga completed, but its result has been purged");
     }
-    return Json.mapper().treeToValue(resultJson, type);
+    return AnswerJson.value(resultJson, type);
   }
 
   /** A result that the plan of a running saga publishes, once it is known. */
   public <R> Optional<R> published(String name, Class<R> type) {
-    return publishedJson.optional(name).map(value -> Json.mapper().treeToValue(value, type));
+    return publishedJson.optional(name).map(value -> AnswerJson.<R>value(value, type));
   }
 
   private static Optional<String> text(JsonNode json) {

@@ -3,8 +3,8 @@ package dev.skald.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.EOFException;
+import java.net.ConnectException;
 import java.net.http.WebSocket;
-import java.net.http.WebSocketHandshakeException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -90,10 +90,10 @@ final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
         (opened, failure) -> {
           if (failure == null) {
             opened(opened);
-          } else if (failure.getCause() instanceof WebSocketHandshakeException) {
-            refused();
-          } else {
+          } else if (failure.getCause() instanceof ConnectException) {
             fail(transport.unanswered(node, failure));
+          } else {
+            refused(); // A proxy may answer the handshake, drop it, or leave it hanging.
           }
         },
         transport.executor());
@@ -116,7 +116,7 @@ final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
     return true;
   }
 
-  /** Whether the node, or a proxy before it, answered the handshake but did not accept it. */
+  /** Whether the node, or a proxy before it, did not accept the handshake. */
   synchronized boolean unsupported() {
     return unsupported;
   }

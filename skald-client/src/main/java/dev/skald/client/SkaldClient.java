@@ -3,6 +3,7 @@ package dev.skald.client;
 import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Event;
+import dev.skald.api.Message;
 import dev.skald.api.Query;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 
 /**
  * A blocking client for one application. Share one between all threads: calls that are made at the
@@ -48,47 +50,47 @@ public final class SkaldClient implements AutoCloseable {
 
   /** Returns once the event's effect on the object {@code key} is durable. */
   public void send(Event<?> event, String key) throws Refusal {
-    refusable(async.send(event, key));
+    underFreshKey(event, key);
   }
 
   /** Sends under the caller's own key, so that a repeat from any process has no effect. */
   public void send(Event<?> event, String key, String idempotencyKey) throws Refusal {
-    refusable(async.send(event, key, idempotencyKey));
+    refusable(() -> async.send(event, key, idempotencyKey), idempotencyKey);
   }
 
   /** Returns the command's result once its effect is durable. */
   public <R> R call(Command<?, R> command, String key) throws Refusal {
-    return refusable(async.call(command, key));
+    return underFreshKey(command, key);
   }
 
   /** Calls under the caller's own key, so that a repeat from any process gets the first answer. */
   public <R> R call(Command<?, R> command, String key, String idempotencyKey) throws Refusal {
-    return refusable(async.call(command, key, idempotencyKey));
+    return refusable(() -> async.call(command, key, idempotencyKey), idempotencyKey);
   }
 
   /** Runs a linearizable query. */
   public <R> R call(Query<?, R> query, String key) throws Refusal {
-    return refusable(async.call(query, key));
+    return refusable(() -> async.call(query, key), "");
   }
 
   /** An object's state, which reflects every call answered before this one was made. */
   public <S> S state(Class<S> type, String key) {
-    return join(async.state(type, key));
+    return read(() -> async.state(type, key));
   }
 
   /** Up to {@code limit} entries, from {@link JournalPage#NEWEST} or a page's {@code next}. */
   public JournalPage journal(Class<?> type, String key, String cursor, int limit) {
-    return join(async.journal(type, key, cursor, limit));
+    return read(() -> async.journal(type, key, cursor, limit));
   }
 
   /** A page of a saga's journal. */
   public JournalPage journal(Saga<?, ?> saga, String id, String cursor, int limit) {
-    return join(async.journal(saga, id, cursor, limit));
+    return read(() -> async.journal(saga, id, cursor, limit));
   }
 
   /** Starts a saga, once for each id, and returns when the start is durable. */
   public <I> SagaStatus start(Saga<I, ?> saga, String id, I input) {
-    return join(async.start(saga, id, input));
+    return write(() -> async.start(saga, id, input));
   }
 
   /**
@@ -96,27 +98,27 @@ public final class SkaldClient implements AutoCloseable {
    * results, or when {@code wait} is over.
    */
   public <I> SagaStatus run(Saga<I, ?> saga, String id, I input, Duration wait) {
-    return join(async.run(saga, id, input, wait));
+    return write(() -> async.run(saga, id, input, wait));
   }
 
   /** Returns when a saga has ended or {@code wait} is over. */
   public SagaStatus await(Saga<?, ?> saga, String id, Duration wait) {
-    return join(async.await(saga, id, wait));
+    return read(() -> async.await(saga, id, wait));
   }
 
   /** A saga's status, or nothing if it was never started or has been forgotten. */
   public Optional<SagaStatus> inspect(Saga<?, ?> saga, String id) {
-    return join(async.inspect(saga, id));
+    return read(() -> async.inspect(saga, id));
   }
 
   /** Gives a saga the value that its step {@code name} waits for. */
   public SagaStatus signal(Saga<?, ?> saga, String id, String name, Object value) {
-    return join(async.signal(saga, id, name, value));
+    return write(() -> async.signal(saga, id, name, value));
   }
 
   /** Undoes a saga. Fails with status 409 if it has already decided to complete. */
   public SagaStatus cancel(Saga<?, ?> saga, String id) {
-    return join(async.cancel(saga, id));
+    return write(() -> async.cancel(saga, id));
   }
 
   /** Waits for the requests under way to be answered or to time out, then disconnects. */
@@ -125,9 +127,17 @@ public final class SkaldClient implements AutoCloseable {
     async.close();
   }
 
-  private static <T> T refusable(CompletableFuture<T> future) throws Refusal {
+  @SuppressWarnings("TypeParameterUnusedInFormals") // The public methods tie R to the message.
+  private <R> R underFreshKey(Message<?> message, String key) throws Refusal {
+    String idempotencyKey = async.freshKey();
+    return refusable(() -> async.<R>submit(message, key, idempotencyKey, true), idempotencyKey);
+  }
+
+  /** Only a query has no key. */
+  private static <T> T refusable(Supplier<CompletableFuture<T>> call, String idempotencyKey)
+      throws Refusal {
     try {
-      return join(future);
+      return join(call, !idempotencyKey.isEmpty(), idempotencyKey);
     } catch (CompletionException e) {
       if (e.getCause() instanceof Refusal refusal) {
         throw refusal;
@@ -136,12 +146,25 @@ public final class SkaldClient implements AutoCloseable {
     }
   }
 
-  private static <T> T join(CompletableFuture<T> future) {
+  private static <T> T read(Supplier<CompletableFuture<T>> request) {
+    return join(request, false, "");
+  }
+
+  private static <T> T write(Supplier<CompletableFuture<T>> request) {
+    return join(request, true, "");
+  }
+
+  private static <T> T join(
+      Supplier<CompletableFuture<T>> request, boolean writes, String idempotencyKey) {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new SkaldException("Interrupted before anything was sent", 503, false, idempotencyKey);
+    }
     try {
-      return future.get();
+      return request.get().get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new SkaldException("Interrupted while waiting for an answer", 503, true, "");
+      throw new SkaldException(
+          "Interrupted while waiting for an answer", 503, writes, idempotencyKey);
     } catch (ExecutionException e) {
       if (e.getCause() instanceof RuntimeException failure) {
         // It was made on one of the client's threads, whose stack tells the caller nothing.

@@ -2,8 +2,6 @@ package dev.skald.client;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Json;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -24,6 +22,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** Sends untyped requests to a cluster, and repeats them on other nodes until they are settled. */
 public final class Transport implements AutoCloseable {
@@ -91,9 +90,9 @@ public final class Transport implements AutoCloseable {
               }
               long wait = Backoff.nanos(failures, answer.retryAfter());
               if (!answer.worthRetrying() || System.nanoTime() + wait - deadline > 0) {
-                throw call.method().equals("GET")
-                    ? new SkaldException(answer.detail(), answer.status(), false, "")
-                    : answer.failure(earlierUnknown, call.idempotencyKey());
+                throw call.writes()
+                    ? answer.failure(earlierUnknown, call.idempotencyKey())
+                    : answer.failureOfRead();
               }
               boolean unknown = earlierUnknown || answer.unknown();
               return sleep(wait).thenCompose(unused -> send(call, deadline, failures + 1, unknown));
@@ -113,9 +112,10 @@ public final class Transport implements AutoCloseable {
   private CompletableFuture<Answer> exchange(
       int node, HttpCall call, CompletableFuture<Answer> outcome) {
     URI base = options.nodes().get(node);
+    CountedBody body = new CountedBody(call);
     CompletableFuture<HttpResponse<byte[]>> exchange;
     try {
-      exchange = http.sendAsync(request(base, call), HttpResponse.BodyHandlers.ofByteArray());
+      exchange = http.sendAsync(request(base, call, body), HttpResponse.BodyHandlers.ofByteArray());
     } catch (RuntimeException e) {
       return CompletableFuture.supplyAsync(
           () -> Answer.local(400, "The request could not be made: " + e.getMessage(), false),
@@ -136,11 +136,12 @@ public final class Transport implements AutoCloseable {
             (answer, failure) -> {
               if (failure == null) {
                 detector.heard(node);
-                return answer;
+                return body.copies() > 1 ? answer.withUnknown(true) : answer;
               }
               detector.avoid(node);
               exchange.cancel(true);
-              return unanswered(node, failure);
+              Answer none = unanswered(node, failure);
+              return body.copies() > 0 ? none.withUnknown(true) : none;
             },
             executor);
   }
@@ -189,12 +190,12 @@ public final class Transport implements AutoCloseable {
     http.shutdownNow();
   }
 
-  private HttpRequest request(URI base, HttpCall call) {
+  private HttpRequest request(URI base, HttpCall call, CountedBody body) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(base + call.path()))
-            .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()))
+            .method(call.method(), body)
             .header("Authorization", "Bearer " + ClientOptions.checkToken(options.token().get()));
-    if (call.body().length > 0) {
+    if (body.contentLength() > 0) {
       request.header("Content-Type", "application/json");
     }
     if (!call.idempotencyKey().isEmpty()) {
@@ -218,16 +219,8 @@ public final class Transport implements AutoCloseable {
   }
 
   Answer read(int node, int status, byte[] body, Duration retryAfter) {
-    try {
-      return Answer.of(status, Json.tree(body), retryAfter);
-    } catch (BadJsonException e) {
-      // Not Skald's own words, so a proxy's 500 or 200 doesn't say what happened behind it.
-      boolean refused = status / 100 == 3 || status / 100 == 4;
-      String detail =
-          options.nodes().get(node).getAuthority() + " answered " + status + " without JSON";
-      Answer answer = Answer.local(refused ? status : 502, detail, !refused);
-      return new Answer(answer.status(), answer.body(), answer.unknown(), retryAfter, false);
-    }
+    JsonNode json = Objects.requireNonNullElse(AnswerJson.tree(body), MissingNode.getInstance());
+    return Answer.of(options.nodes().get(node).getAuthority(), status, json, retryAfter);
   }
 
   Answer silent(int node) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.skald.core.json.Json;
+import dev.skald.core.json.ProblemDocument;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -41,7 +42,7 @@ final class MockCluster implements AutoCloseable {
     static final Reply NONE = new Reply(0, "");
 
     static Reply problem(int status) {
-      return new Reply(status, Map.of("detail", "problem " + status));
+      return new Reply(status, Json.tree(ProblemDocument.toJson(status, "problem " + status)));
     }
   }
 
@@ -149,7 +150,7 @@ final class MockCluster implements AutoCloseable {
       if (reply.status() != 0) {
         byte[] bytes =
             reply.body() instanceof String text ? text.getBytes(UTF_8) : Json.write(reply.body());
-        exchange.sendResponseHeaders(reply.status(), bytes.length);
+        exchange.sendResponseHeaders(reply.status(), bytes.length == 0 ? -1 : bytes.length);
         exchange.getResponseBody().write(bytes);
       }
     } catch (Exception e) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.skald.core.json.Json;
+import dev.skald.core.json.ProblemDocument;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -60,8 +61,9 @@ class OpsTest {
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      String shown = body.equals("{}") ? "" : body; // A node reads both alike.
       requests.add(
-          (exchange.getRequestMethod() + " " + exchange.getRequestURI() + " " + body).strip());
+          (exchange.getRequestMethod() + " " + exchange.getRequestURI() + " " + shown).strip());
       headers.add(
           exchange.getRequestHeaders().getFirst("Authorization")
               + " "
@@ -75,6 +77,10 @@ class OpsTest {
   /** Scripts an answer, with ' for ". The last one is repeated. */
   private void answer(int status, String json) {
     answers.add(Map.entry(status, json.replace('\'', '"').replace("HOSTILE", Text.inert(HOSTILE))));
+  }
+
+  private void problem(int status, String detail) {
+    answer(status, new String(ProblemDocument.toJson(status, detail), UTF_8));
   }
 
   private Run run(String... arguments) {
@@ -109,7 +115,7 @@ class OpsTest {
     assertThat(Json.tree(json.getBytes(UTF_8)).at("/stalled/0/key").asString()).isEqualTo(HOSTILE);
 
     answers.clear();
-    answer(422, "{'detail': 'HOSTILE'}");
+    problem(422, "HOSTILE");
     assertThat(run("call", "t/k", "h").err()).startsWith("skald: refused").matches("[ -~é]+\n");
   }
 
@@ -129,7 +135,7 @@ class OpsTest {
 
   @Test
   void anUnknownOutcomeHasItsOwnExitCodeAndNamesTheKey() {
-    answer(503, "{'detail': 'no leader'}");
+    problem(503, "no leader");
     Run run = run("call", "wallet/a", "deposit", "--idempotency-key", "k1", "--timeout", "1");
     assertThat(run.exit()).isEqualTo(3);
     assertThat(run.err()).contains("no leader", "idempotency key k1");
@@ -228,7 +234,7 @@ class OpsTest {
           {'type': 't', 'id': 'ahead', 'status': 'running', 'step': 'ship', 'startedAt': 1}],
          'unavailable': [7]}"""
             .replace("NOW", Long.toString(System.currentTimeMillis())));
-    answer(409, "{'detail': 'it has been decided'}");
+    problem(409, "it has been decided");
 
     Run run = run("bulk", "cancel", "--type=t", "--step=pay", "--older-than=600", "--yes");
 

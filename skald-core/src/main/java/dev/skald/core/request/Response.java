@@ -1,5 +1,6 @@
 package dev.skald.core.request;
 
+import dev.skald.core.json.ProblemDocument;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 

@@ -2,7 +2,6 @@ package dev.skald.node.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -32,6 +31,8 @@ final class Batch {
   static final int MAX_BYTES = 16 << 20;
 
   private static final int MAX_ANSWER = 64 << 20;
+  private static final Answer NO_ROOM =
+      Answer.problem(503, "The batch's answers are over 64 MiB; repeat this call for its own");
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final byte[] STATUS = "{\"status\":".getBytes(US_ASCII);
   private static final byte[] BODY = ",\"body\":".getBytes(US_ASCII);
@@ -40,12 +41,10 @@ final class Batch {
       List.of("type", "key", "handler", "idempotencyKey", "after", "body");
   private static final int REQUIRED_FIELDS = 3;
   private static final int BODY_FIELD = 5;
-  private static final JsonFactory JSON =
-      JsonFactory.builder()
-          .streamReadConstraints(
-              StreamReadConstraints.builder().maxNameLength(Json.MAX_NAME).build())
-          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
-          .build();
+
+  /** A name or a number that is too long fails only its own call, when the core reads the body. */
+  private static final StreamReadConstraints LIMITS =
+      StreamReadConstraints.builder().maxNameLength(MAX_BYTES).maxNumberLength(MAX_BYTES).build();
 
   private final byte[] json;
   private final JsonParser parser;
@@ -59,7 +58,13 @@ final class Batch {
   static List<Request.Call> read(byte[] given, String trace, String caller) throws Rejection {
     boolean marked = given.length >= 3 && Arrays.equals(given, 0, 3, BYTE_ORDER_MARK, 0, 3);
     byte[] json = marked ? Arrays.copyOfRange(given, 3, given.length) : given;
-    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), json)) {
+    // A factory remembers the names that it has parsed, so a shared one would fill the heap.
+    JsonFactory parsers =
+        JsonFactory.builder()
+            .streamReadConstraints(LIMITS)
+            .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+            .build();
+    try (JsonParser parser = parsers.createParser(ObjectReadContext.empty(), json)) {
       return new Batch(json, parser).calls(trace, caller);
     } catch (JacksonException e) {
       String reason = String.valueOf(e.getOriginalMessage()).lines().findFirst().orElse("");
@@ -95,16 +100,18 @@ final class Batch {
     return caller.may(Verb.CALL, call.address().type(), call.handler());
   }
 
-  private static Answer join(List<Answer> responses) {
+  private static Answer join(List<Answer> all) {
+    List<Answer> responses = new ArrayList<>(all.size());
     long size = 2;
     boolean refused = false;
-    for (Answer response : responses) {
+    for (Answer each : all) {
+      // Each repeat then gets further, where a 503 for the whole batch would come back for ever.
+      int length = each.body().length;
+      boolean fits = size + length <= MAX_ANSWER || length <= NO_ROOM.body().length;
+      Answer response = fits ? each : NO_ROOM;
+      responses.add(response);
       size += STATUS.length + BODY.length + NULL.length + 5 + response.body().length;
       refused |= response.status() == 429;
-    }
-    if (size > MAX_ANSWER) {
-      return Answer.problem(
-          503, "The answers are over 64 MiB; repeat the calls in smaller batches");
     }
     ByteBuffer out = ByteBuffer.allocate((int) size).put((byte) '[');
     for (Answer response : responses) {
@@ -149,7 +156,8 @@ final class Batch {
     for (String name; (name = parser.nextName()) != null; ) {
       int field = FIELDS.indexOf(name);
       if (field < 0 || (seen & (1 << field)) != 0) {
-        throw wrong(400, "may have only the fields " + FIELDS + ", once each, not \"" + name + '"');
+        throw wrong(
+            400, "may have only the fields " + FIELDS + ", once each, not \"" + shown(name) + '"');
       }
       seen |= 1 << field;
       JsonToken value = parser.nextToken();
@@ -171,6 +179,10 @@ final class Batch {
     }
     return new Request.Call(
         new Address(text[0], text[1]), text[2], body, text[3], text[4], trace, caller);
+  }
+
+  private static String shown(String name) {
+    return name.length() <= 100 ? name : name.substring(0, 100) + "...";
   }
 
   private byte[] slice() throws Rejection {

@@ -1,7 +1,7 @@
 package dev.skald.node.http;
 
 import dev.skald.core.json.Json;
-import dev.skald.core.request.ProblemDocument;
+import dev.skald.core.json.ProblemDocument;
 import dev.skald.core.request.Response;
 import java.util.HashMap;
 import java.util.Map;

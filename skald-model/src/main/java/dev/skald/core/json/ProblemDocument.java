@@ -1,11 +1,22 @@
-package dev.skald.core.request;
+package dev.skald.core.json;
 
-import dev.skald.core.json.Json;
+import tools.jackson.databind.JsonNode;
 
 /** The body of every error, in the form of RFC 9457. */
 public record ProblemDocument(String title, int status, String detail) {
   public static byte[] toJson(int httpStatus, String detail) {
     return Json.write(new ProblemDocument(title(httpStatus), httpStatus, detail));
+  }
+
+  /**
+   * Whether {@code body} is Skald's own document for that status, and so not a proxy's. Clients
+   * tell by the fields and the title, so those must not change between releases.
+   */
+  public static boolean describes(JsonNode body, int httpStatus) {
+    return body.size() == 3
+        && body.path("status").intValue(0) == httpStatus
+        && body.path("title").stringValue("").equals(title(httpStatus))
+        && body.path("detail").isString();
   }
 
   private static String title(int status) {
