@@ -67,6 +67,40 @@ class LateRequestsTest {
   }
 
   @Test
+  void aBatchWhoseAnswerIsLostKeepsItsOrderThoughItsFirstCallCameTooSoon() {
+    Stage.play(
+        1,
+        stage -> {
+          Node gateway = stage.others(stage.leader(0)).getFirst();
+          Network.Trap trap = stage.network.trap(frame -> frame.kind() == Frames.Kind.RESPONSE);
+          List<Response> answers = new ArrayList<>();
+          gateway.submit(List.of(append(2).following("k1"), append(3)), answers::addAll);
+          assertThat(stage.time.runUntil(() -> !trap.caught().isEmpty(), 1000)).isTrue();
+          trap.open();
+          stage.client.askOk(append(1));
+          stage.await(() -> !answers.isEmpty());
+
+          assertThat(answers).extracting(Response::status).containsExactly(200, 200);
+          assertThat(stage.marks("tape")).containsExactly(1, 2, 3);
+        });
+  }
+
+  @Test
+  void aKeyedCallThatARepeatCouldGetThroughHoldsBackTheRestOfItsBatch() {
+    Stage.play(
+        1,
+        stage -> {
+          List<Response> answers = new ArrayList<>();
+          Request unknown = Request.call("tape", "tape", "newer", Json.write(1), "k1");
+          stage.leader(0).submit(List.of(unknown, append(2)), answers::addAll);
+          stage.await(() -> !answers.isEmpty());
+
+          assertThat(answers).extracting(Response::status).containsExactly(404, 429);
+          assertThat(stage.marks("tape")).isEmpty();
+        });
+  }
+
+  @Test
   void aReadIsAnsweredNotFoundSinceNoCopyOfItHasAnEffect() {
     Stage.play(
         1,

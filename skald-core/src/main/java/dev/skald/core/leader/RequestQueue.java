@@ -42,6 +42,9 @@ final class RequestQueue {
       Response.problem(
           ResultCode.BUSY, "an earlier call of the batch to this object was not handled");
 
+  private static final Response INTERRUPTED =
+      Response.problem(ResultCode.BUSY, "the shard's leader changed before this call's turn");
+
   /** One gateway's requests, handled in order and answered together. */
   private final class Group {
     final RequestFrames.Caller caller;
@@ -49,11 +52,20 @@ final class RequestQueue {
     final Response[] responses;
     final int bytes;
     final boolean bulk;
+
+    /** Whether it is made of calls that the gateway can't send again. */
+    final boolean callsWithoutKeys;
+
     final long arrivedAt = context.loop.millis();
     Prefetch rows = Prefetch.NONE;
     int next;
     int answered;
     long answerBytes;
+
+    /** How many of the answers so far rest on nothing that has yet to commit. */
+    int committed;
+
+    private final Runnable countCommitted = () -> committed++;
 
     /** By object, the first call that has to be repeated. Later ones must not pass it. */
     @Nullable Map<Address, Integer> blocked;
@@ -64,6 +76,9 @@ final class RequestQueue {
       this.bytes = bytes;
       bulk = callsSeveralObjects(requests);
       responses = new Response[requests.size()];
+      callsWithoutKeys =
+          requests.stream().allMatch(Request.Call.class::isInstance)
+              && !requests.stream().allMatch(Request::repeatable);
     }
 
     void answer(int position, Response response) {
@@ -72,6 +87,8 @@ final class RequestQueue {
       context.batch.addAnswer(response.body().length);
       if (++answered == responses.length) {
         context.afterCommit(this::send);
+      } else if (callsWithoutKeys) {
+        context.afterCommit(countCommitted);
       }
     }
 
@@ -82,6 +99,21 @@ final class RequestQueue {
 
     boolean isBlocked(@Nullable Address object, int position) {
       return blocked != null && blocked.getOrDefault(object, position) < position;
+    }
+
+    /**
+     * The leadership has ended. A call is answered as its turn runs, so once every answer so far
+     * has committed, as before a split, a move or a hand-over, the other calls are known not to
+     * have run.
+     */
+    void interrupt() {
+      if (callsWithoutKeys && committed == answered) {
+        caller.answer(
+            context.loop,
+            Arrays.stream(responses).map(each -> each == null ? INTERRUPTED : each).toList());
+      } else {
+        caller.unknown(context.loop);
+      }
     }
 
     private void send() {
@@ -263,10 +295,10 @@ final class RequestQueue {
       dispatcher.run(request, response -> group.answer(position, response));
     } catch (Failure failure) {
       ResultCode code = failure.code();
-      // If an earlier copy of the request may still run, the client is told "unknown".
-      boolean mustBeRepeated =
-          code.isTransient() || (group.caller.repeat() && !request.isSettledBy(code));
-      if (address != null && mustBeRepeated) {
+      // Any copy of a group may be followed by another, in which this request gets through.
+      boolean mayYetRun =
+          code.isTransient() || (request.repeatable() && !request.isSettledBy(code));
+      if (address != null && mayYetRun) {
         group.block(address, position);
         context.counters.add(Counters.Count.REFUSED_AS_BUSY, code == ResultCode.BUSY ? 1 : 0);
       }
@@ -284,7 +316,7 @@ final class RequestQueue {
 
   /** Tells every caller that the leadership has ended. */
   void close(int leader) {
-    begun.forEach(group -> group.caller.unknown(context.loop));
+    begun.forEach(Group::interrupt);
     waiting.stream()
         .filter(group -> !begun.contains(group))
         .forEach(group -> group.caller.notLeader(context.loop, leader, ""));
