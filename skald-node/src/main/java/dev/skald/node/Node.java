@@ -80,8 +80,12 @@ final class Node {
     this.config = config;
     this.app = app;
     NodeConfig.Http http = config.http();
+    ClusterMap clusterMap = config.clusterMap();
     guard =
-        new Guard(TokenFile.ofClients(http.clientTokens()), TokenFile.ofAdmins(http.adminTokens()));
+        new Guard(
+            TokenFile.ofClients(http.clientTokens()),
+            TokenFile.ofAdmins(http.adminTokens()),
+            () -> clusterMap.isRemoved(config.node()));
     // These three mostly load classes and native code, so they go side by side.
     CompletableFuture<Metrics> meters = meanwhile(Metrics::new);
     cleanUp.push(() -> meters.join().close());
@@ -108,7 +112,6 @@ final class Node {
     clientLoops.forEach(Reactor::paceRounds);
     cleanUp.push(new Watchdog(reactors, config.handlerTimeout())::close);
     cleanUp.push(this::stopLoops);
-    ClusterMap clusterMap = config.clusterMap();
     Transport transport = new Transport(config, clusterMap, peerTls, reactors, new Frames());
     int callsEach = Math.ceilDiv(config.outboundConnections(), config.loops());
     List<NodeLoop> loops =
@@ -163,7 +166,7 @@ final class Node {
   }
 
   boolean healthy() {
-    return !stopping && host.healthy();
+    return !stopping && guard.clients().readable() && host.healthy();
   }
 
   boolean steady() {

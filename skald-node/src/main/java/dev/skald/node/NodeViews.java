@@ -73,6 +73,9 @@ final class NodeViews implements Views {
 
   @Override
   public String whyUnhealthy() {
+    if (!node.guard.clients().readable()) {
+      return "This node can't read its file of client tokens";
+    }
     return node.founding.waiting()
         ? Founding.ADVICE
         : "This node is catching up, cut off, slow or stopping";

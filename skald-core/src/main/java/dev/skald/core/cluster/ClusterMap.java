@@ -31,6 +31,11 @@ public final class ClusterMap {
     return topology;
   }
 
+  public boolean isRemoved(int node) {
+    NodeSpec spec = node(node);
+    return spec != null && spec.state() == NodeSpec.State.REMOVED;
+  }
+
   /** In order of id, removed ones included. */
   public List<NodeSpec> nodes() {
     return List.copyOf(nodes.values());

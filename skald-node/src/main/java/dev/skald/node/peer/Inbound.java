@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a peer's frames, each after its length in four bytes, and tells it that they arrive. */
 final class Inbound extends ChannelInboundHandlerAdapter {
+  /** For this long, a removed node's heartbeats still pass, so that the reply can tell it so. */
+  private static final int FAREWELL_TICKS = 3000 / Transport.TICK_MILLIS;
+
   private final LoopTransport port;
   private final Runnable authenticated;
   private @Nullable Channel channel;
@@ -22,6 +25,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
   private boolean heard;
   private int silentTicks;
   private int unacknowledgedTicks;
+  private int removedTicks;
   private int length;
   private int filled;
   private byte @Nullable [] frame;
@@ -82,7 +86,9 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     bytes.readBytes(frame, filled, count);
     filled += count;
     if (filled == length) {
-      port.received(sender, frame);
+      if (!port.transport.removed(sender) || frame[0] == Frames.Kind.HEARTBEAT.ordinal()) {
+        port.received(sender, frame);
+      }
       frame = null;
       filled = 0;
       length = 0;
@@ -95,7 +101,9 @@ final class Inbound extends ChannelInboundHandlerAdapter {
   }
 
   void tick() {
-    if (heard) {
+    if (channel != null && port.transport.removed(sender) && ++removedTicks > FAREWELL_TICKS) {
+      channel.close();
+    } else if (heard) {
       silentTicks = 0;
       if (++unacknowledgedTicks >= Link.ACKNOWLEDGE) {
         heard = false;

@@ -1,7 +1,6 @@
 package dev.skald.node.peer;
 
 import dev.skald.core.cluster.ClusterMap;
-import dev.skald.core.cluster.NodeSpec;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.loop.Reactor;
 import dev.skald.node.loop.Sockets;
@@ -72,8 +71,7 @@ public final class Transport {
   }
 
   boolean removed(int node) {
-    NodeSpec spec = clusterMap.node(node);
-    return spec != null && spec.state() == NodeSpec.State.REMOVED;
+    return clusterMap.isRemoved(node);
   }
 
   /** A node that it {@link #knows}. */

@@ -34,6 +34,11 @@ public final class TokenFile {
   private volatile List<Accepted> accepted;
   private String trouble = "";
 
+  /** While the file is missing or forbidden, the tokens that it last held. None of them works. */
+  private volatile List<Accepted> suspended = List.of();
+
+  private volatile boolean readable = true;
+
   private TokenFile(Path file, Caller unnamed) {
     this.file = file;
     this.unnamed = unnamed;
@@ -64,10 +69,26 @@ public final class TokenFile {
     return accepted.stream().map(Accepted::credential).toList();
   }
 
-  /** The time that it takes does not depend on how much of a token is right. */
+  /** False while the file is missing, or forbidden to the node. */
+  public boolean readable() {
+    return readable;
+  }
+
+  /**
+   * Whether only the file's absence keeps this token out, so that another node may well take it.
+   */
+  public boolean isSuspended(byte[] presented) {
+    return find(suspended, presented) != null;
+  }
+
   public @Nullable Caller callerOf(byte[] presented) {
+    return find(accepted, presented);
+  }
+
+  /** The time that it takes does not depend on how much of a token is right. */
+  private static @Nullable Caller find(List<Accepted> among, byte[] presented) {
     Caller found = null;
-    for (Accepted each : accepted) {
+    for (Accepted each : among) {
       if (MessageDigest.isEqual(presented, each.token())) {
         found = each.credential().caller();
       }
@@ -87,6 +108,7 @@ public final class TokenFile {
         LOG.info("Now accepting the {} token(s) in {}", fresh.size(), file);
       }
       trouble = "";
+      endSuspension();
     } catch (ConfigException e) {
       if (!trouble.equals(e.getMessage())) {
         trouble = String.valueOf(e.getMessage());
@@ -103,10 +125,12 @@ public final class TokenFile {
       // Tokens are ASCII, so this finds them in any encoding that an editor may have used.
       listed = Files.readString(file, ISO_8859_1).replace("\0", "").replaceAll("#.*", "");
     } catch (NoSuchFileException | AccessDeniedException e) {
-      listed = "";
+      suspend();
+      return;
     } catch (IOException passing) {
       return; // Such as a shortage of file descriptors.
     }
+    endSuspension();
     List<Credential> found = listed.lines().flatMap(this::salvage).toList();
     // A token that is listed with other scopes goes too, since those may be fewer.
     List<Accepted> kept =
@@ -115,6 +139,21 @@ public final class TokenFile {
       LOG.warn("Revoked {} token(s) not found in {}", accepted.size() - kept.size(), file);
       accepted = kept;
     }
+  }
+
+  /** Any of the tokens may have been revoked by whoever took the file away. */
+  private void suspend() {
+    if (readable) {
+      LOG.error("Taking none of the tokens of {} until it can be read again", file);
+      readable = false;
+      suspended = accepted;
+      accepted = List.of();
+    }
+  }
+
+  private void endSuspension() {
+    suspended = List.of();
+    readable = true;
   }
 
   private static boolean listedAsItIs(Credential credential, List<Credential> found) {

@@ -42,6 +42,8 @@ abstract class ApiFixture {
   /** More lines for the file of client tokens. */
   String namedTokens = "";
 
+  volatile boolean removed;
+
   Guard guard;
   HttpServer server;
   int port;
@@ -51,7 +53,8 @@ abstract class ApiFixture {
         new Guard(
             TokenFile.ofClients(
                 Files.writeString(dir.resolve("client"), CLIENT + "\n" + namedTokens)),
-            TokenFile.ofAdmins(Files.writeString(dir.resolve("admin"), ADMIN)));
+            TokenFile.ofAdmins(Files.writeString(dir.resolve("admin"), ADMIN)),
+            () -> removed);
     Views namesItself =
         (Views)
             Proxy.newProxyInstance(

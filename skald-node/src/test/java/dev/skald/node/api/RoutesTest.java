@@ -14,6 +14,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.node.http.HttpServer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -185,6 +186,23 @@ class RoutesTest extends ApiFixture {
   }
 
   @Test
+  void aLongNameOrNumberInOneBodyIsLeftToThatCall() throws IOException {
+    String body = "{\"" + "n".repeat(2000) + "\":" + "9".repeat(2000) + "}";
+    assertThat(batch(2, body).status()).isEqualTo(200);
+    assertThat(seen).hasSize(2);
+  }
+
+  @Test
+  void answersThatAreTooLargeTogetherFailOnlyThoseThatDoNotFit() throws IOException {
+    Response mebibyte = Response.ok(Json.write("x".repeat(Request.MAX_BODY - 2)));
+    core = request -> mebibyte;
+    JsonNode answers = json(batch(70, "1"));
+    assertThat(answers).hasSize(70);
+    assertThat(answers.at("/0/status").intValue()).isEqualTo(200);
+    assertThat(answers.at("/69/status").intValue()).isEqualTo(503);
+  }
+
+  @Test
   void batchesHaveLimits() throws IOException {
     String mebibyte = '"' + "x".repeat(Request.MAX_BODY - 2) + '"';
     assertThat(batch(0, "1").body()).isEqualTo("[]");
@@ -244,5 +262,27 @@ class RoutesTest extends ApiFixture {
 
   private static JsonNode json(Wire.Reply reply) {
     return Json.mapper().readTree(reply.body().getBytes(UTF_8));
+  }
+
+  @Test
+  void aRemovedNodeTakesNoToken() throws IOException {
+    removed = true;
+    assertThat(ask("POST /v1/objects/t/k/h", CLIENT, "1").status()).isEqualTo(503);
+    assertThat(ask("GET /v1/admin/nodes", ADMIN, "").status()).isEqualTo(503);
+    assertThat(seen).isEmpty();
+  }
+
+  @Test
+  void aNodeThatLacksItsTokenFileSendsClientsElsewhereUntilItIsBack() throws IOException {
+    Files.move(dir.resolve("client"), dir.resolve("away"));
+    guard.clients().reload();
+    guard.clients().reload();
+    assertThat(ask("POST /v1/objects/t/k/h", CLIENT, "1").status()).isEqualTo(503);
+    assertThat(ask("POST /v1/objects/t/k/h", CLIENT + "x", "1").status()).isEqualTo(401);
+    assertThat(seen).isEmpty();
+
+    Files.move(dir.resolve("away"), dir.resolve("client"));
+    guard.clients().reload();
+    assertThat(ask("POST /v1/objects/t/k/h", CLIENT, "1").status()).isEqualTo(200);
   }
 }

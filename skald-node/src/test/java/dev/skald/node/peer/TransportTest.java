@@ -193,6 +193,22 @@ class TransportTest {
   }
 
   @Test
+  void aConnectionThatWasOpenWhenItsNodeWasRemovedCarriesNothingMoreAndIsClosed() throws Exception {
+    Peer removed = start(0);
+    Peer b = start(1);
+    connect(removed, b);
+    NodeSpec gone = b.clusterMap.nodes().getFirst().in(NodeSpec.State.REMOVED);
+    b.clusterMap.learn(new MapUpdate(List.of(gone), List.of()));
+
+    eventually(
+        () -> {
+          removed.send(0, 1, List.of(frame(77, 4)));
+          assertThat(removed.suspects).contains(1);
+        });
+    assertThat(b.numbers()).doesNotContain(77);
+  }
+
+  @Test
   void anAddressThatLeadsToTheWrongNodeIsRefused() throws Exception {
     Peer c = start(2);
     try (Relay relay = new Relay(base + 31)) {
