@@ -65,8 +65,6 @@ final class RequestQueue {
     /** How many of the answers so far rest on nothing that has yet to commit. */
     int committed;
 
-    private final Runnable countCommitted = () -> committed++;
-
     /** By object, the first call that has to be repeated. Later ones must not pass it. */
     @Nullable Map<Address, Integer> blocked;
 
@@ -85,10 +83,11 @@ final class RequestQueue {
       responses[position] = response;
       answerBytes += response.body().length;
       context.batch.addAnswer(response.body().length);
+      if (callsWithoutKeys) {
+        context.afterCommit(() -> committed++);
+      }
       if (++answered == responses.length) {
         context.afterCommit(this::send);
-      } else if (callsWithoutKeys) {
-        context.afterCommit(countCommitted);
       }
     }
 
