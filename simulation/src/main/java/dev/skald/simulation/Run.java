@@ -221,6 +221,8 @@ final class Run {
       drained = pace.drain(SLICE);
       loads.forEach(Load::catchUp);
     }
+    // Catching up may have had refused messages delivered again, which is new work.
+    drained = drained && pace.drain(SLICE);
     Invariant.EVERYTHING_ENDS.require(drained, () -> "Work is left: " + world.cluster().describe());
     time.awaitArrivals();
   }

@@ -75,6 +75,25 @@ class ColdReadsTest {
     assertThat(answered).hasSize(3).startsWith("cached").contains("follower OK");
   }
 
+  @Test
+  void aReadThatTakesMinutesHoldsUpNeitherItsOwnMessageNorThoseBehindIt() {
+    Shop shop = new Shop(3, 1, 500, 1);
+    shop.ask(deposit("cold", "first"));
+    FinalState.awaitCheckpoints(shop.cluster);
+    shop.cluster.nodes().forEach(node -> node.disk().setMissMicros(600_000_000));
+    Shop.Stream checkouts = shop.checkouts(() -> "sku", () -> "cold", 0).rate(50);
+    Shop.Period stuck = shop.run(1);
+    shop.cluster.nodes().forEach(node -> node.disk().setMissMicros(0));
+    shop.run(3);
+    Shop.Period later = shop.run(1);
+    checkouts.rate(0);
+    shop.run(3);
+
+    assertThat(checkouts.share(stuck, Shop.Visit::finished)).isPositive();
+    assertThat(checkouts.share(later, Shop.Visit::finished)).isOne();
+    assertThat(checkouts.p99(later)).isLessThan(100);
+  }
+
   private static Request.Call deposit(String wallet, String key) {
     return Request.call("wallet", wallet, "deposit", Json.write(Map.of("amount", 1)), key);
   }

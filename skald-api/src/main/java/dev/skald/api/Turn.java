@@ -4,7 +4,7 @@ import java.time.Instant;
 
 /**
  * One message being handled by one object. All that is asked of it is saved with the new state, or
- * not at all. Valid only until the handler returns.
+ * not at all. Valid only on the handler's own thread, and until the handler returns.
  */
 public interface Turn<S> extends View {
   /** Pairs the new state with the handler's result. */

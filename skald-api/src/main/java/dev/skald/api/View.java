@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** What a handler can see besides its state. Valid only until the handler returns. */
+/**
+ * What a handler can see besides its state. Valid only on the handler's own thread, and until the
+ * handler returns.
+ */
 public interface View {
   /** This object's key. */
   String key();

@@ -14,7 +14,9 @@ import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The core's view of a real loop. */
 final class NodeLoop implements Loop {
@@ -92,6 +94,16 @@ final class NodeLoop implements Loop {
   @Override
   public void exitUserCode() {
     LoopThread.exitUserCode();
+  }
+
+  @Override
+  public <T extends @Nullable Object> T excused(Supplier<T> work) {
+    return LoopThread.excused(work);
+  }
+
+  @Override
+  public boolean heapWasFull() {
+    return LoopThread.heapWasFull();
   }
 
   @Override

@@ -75,8 +75,8 @@ public record Call(
     out.string(trace);
   }
 
-  @Override
-  public int weight() {
+  /** The bytes of whatever in it can be large. */
+  int weight() {
     int callback = replyTo == null ? 0 : replyTo.object().size() + replyTo.body().length;
     return owner.size() + body.length + result.length + callback + history.weight();
   }

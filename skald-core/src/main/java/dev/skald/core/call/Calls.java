@@ -280,6 +280,20 @@ public final class Calls implements CallIntake {
     }
   }
 
+  /** Whether any service's calls are still being counted, as they are after a split. */
+  public boolean isCounting() {
+    for (Throttle throttle : services.values()) {
+      if (throttle.calls.isCounting()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public void countPage() {
+    services.values().forEach(throttle -> throttle.calls.countPage());
+  }
+
   /** Whether {@link #settle} has anything to do. */
   public boolean hasOutcomes() {
     return !ended.isEmpty() || !tasks.isEmpty();

@@ -4,11 +4,13 @@ import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,7 @@ final class ServiceQueue implements Row {
   /** The totals of format 1 were five numbers, from the normal rate to the shard's size. */
   private static final int FORMAT_1_NUMBERS = 5;
 
-  private static final int KEYS_PER_PAGE = 16_384;
+  private static final int KEYS_PER_PAGE = 1024;
 
   final String name;
 
@@ -30,6 +32,13 @@ final class ServiceQueue implements Row {
   private final Key key;
   private final DueQueue[] queues = new DueQueue[KINDS.length];
   private final int[] counts = new int[KINDS.length];
+
+  /**
+   * The first row that {@link #counts} leaves out, or null once they are exact. The totals that a
+   * split leaves are those of both halves, so each counts its own rows again.
+   */
+  private @Nullable Key uncounted;
+
   private int normalRate;
   private long slowStartUntil;
 
@@ -41,6 +50,7 @@ final class ServiceQueue implements Row {
       queues[kind.ordinal()] = context.newQueue(prefix(kind));
     }
     context.rows.get(key, this::restore);
+    countPage();
   }
 
   private Output prefix(CallQueue kind) {
@@ -57,25 +67,30 @@ final class ServiceQueue implements Row {
     // After a split, the totals are those of both halves.
     normalRate = (int) Math.ceil((double) numbers.getFirst() * hashes() / savedHashes);
     slowStartUntil = format1 ? 0 : numbers.get(2);
-    for (CallQueue kind : KINDS) {
-      counts[kind.ordinal()] =
-          format1 || savedHashes != hashes()
-              ? countRows(kind)
-              : Math.toIntExact(numbers.get(3 + kind.ordinal()));
+    if (format1 || savedHashes != hashes()) {
+      uncounted = firstRow();
+    } else {
+      Arrays.setAll(counts, kind -> Math.toIntExact(numbers.get(3 + kind)));
     }
     return this;
   }
 
-  private int countRows(CallQueue kind) {
-    Key from = Key.of(prefix(kind));
-    Key end = from.endOfPrefix();
-    for (int count = 0; ; ) {
-      List<Key> page = context.rows.keys(from, end, KEYS_PER_PAGE);
-      count += page.size();
-      if (page.size() < KEYS_PER_PAGE) {
-        return count;
+  private Key firstRow() {
+    return Key.of(Table.CALL.key().string(name));
+  }
+
+  boolean isCounting() {
+    return uncounted != null;
+  }
+
+  void countPage() {
+    if (uncounted != null) {
+      KeyPage page = context.rows.page(uncounted, firstRow().endOfPrefix(), KEYS_PER_PAGE);
+      page.keys().forEach(row -> counts[queueOf(row).ordinal()]++);
+      uncounted = page.next();
+      if (uncounted == null) {
+        context.rows.put(key, this);
       }
-      from = page.getLast().next();
     }
   }
 
@@ -85,7 +100,9 @@ final class ServiceQueue implements Row {
 
   @Override
   public void writeTo(Output out) {
-    out.varint(normalRate).varint(hashes()).varint(slowStartUntil);
+    // Partial counts are saved as those of a shard twice the size, so that no leader trusts them.
+    long scale = isCounting() ? 2 : 1;
+    out.varint(scale * normalRate).varint(scale * hashes()).varint(slowStartUntil);
     for (int count : counts) {
       out.varint(count);
     }
@@ -129,14 +146,14 @@ final class ServiceQueue implements Row {
   Key add(CallQueue kind, long due, Call call) {
     Key row = keyOf(kind, due, call.key());
     queue(kind).add(row, call);
-    count(kind, 1);
+    count(kind, row, 1);
     return row;
   }
 
   /** Adds a row that this leader passes over, but the next one would not. */
   void addTaken(CallQueue kind, Key row, Call call) {
     queue(kind).addTaken(row, call);
-    count(kind, 1);
+    count(kind, row, 1);
   }
 
   /** Makes this leader pass over a row from now on. */
@@ -150,19 +167,23 @@ final class ServiceQueue implements Row {
 
   void remove(CallQueue kind, Key row) {
     queue(kind).remove(row);
-    count(kind, -1);
+    count(kind, row, -1);
   }
 
-  private void count(CallQueue kind, int change) {
-    if ((counts[kind.ordinal()] += change) < 0) {
+  private void count(CallQueue kind, Key row, int change) {
+    boolean counted = uncounted == null || row.compareTo(uncounted) < 0;
+    if (counted && (counts[kind.ordinal()] += change) < 0) {
       throw new IllegalStateException("More calls left " + name + "'s " + kind + " than it had");
     }
     context.rows.put(key, this);
   }
 
-  /** The calls in that queue, with those that are taken or not yet due. */
+  /**
+   * The calls in that queue, with those that are taken or not yet due. While it {@link #isCounting}
+   * this may be too low, but is never 0.
+   */
   int size(CallQueue kind) {
-    return counts[kind.ordinal()];
+    return Math.max(counts[kind.ordinal()], isCounting() ? 1 : 0);
   }
 
   /** The first call of that queue, if it is due. */

@@ -88,11 +88,6 @@ public sealed interface Envelope {
     public void writeTo(Output out) {
       to.writeTo(from.writeTo(out.u8(0))).string(handler).bytes(body).bool(refused).bytes(outcome);
     }
-
-    @Override
-    public int weight() {
-      return body.length + outcome.length;
-    }
   }
 
   /** A saga's forward step, which is {@code undoable} unless it is past the point of no return. */
@@ -101,11 +96,6 @@ public sealed interface Envelope {
     @Override
     public Address from() {
       return saga;
-    }
-
-    @Override
-    public int weight() {
-      return body.length;
     }
 
     @Override

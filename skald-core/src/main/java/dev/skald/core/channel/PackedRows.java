@@ -20,8 +20,8 @@ final class PackedRows {
   /** Stands in a packed row's key where a parcel's own row has its destination. */
   private static final int ANY_DESTINATION = -1;
 
-  /** What a parcel's name and length take in a packed row, roughly. */
-  private static final int ENTRY_WEIGHT = 10;
+  /** The most that a parcel's name and length take in a packed row. */
+  private static final int ENTRY_WEIGHT = 16;
 
   /** A parcel in a packed row. Several channels hold it if its receiver has split. */
   final class Entry {
@@ -76,7 +76,7 @@ final class PackedRows {
     }
 
     @Override
-    public int weight() {
+    public int encodedSize(Output scratch) {
       return weight;
     }
   }

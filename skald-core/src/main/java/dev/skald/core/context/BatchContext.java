@@ -93,7 +93,7 @@ public sealed class BatchContext permits TurnContext {
 
   /** Starts reading the rows that some work will need, if they may have to come from the disk. */
   public <T> Prefetch prefetch(T work, Prefetch.Needs<T> needs) {
-    return Prefetch.start(state, work, needs);
+    return Prefetch.start(loop, state, work, needs);
   }
 
   public DueQueue newQueue(Output prefix) {

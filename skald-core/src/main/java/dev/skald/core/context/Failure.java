@@ -36,6 +36,11 @@ public final class Failure extends Exception {
     return new Failure(ResultCode.BUSY, reason, true);
   }
 
+  /** The runtime can't do the work just now, through no fault of the application. */
+  static Failure notNow(String reason) {
+    return new Failure(ResultCode.BUSY, reason, true);
+  }
+
   /** Whether it says nothing about the work itself, which must then wait rather than be refused. */
   public boolean needsAnotherBuild() {
     return needsAnotherBuild;

@@ -85,7 +85,7 @@ public final class Pauses {
         .toList();
   }
 
-  private static Key keyOf(CodeName code) {
+  public static Key keyOf(CodeName code) {
     return Key.of(code.writeTo(Table.PAUSE.key()));
   }
 }

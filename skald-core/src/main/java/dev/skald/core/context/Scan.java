@@ -5,6 +5,7 @@ import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
@@ -14,8 +15,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one page of a search that has no index, by looking at a bounded number of rows. So a page
- * holds up the shard's other work only briefly, and it may be empty before the end.
+ * Makes one page of a search that has no index, by reading a bounded number of rows and bytes. So a
+ * page holds up the shard's other work only briefly, and it may be empty before the end.
  */
 public final class Scan {
   private static final int ROWS_EXAMINED = 1024;
@@ -37,12 +38,8 @@ public final class Scan {
       String field,
       Function<Key, @Nullable JsonObject> describe)
       throws Failure {
-    // After a split, rows that expire by themselves stay in both halves.
-    Key first = Key.of(table.key().i32(context.shard.id()));
-    Key end = Key.of(table.key().i32(context.shard.end()));
-    Key from = after(table.key(), cursor);
-    List<Key> keys =
-        context.rows.keys(from.compareTo(first) > 0 ? from : first, end, ROWS_EXAMINED + 1);
+    Key end = Key.of(table.key()).endOfPrefix();
+    KeyPage keys = context.rows.page(after(table.key(), cursor), end, ROWS_EXAMINED);
     return page(keys, 1, limit, field, describe, Cursors.before(context.shard.end()));
   }
 
@@ -57,30 +54,29 @@ public final class Scan {
       throws Failure {
     int length = prefix.size();
     Key end = Key.of(prefix).endOfPrefix();
-    List<Key> keys = context.rows.keys(after(prefix, cursor), end, ROWS_EXAMINED + 1);
+    KeyPage keys = context.rows.page(after(prefix, cursor), end, ROWS_EXAMINED);
     return page(keys, length, limit, field, describe, null);
   }
 
   private static Response page(
-      List<Key> keys,
+      KeyPage page,
       int prefixLength,
       int limit,
       String field,
       Function<Key, @Nullable JsonObject> describe,
       byte @Nullable [] afterLast) {
+    List<Key> keys = page.keys();
     List<JsonObject> rows = new ArrayList<>();
     int at = 0;
-    for (int bytes = 0;
-        at < Math.min(keys.size(), ROWS_EXAMINED) && rows.size() < limit && bytes < PAGE_BYTES;
-        at++) {
+    for (int bytes = 0; at < keys.size() && rows.size() < limit && bytes < PAGE_BYTES; at++) {
       JsonObject row = describe.apply(keys.get(at));
       if (row != null) {
         rows.add(row);
         bytes += row.size();
       }
     }
-    byte[] next =
-        at < keys.size() ? keys.get(at).from(prefixLength).copyRest().toBytes() : afterLast;
+    Key rest = at < keys.size() ? keys.get(at) : page.next();
+    byte[] next = rest != null ? rest.from(prefixLength).copyRest().toBytes() : afterLast;
     return Response.ok(Cursors.page(field, rows, next));
   }
 

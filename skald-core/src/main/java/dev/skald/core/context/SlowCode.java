@@ -1,6 +1,7 @@
 package dev.skald.core.context;
 
 import dev.skald.core.model.Address;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -104,6 +105,11 @@ public final class SlowCode {
     return hangs(code) >= MAX_HANGS;
   }
 
+  /** The code that this node pauses on every shard that it leads. */
+  public List<CodeName> hangingTooOften() {
+    return anyHung ? histories.keySet().stream().filter(this::hangsTooOften).toList() : List.of();
+  }
+
   private int hangs(CodeName code) {
     History history = anyHung ? histories.get(code) : null;
     return history == null ? 0 : history.hung.size();
@@ -119,7 +125,7 @@ public final class SlowCode {
     return retriedAt.putIfAbsent(owner, nowMillis) == null;
   }
 
-  void forgetHangs(CodeName code) {
+  public void forgetHangs(CodeName code) {
     History history = histories.get(code);
     if (history != null) {
       history.hung.clear();

@@ -63,11 +63,6 @@ public final class StalledWork {
           .bytes(work);
     }
 
-    @Override
-    public int weight() {
-      return owner.size() + name.length() + reason.length() + work.length;
-    }
-
     public JsonObject describe() {
       return new JsonObject()
           .text("type", owner.type())

@@ -10,12 +10,14 @@ import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Loop;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,13 +46,20 @@ public final class UserCode {
   private final Counters counters;
   private final SlowCode slowCode;
   private final Pauses pauses;
-  private final Set<Address> quarantined = new HashSet<>();
+
+  /** Whose quarantine has been lifted by a batch that is still to commit. */
+  private final Set<Address> lifted = new HashSet<>();
+
+  /** While it is false, no turn needs to look for a quarantine's row. */
+  private boolean anyQuarantined;
+
+  private Consumer<Address> outOfMemory = owner -> {};
 
   private final Object shardInUse = new Object();
   private volatile boolean closed;
 
-  /** Set if memory ran out while the shard was being read, which may leave an index half built. */
-  private @Nullable OutOfMemoryError brokeShard;
+  /** Set if an error cut a read of the shard short, which may leave an index half built. */
+  private @Nullable Error brokeShard;
 
   private @Nullable Address running;
   private @Nullable CodeName runningCode;
@@ -76,8 +85,17 @@ public final class UserCode {
     this.stalledWork = stalledWork;
     this.counters = counters;
     quietUntil = loop.nanos();
-    rows.forEachKey(
-        Table.QUARANTINE, key -> quarantined.add(Address.read(key.from(Table.OWNER_AT))));
+    Key first = Key.of(Table.QUARANTINE.key());
+    KeyPage page = rows.page(first, first.endOfPrefix(), 1);
+    anyQuarantined = page.next() != null;
+  }
+
+  /**
+   * Tells {@code listener} whose code has run out of memory. The full collection that came first
+   * may have cost this leader its term, and with it the batch that holds the quarantine.
+   */
+  public void onOutOfMemory(Consumer<Address> listener) {
+    outOfMemory = listener;
   }
 
   /** Runs code on behalf of an object or a saga. */
@@ -93,7 +111,8 @@ public final class UserCode {
 
   /** Fails unless that code may run for that owner. */
   public void check(Address owner, CodeName name) throws Failure {
-    if (!quarantined.isEmpty() && quarantined.contains(owner)) {
+    if (anyQuarantined
+        && (lifted.contains(owner) || rows.get(keyOf(owner), Row.Raw::read) != null)) {
       throw new Failure(ResultCode.FAILED, HUNG);
     }
     pauses.check(name);
@@ -103,6 +122,13 @@ public final class UserCode {
   public <T extends @Nullable Object> T conclude(Address owner, CodeName name, Code<T> outcome)
       throws Refusal, Failure {
     return run(owner, name, false, outcome);
+  }
+
+  /** Code that ran off the loop has run out of memory. Its leader may be gone by now. */
+  public void ranOutOfMemoryAside(Address owner) {
+    if (!loop.heapWasFull()) {
+      outOfMemory.accept(owner);
+    }
   }
 
   /** Code that ran off the loop has been abandoned. */
@@ -128,7 +154,12 @@ public final class UserCode {
       throw Failure.wrongBuild("this build can't read a stored value: " + unreadable.getMessage());
     } catch (UnavailableCodeException unavailable) {
       throw Failure.duringDeploy(String.valueOf(unavailable.getMessage()));
+    } catch (NotReadyException notReady) {
+      throw Failure.notNow(String.valueOf(notReady.getMessage()));
     } catch (OutOfMemoryError exhausted) {
+      if (loop.heapWasFull()) {
+        throw Failure.notNow("this node is short of memory");
+      }
       counters.add(Counters.Count.HANDLER_FAILURES, 1);
     } catch (Throwable thrown) {
       counters.add(Counters.Count.HANDLER_FAILURES, 1);
@@ -149,6 +180,7 @@ public final class UserCode {
     }
     // Only now is it certain that this thread still has the loop.
     LOG.error("The application's code ran out of memory for an instance of {}.", owner.type());
+    outOfMemory.accept(owner);
     quarantine(owner);
     throw new Failure(ResultCode.FAILED, HUNG);
   }
@@ -158,16 +190,17 @@ public final class UserCode {
    * there, and it must not then go on reading beside its successor.
    */
   public <T extends @Nullable Object> T useShard(Supplier<T> use) {
+    SpareStack.require();
     synchronized (shardInUse) {
       if (closed) {
         throw new IllegalStateException("The turn is over: it took too long, and was given up");
       }
       long began = loop.nanos();
       try {
-        return use.get();
-      } catch (OutOfMemoryError exhausted) {
-        brokeShard = exhausted;
-        throw exhausted;
+        return loop.excused(use);
+      } catch (Error error) {
+        brokeShard = error;
+        throw error;
       } finally {
         shardNanos += loop.nanos() - began;
       }
@@ -250,19 +283,24 @@ public final class UserCode {
 
   /** Stops running an owner's code, here and after any failover. */
   public void quarantine(Address owner) {
-    quarantined.add(owner);
-    rows.put(Key.of(Table.QUARANTINE.key(owner)), Row.Raw.EMPTY);
+    anyQuarantined = true;
+    rows.put(keyOf(owner), Row.Raw.EMPTY);
     stalledWork.report(owner, StalledWork.Kind.HANDLER, "", HUNG, 1, Bytes.EMPTY);
   }
 
   /** Ends a quarantine in the open batch. The code does not run until {@link #resume}. */
   public void lift(Address owner) {
-    rows.delete(Key.of(Table.QUARANTINE.key(owner)));
+    lifted.add(owner);
+    rows.delete(keyOf(owner));
     stalledWork.clear(owner, StalledWork.Kind.HANDLER, "");
   }
 
   public void resume(Address owner) {
-    quarantined.remove(owner);
+    lifted.remove(owner);
     slowCode.forgetHangs(owner);
+  }
+
+  private static Key keyOf(Address owner) {
+    return Key.of(Table.QUARANTINE.key(owner));
   }
 }

@@ -8,13 +8,13 @@ import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.Scan;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ObjectModel;
 import dev.skald.core.object.ObjectEngine;
-import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -24,8 +24,6 @@ import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -228,21 +226,9 @@ final class Dispatcher {
   }
 
   private Response list(
-      Request.Paged request, Table table, String name, Function<Key, JsonObject> describe)
+      Request.Paged request, Table table, String name, Function<Key, @Nullable JsonObject> describe)
       throws Failure {
-    Output from = table.key();
-    try {
-      from.raw(Cursors.decode(request.cursor()));
-    } catch (MalformedException notOurs) {
-      throw new Failure(ResultCode.INVALID, "the cursor is not one of this list's");
-    }
-    int limit = pageSize(request);
-    List<Key> keys = context.rows.keys(Key.of(from), Key.of(table.key()).endOfPrefix(), limit + 1);
-    byte[] next =
-        keys.size() > limit
-            ? keys.getLast().from(1).copyRest().toBytes()
-            : Cursors.before(context.shard.end());
-    return Response.ok(Cursors.page(name, keys.stream().limit(limit).map(describe).toList(), next));
+    return Scan.ofShard(context, table, request.cursor(), pageSize(request), name, describe);
   }
 
   private static int pageSize(Request.Paged request) {

@@ -85,6 +85,8 @@ public final class Leader {
             task(WorkClass.BACKGROUND, objects::anyEventDue, objects::runParkedEvents),
             task(WorkClass.BACKGROUND, census::isDue, census::countPage),
             task(WorkClass.BACKGROUND, sagas.counts()::isCounting, sagas.counts()::countPage),
+            task(WorkClass.BACKGROUND, context.rows::anyToExplore, context.rows::explore),
+            task(WorkClass.BACKGROUND, calls::isCounting, calls::countPage),
             task(WorkClass.BACKGROUND, sagas.redactor()::hasWork, sagas.redactor()::run),
             task(WorkClass.BACKGROUND, objects::anyToPurge, objects::purge),
             task(WorkClass.BACKGROUND, () -> maySweep && context.sweep.underWay(), this::sweep));

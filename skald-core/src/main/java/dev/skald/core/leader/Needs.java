@@ -11,6 +11,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
@@ -48,18 +49,18 @@ final class Needs {
     Map<String, Integer> counts = new TreeMap<>();
     byte[] next = Cursors.before(context.shard.end());
     int left = ROWS_PER_PAGE;
-    for (int i = 0; i < TABLES.size() && left > 0; i++) {
-      Table table = TABLES.get(i);
+    for (Table table : TABLES) {
       Key start = Key.of(table.key());
       Key end = start.endOfPrefix();
       if (from.compareTo(end) >= 0) {
         continue;
       }
-      for (Key key : context.rows.keys(from.compareTo(start) > 0 ? from : start, end, left)) {
-        visit(table, key, part -> counts.merge(part, 1, Integer::sum));
-        if (--left == 0) {
-          next = new Output(64).i32(context.shard.id()).raw(key.next().bytes()).toBytes();
-        }
+      KeyPage page = context.rows.page(from.compareTo(start) > 0 ? from : start, end, left);
+      page.keys().forEach(key -> visit(table, key, part -> counts.merge(part, 1, Integer::sum)));
+      left -= page.keys().size();
+      if (page.next() != null) {
+        next = new Output(64).i32(context.shard.id()).raw(page.next().bytes()).toBytes();
+        break;
       }
     }
     List<JsonObject> items = new ArrayList<>();

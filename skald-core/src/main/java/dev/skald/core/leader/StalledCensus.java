@@ -1,9 +1,12 @@
 package dev.skald.core.leader;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skald.core.context.Context;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.Workload;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Table;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,10 +48,10 @@ final class StalledCensus {
   }
 
   void countPage() {
-    List<Key> keys = context.rows.keys(next, FIRST.endOfPrefix(), PAGE);
-    keys.forEach(this::countStalled);
-    boolean ended = keys.size() < PAGE;
-    next = ended ? FIRST : keys.getLast().next();
+    KeyPage page = context.rows.page(next, FIRST.endOfPrefix(), PAGE);
+    page.keys().forEach(this::countStalled);
+    boolean ended = page.next() == null;
+    next = requireNonNullElse(page.next(), FIRST);
     dueAt = context.loop.millis() + (ended ? MILLIS_BETWEEN_WALKS : MILLIS_BETWEEN_PAGES);
     if (ended) {
       stalled = List.copyOf(stalledSoFar.values());

@@ -1,10 +1,12 @@
 package dev.skald.core.leader;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skald.core.context.Context;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Table;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** One pass over a table's keys, spread over as many batches as it needs. */
@@ -29,15 +31,16 @@ final class TableWalk {
     if (ended) {
       return true;
     }
-    List<Key> keys = context.rows.keys(from, end, rowsAtOnce);
-    for (Key key : keys) {
+    KeyPage page = context.rows.page(from, end, rowsAtOnce);
+    for (Key key : page.keys()) {
       if (!context.batch.hasRoomFor(WorkClass.BACKGROUND)) {
         return false;
       }
       visitor.accept(key);
       from = key.next();
     }
-    ended = keys.size() < rowsAtOnce;
+    ended = page.next() == null;
+    from = requireNonNullElse(page.next(), end);
     return ended;
   }
 }

@@ -9,12 +9,14 @@ import dev.skald.api.Event;
 import dev.skald.api.Keyed;
 import dev.skald.api.Message;
 import dev.skald.api.Recurrence;
+import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
 import dev.skald.core.call.Call;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
+import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
@@ -28,7 +30,6 @@ import dev.skald.core.model.UnavailableCodeException;
 import dev.skald.core.port.SideJob;
 import dev.skald.core.request.Request;
 import dev.skald.core.state.Key;
-import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import java.time.Instant;
@@ -37,7 +38,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +49,13 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
   private static final int MAX_EFFECT_BYTES = 4 << 20;
   private static final int MAX_EFFECTS = 10_000;
   private static final int MAX_PAGE = 1000;
-  private static final int MAX_PAGE_BYTES = 16 << 20;
 
   private final TurnContext context;
   private final Catalog catalog;
   private final ObjectRow object;
   private final List<Effect> effects = new ArrayList<>(0);
   private final long now;
+  private final TurnGuard guard = new TurnGuard();
 
   /** Set if the turn runs off the loop. */
   private SideJob.@Nullable LoopAccess loop;
@@ -63,7 +63,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
   private long effectBytes;
   private boolean deletes;
   private boolean storesResult;
-  private boolean over;
+  private @Nullable TurnEntries entries;
   private @Nullable Key request;
   private long requestFingerprint;
 
@@ -83,12 +83,19 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
   }
 
   private <T extends @Nullable Object> T useShard(Supplier<T> use) {
-    return loop == null ? context.user.useShard(use) : loop.call(use);
+    guard.checkOpen();
+    return guard.vital(() -> loop == null ? context.user.useShard(use) : loop.call(use));
   }
 
-  /** Ends the turn: a handler that kept it can no longer use it. */
-  void close() {
-    over = true;
+  /** Runs the handler on this thread. Nothing that it catches or throws hides a failure of ours. */
+  Object run(Turns.Invocation invocation, Object state) throws Refusal, Failure {
+    guard.open();
+    try {
+      return invocation.invoke(state, this);
+    } finally {
+      guard.close();
+      guard.requireSound();
+    }
   }
 
   @Override
@@ -238,7 +245,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
     SagaModel named = modelOf(saga);
     SagaModel model = catalog.startable(named, context.agreement());
     if (model == null || model.saga().inputType() != named.saga().inputType()) {
-      throw new UnavailableCodeException(named.part());
+      throw guard.fail(new UnavailableCodeException(named.part()));
     }
     Address to = address(saga.name(), "A saga's id", id);
     add(
@@ -303,97 +310,78 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
             ? null
             : unknownInEntries.get(entryKey(object, collection.name(), key));
     if (unknown != null) {
-      byte[] whole = unknown.carryInto(json);
+      byte[] known = json;
+      byte[] whole = guard.vital(() -> unknown.carryInto(known));
       effectBytes += whole.length - json.length;
       json = whole;
     }
-    add(new Effect.SetEntry(collection.name(), key, json), key);
+    setEntry(collection, key, json);
   }
 
   @Override
   public void remove(Keyed<?> collection, String key) {
+    guard.checkOpen();
     Address.checkKey("An entry's key", key);
     if (unknownInEntries != null) {
       unknownInEntries.remove(entryKey(object, collection.name(), key));
     }
-    add(new Effect.SetEntry(collection.name(), key, null), key);
+    setEntry(collection, key, null);
+  }
+
+  private void setEntry(Keyed<?> collection, String key, byte @Nullable [] json) {
+    add(new Effect.SetEntry(collection.name(), key, json), key);
+    guard.vital(
+        () -> {
+          entries().set(entryKey(object, collection.name(), key), json);
+          return true;
+        });
+  }
+
+  private TurnEntries entries() {
+    if (entries == null) {
+      entries = new TurnEntries(context);
+    }
+    return entries;
   }
 
   @Override
   public void delete() {
-    checkOpen();
+    guard.checkOpen();
     deletes = true;
   }
 
   @Override
   public <V> Optional<V> get(Keyed<V> collection, String key) {
-    checkOpen();
+    guard.checkOpen();
     Address.checkKey("An entry's key", key);
     return decode(collection, key, find(collection, key));
   }
 
   private byte @Nullable [] find(Keyed<?> collection, String key) {
-    return this.<byte @Nullable []>useShard(() -> lookUp(collection, key));
-  }
-
-  private byte @Nullable [] lookUp(Keyed<?> collection, String key) {
-    for (Effect effect : effects.reversed()) {
-      if (effect instanceof Effect.SetEntry entry
-          && entry.key().equals(key)
-          && entry.collection().equals(collection.name())) {
-        return entry.value();
-      }
-    }
-    Row.Raw stored =
-        object.life == 0
-            ? null
-            : context.rows.get(entryKey(object, collection.name(), key), Row.Raw::read);
-    return stored == null ? null : stored.bytes();
+    return this.<byte @Nullable []>useShard(
+        () -> entries().get(entryKey(object, collection.name(), key)));
   }
 
   @Override
   public <V> List<Map.Entry<String, V>> page(Keyed<V> collection, String after, int limit) {
-    checkOpen();
+    guard.checkOpen();
     if (limit < 1 || limit > MAX_PAGE) {
       throw new IllegalArgumentException("A page has 1 to " + MAX_PAGE + " entries");
     }
-    List<Map.Entry<String, V>> page = new ArrayList<>();
-    for (Map.Entry<String, byte[]> stored : useShard(() -> readPage(collection, after, limit))) {
-      String key = stored.getKey();
-      decode(collection, key, stored.getValue())
-          .ifPresent(value -> page.add(Map.entry(key, value)));
-    }
-    return List.copyOf(page);
-  }
-
-  private List<Map.Entry<String, byte[]>> readPage(Keyed<?> collection, String after, int limit) {
     Key prefix = entryKey(object, collection.name(), "");
     Key from = entryKey(object, collection.name(), after).next();
-    // This turn's own changes may add keys, and may hide as many stored ones.
-    int wanted = limit + effects.size();
-    TreeSet<Key> keys = new TreeSet<>(context.rows.keys(from, prefix.endOfPrefix(), wanted));
-    for (Effect effect : effects) {
-      if (effect instanceof Effect.SetEntry entry && entry.collection().equals(collection.name())) {
-        keys.add(entryKey(object, entry.collection(), entry.key()));
-      }
+    List<Map.Entry<Key, byte[]>> rows =
+        useShard(() -> entries().page(from, prefix.endOfPrefix(), limit));
+    if (rows.stream().mapToLong(row -> row.getValue().length).sum() > TurnEntries.MAX_PAGE_BYTES) {
+      throw new IllegalStateException(
+          "A page may have up to " + TurnEntries.MAX_PAGE_BYTES + " bytes; ask for fewer entries");
     }
     int skip = prefix.bytes().length;
-    List<Map.Entry<String, byte[]>> page = new ArrayList<>();
-    long bytes = 0;
-    for (Key row : keys.tailSet(from)) {
-      String key = new String(row.bytes(), skip, row.bytes().length - skip, UTF_8);
-      byte[] json = lookUp(collection, key);
-      bytes += json == null ? 0 : json.length;
-      if (bytes > MAX_PAGE_BYTES) {
-        throw new IllegalStateException(
-            "A page may have up to " + MAX_PAGE_BYTES + " bytes; ask for fewer entries");
-      }
-      if (json != null) {
-        page.add(Map.entry(key, json));
-      }
-      if (page.size() == limit) {
-        break;
-      }
+    List<Map.Entry<String, V>> page = new ArrayList<>();
+    for (Map.Entry<Key, byte[]> row : rows) {
+      byte[] whole = row.getKey().bytes();
+      String key = new String(whole, skip, whole.length - skip, UTF_8);
+      decode(collection, key, row.getValue()).ifPresent(value -> page.add(Map.entry(key, value)));
     }
     return List.copyOf(page);
   }
@@ -404,10 +392,12 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
 
   private <V> Optional<V> decode(Keyed<V> collection, String key, byte @Nullable [] value) {
     UnknownFields.Listener listener = fields -> keepForEntry(collection, key, fields);
-    return Optional.ofNullable(value)
-        .map(
-            json ->
-                collection.valueType().cast(catalog.codecOf(collection).fromStore(json, listener)));
+    if (value == null) {
+      return Optional.empty();
+    }
+    Codec<Object> codec = catalog.codecOf(collection);
+    return Optional.ofNullable(
+        collection.valueType().cast(guard.vital(() -> codec.fromStore(value, listener))));
   }
 
   private void keepForEntry(Keyed<?> collection, String key, UnknownFields fields) {
@@ -420,7 +410,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
   /** Work for a part that the build now being deployed lacks would never be done. */
   private void requireStaying(String part) {
     if (context.agreement().isLeaving(part)) {
-      throw new UnavailableCodeException(part);
+      throw guard.fail(new UnavailableCodeException(part));
     }
   }
 
@@ -445,6 +435,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
   }
 
   private byte[] encode(Codec<Object> codec, Object value) {
+    guard.checkOpen();
     byte[] json = codec.toStore(value);
     if (json.length > Request.MAX_BODY) {
       throw new IllegalArgumentException(
@@ -455,7 +446,7 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
   }
 
   private void add(Effect effect, String key) {
-    checkOpen();
+    guard.checkOpen();
     // A schedule's two rows each repeat both names, and replacing one deletes two more.
     effectBytes += 4L * (key.getBytes(UTF_8).length + object.address.size() + 8);
     if (effectBytes > MAX_EFFECT_BYTES || effects.size() >= MAX_EFFECTS) {
@@ -467,12 +458,5 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
               + " bytes in all");
     }
     effects.add(effect);
-  }
-
-  private void checkOpen() {
-    if (over) {
-      throw new IllegalStateException(
-          "The turn is over: it is valid only until its handler returns");
-    }
   }
 }

@@ -42,11 +42,6 @@ final class ClientCalls {
     public void writeTo(Output out) {
       response.writeTo(out.i64(expiresAt).i64(fingerprint));
     }
-
-    @Override
-    public int weight() {
-      return response.body().length + 20;
-    }
   }
 
   private final TurnContext context;

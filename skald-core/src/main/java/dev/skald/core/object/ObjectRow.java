@@ -77,9 +77,4 @@ final class ObjectRow implements Row {
   public void writeTo(Output out) {
     journal.writeTo(out.varint(version).bytes(state)).varint(life).varint(parkedEvents);
   }
-
-  @Override
-  public int weight() {
-    return state.length + 16;
-  }
 }

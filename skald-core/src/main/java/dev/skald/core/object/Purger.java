@@ -1,14 +1,16 @@
 package dev.skald.core.object;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,12 +68,10 @@ final class Purger {
   /** Returns whether none of the object's rows is left in that table. */
   private boolean removeSome(Table table, Address object, long life, Consumer<Key> remove) {
     Key first = Key.of(table.key(object).i64(life));
-    List<Key> keys =
-        context.rows.keys(cursors.getOrDefault(table, first), first.endOfPrefix(), ROWS_AT_ONCE);
-    keys.forEach(remove);
-    if (!keys.isEmpty()) {
-      cursors.put(table, keys.getLast().next());
-    }
-    return keys.size() < ROWS_AT_ONCE;
+    KeyPage page =
+        context.rows.page(cursors.getOrDefault(table, first), first.endOfPrefix(), ROWS_AT_ONCE);
+    page.keys().forEach(remove);
+    cursors.put(table, requireNonNullElse(page.next(), first.endOfPrefix()));
+    return page.next() == null;
   }
 }

@@ -114,11 +114,6 @@ record Schedule(
     }
   }
 
-  @Override
-  public int weight() {
-    return body.length + handler.length() + rule.length;
-  }
-
   /** The same occurrence, to be tried at another time. */
   Schedule dueAt(long time, int failures) {
     return new Schedule(handler, body, rule, occurrence, time, failures, offset);

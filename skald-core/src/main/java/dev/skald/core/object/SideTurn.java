@@ -3,6 +3,7 @@ package dev.skald.core.object;
 import dev.skald.api.Refusal;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.SpareStack;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.model.Address;
@@ -70,6 +71,7 @@ final class SideTurn implements SideJob {
             if (++reads > MAX_READS) {
               throw new IllegalStateException("The turn is given up, and will be run again");
             }
+            SpareStack.require();
             return loop.call(() -> context.user.useShard(use));
           }
         });
@@ -77,14 +79,15 @@ final class SideTurn implements SideJob {
       done = code.run();
     } catch (Throwable any) {
       thrown = any;
-    } finally {
-      turn.close();
     }
   }
 
   @Override
   public void ended(long nanos) {
     context.slowCode.ran(name, object, nanos);
+    if (thrown instanceof OutOfMemoryError) {
+      context.user.ranOutOfMemoryAside(object);
+    }
     listener.over(this);
   }
 

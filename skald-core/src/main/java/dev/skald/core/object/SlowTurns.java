@@ -134,11 +134,7 @@ final class SlowTurns implements SideTurn.Listener {
         throw new Suspended();
       }
     }
-    try {
-      return context.user.run(object, name, code);
-    } finally {
-      turn.close();
-    }
+    return context.user.run(object, name, code);
   }
 
   private void startOrWait(Line line, SideTurn side) {

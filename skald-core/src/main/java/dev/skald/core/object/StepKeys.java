@@ -1,17 +1,16 @@
 package dev.skald.core.object;
 
-import dev.skald.core.channel.BadMessageException;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
-import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,25 +49,12 @@ final class StepKeys {
         object.writeTo(out).string(handler).bytes(body).bytes(result).bool(waiting);
       }
     }
-
-    @Override
-    public int weight() {
-      return object == null ? 0 : object.size() + body.length + result.length;
-    }
   }
 
   private final Rows rows;
 
-  // How many keys are recorded, by their own hash and by their object's. Where it is none, the
-  // store need not be asked.
-  private final int[] byKey;
-  private final int[] byObject;
-
   StepKeys(TurnContext context) {
     rows = context.rows;
-    byKey = new int[2 * context.settings.queueWindow()];
-    byObject = new int[byKey.length];
-    rows.forEachKey(Table.STEP_KEY, key -> count(key, 1));
   }
 
   static Key keyOf(int objectHash, StepKey step) {
@@ -76,12 +62,11 @@ final class StepKeys {
   }
 
   @Nullable Taken find(Key key) {
-    return byKey[bucket(key.hashCode())] == 0 ? null : rows.get(key, Taken::read);
+    return rows.get(key, Taken::read);
   }
 
   /** The key must be new. */
   void add(Key key, Taken taken) {
-    count(key, 1);
     rows.insert(key, taken);
   }
 
@@ -89,56 +74,33 @@ final class StepKeys {
     rows.put(key, taken);
   }
 
-  /** The key must be there. */
   void remove(Key key) {
-    if (byKey[bucket(key.hashCode())] == 0 || byObject[objectBucket(key)] == 0) {
-      // A negative count would hide another step's key, and let that step run twice.
-      throw new BadMessageException("it frees the key of a step that was never recorded");
-    }
-    count(key, -1);
     rows.delete(key);
   }
 
   /** Whether any step on {@code object} may still be undone. */
   boolean anyUndoable(Address object) {
-    return byObject[bucket(object.hash())] > 0 && scan(object, (step, taken) -> true);
+    return scan(object, (step, taken) -> true);
   }
 
-  /** Whether such a step other than {@code own}, which must be recorded, passes {@code test}. */
+  /** Whether such a step other than {@code own}passes {@code test}. */
   boolean anyOtherUndoable(Address object, StepKey own, BiPredicate<StepKey, Taken> test) {
-    return byObject[bucket(object.hash())] > 1
-        && scan(object, (step, taken) -> !step.equals(own) && test.test(step, taken));
+    return scan(object, (step, taken) -> !step.equals(own) && test.test(step, taken));
   }
 
   private boolean scan(Address object, BiPredicate<StepKey, Taken> test) {
-    Key from = Key.of(Table.STEP_KEY.key().i32(object.hash()));
-    Key end = from.endOfPrefix();
-    while (true) {
-      List<Key> page = rows.keys(from, end, PAGE);
-      for (Key key : page) {
+    Key first = Key.of(Table.STEP_KEY.key().i32(object.hash()));
+    for (Key from = first; from != null; ) {
+      KeyPage page = rows.page(from, first.endOfPrefix(), PAGE);
+      for (Key key : page.keys()) {
         Taken taken = rows.require(key, Taken::read);
         if (object.equals(taken.object())
             && test.test(StepKey.read(key.from(Table.OWNER_AT)), taken)) {
           return true;
         }
       }
-      if (page.size() < PAGE) {
-        return false;
-      }
-      from = page.getLast().next();
+      from = page.next();
     }
-  }
-
-  private void count(Key key, int change) {
-    byKey[bucket(key.hashCode())] += change;
-    byObject[objectBucket(key)] += change;
-  }
-
-  private int objectBucket(Key key) {
-    return bucket(Bytes.getInt(key.bytes(), 1));
-  }
-
-  private int bucket(int hash) {
-    return Math.floorMod(hash, byKey.length);
+    return false;
   }
 }

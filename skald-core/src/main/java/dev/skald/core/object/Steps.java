@@ -256,7 +256,7 @@ final class Steps {
   }
 
   void freeKey(Envelope.FreeKey message) {
-    // Its step came first on the same lane, so the key is there.
+
     keys.remove(StepKeys.keyOf(message.destination(), message.key()));
   }
 

@@ -111,7 +111,7 @@ final class Turns {
         new CodeName(handler.owner(), handler.name()),
         turn,
         () -> {
-          Object returned = invocation.invoke(model.read(version, state, turn), turn);
+          Object returned = turn.run(invocation, model.read(version, state, turn));
           byte[] result = Bytes.EMPTY;
           if (returned instanceof Reply<?, ?> reply) {
             result =

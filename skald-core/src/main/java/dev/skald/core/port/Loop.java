@@ -4,7 +4,9 @@ import dev.skald.api.Http;
 import dev.skald.api.Service;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One event loop. Only {@link #execute} may be called from another thread. */
 public interface Loop {
@@ -40,6 +42,19 @@ public interface Loop {
 
   /** Ends {@link #enterUserCode}. It never returns to a thread that the watchdog has abandoned. */
   void exitUserCode();
+
+  /** Does the runtime's own work from inside the application's code, which is not blamed for it. */
+  default <T extends @Nullable Object> T excused(Supplier<T> work) {
+    return work.get();
+  }
+
+  /**
+   * Whether the application's code that has just run out of memory found the heap already full of
+   * what others hold.
+   */
+  default boolean heapWasFull() {
+    return false;
+  }
 
   /** Starts a job on a thread of its own, which yields to the loops. */
   void runAside(SideJob job);

@@ -6,7 +6,9 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.SideJob;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A loop whose frames go by way of its router. */
 public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
@@ -48,6 +50,16 @@ public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
   @Override
   public void exitUserCode() {
     loop.exitUserCode();
+  }
+
+  @Override
+  public <T extends @Nullable Object> T excused(Supplier<T> work) {
+    return loop.excused(work);
+  }
+
+  @Override
+  public boolean heapWasFull() {
+    return loop.heapWasFull();
   }
 
   @Override

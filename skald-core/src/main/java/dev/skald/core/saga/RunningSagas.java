@@ -2,10 +2,10 @@ package dev.skald.core.saga;
 
 import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +34,9 @@ public final class RunningSagas {
 
   public void countPage() {
     if (next != null) {
-      List<Key> inputs = rows.keys(next, FIRST.endOfPrefix(), PAGE);
-      inputs.forEach(input -> add(Address.read(input.from(Table.OWNER_AT)), 1));
-      next = inputs.size() < PAGE ? null : inputs.getLast().next();
+      KeyPage page = rows.page(next, FIRST.endOfPrefix(), PAGE);
+      page.keys().forEach(input -> add(Address.read(input.from(Table.OWNER_AT)), 1));
+      next = page.next();
     }
   }
 

@@ -37,6 +37,13 @@ final class SagaRow implements Row {
 
   private static final SagaModel.Terms NO_TERMS = new SagaModel.Terms(0, 0, 0, false);
 
+  private static final int MANY_BRANCHES = 32;
+
+  // Bounds on the encoding: of the saga's own numbers, of a branch's or a signal's, and of UTF-8.
+  private static final int NUMBER_BYTES = 160;
+  private static final int PART_NUMBER_BYTES = 24;
+  private static final int MOST_BYTES_A_CHAR = 3;
+
   final Address address;
   final Key key;
   long expiresAt = Long.MAX_VALUE;
@@ -94,10 +101,6 @@ final class SagaRow implements Row {
   @Nullable Object input;
 
   int inputBytes;
-
-  // How many branches have been weighed, and their weight. Branches are only ever added.
-  private int weighed;
-  private int branchBytes;
 
   SagaRow(Address address, Key key) {
     this.address = address;
@@ -235,14 +238,28 @@ final class SagaRow implements Row {
 
   @Override
   public int keptBytes() {
-    return ended() ? 0 : 4 * (weight() + inputBytes);
+    return ended() ? 0 : 4 * (sizeBound() + inputBytes);
   }
 
+  /**
+   * A saga with many branches changes at each of their replies, and is too large to encode then.
+   */
   @Override
-  public int weight() {
-    for (; weighed < branches.size(); weighed++) {
-      branchBytes += 24 + branches.get(weighed).target.size();
+  public int encodedSize(Output scratch) {
+    return branches.size() < MANY_BRANCHES ? Row.super.encodedSize(scratch) : sizeBound();
+  }
+
+  private int sizeBound() {
+    int chars = failedStep.length() + reason.length() + stall.length() + trace.length();
+    int bytes = NUMBER_BYTES + result.length;
+    for (Signal signal : signals) {
+      chars += signal.name().length();
+      bytes += PART_NUMBER_BYTES;
     }
-    return 64 + result.length + branchBytes;
+    for (Branch branch : branches) {
+      chars += branch.stall.length();
+      bytes += PART_NUMBER_BYTES + branch.target.size();
+    }
+    return bytes + MOST_BYTES_A_CHAR * chars;
   }
 }

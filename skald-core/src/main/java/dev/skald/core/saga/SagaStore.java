@@ -31,11 +31,6 @@ final class SagaStore {
     public void writeTo(Output out) {
       ReplyTo.write(replyTo, out.bytes(input));
     }
-
-    @Override
-    public int weight() {
-      return input.length + (replyTo == null ? 0 : replyTo.body().length);
-    }
   }
 
   /** What is needed to resend a branch, undo its call, or read its result. */
@@ -47,11 +42,6 @@ final class SagaStore {
     @Override
     public void writeTo(Output out) {
       out.string(name).bytes(body).bytes(result);
-    }
-
-    @Override
-    public int weight() {
-      return body.length + result.length;
     }
   }
 

@@ -1,19 +1,31 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.context.CodeName;
+import dev.skald.core.context.Pauses;
+import dev.skald.core.context.SlowCode;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Whose code hung on one replica, remembered until any leader has committed its quarantine. */
+/**
+ * Whose code hung or ran out of memory on one replica, remembered until any leader has committed
+ * its quarantine.
+ */
 final class HungCode {
   /** Code that no other leader has found to hang in this time is given another chance here. */
   private static final long MEMORY_MILLIS = 60_000;
 
   private final Map<Address, Long> hungAt = new LinkedHashMap<>();
+
+  /**
+   * Of the code that has hung too often on this node, what this shard had paused at the last look.
+   */
+  private List<CodeName> paused = List.of();
 
   void add(Address owner, long now) {
     hungAt.put(owner, now);
@@ -36,6 +48,16 @@ final class HungCode {
   void forgetOld(long now) {
     if (!hungAt.isEmpty()) {
       hungAt.values().removeIf(since -> now - since > MEMORY_MILLIS);
+    }
+  }
+
+  /** Only leaders are told of a resumption. A follower sees it as the end of the pause's row. */
+  void forgetResumed(SlowCode slowCode, CommittedState state) {
+    List<CodeName> hanging = slowCode.hangingTooOften();
+    if (!hanging.isEmpty() || !paused.isEmpty()) {
+      List<CodeName> before = paused;
+      paused = hanging.stream().filter(code -> state.contains(Pauses.keyOf(code))).toList();
+      before.stream().filter(code -> !paused.contains(code)).forEach(slowCode::forgetHangs);
     }
   }
 }

@@ -307,6 +307,7 @@ final class Shard implements Replica.Owner {
   private Speculation newSpeculation(int leadingTerm) {
     Context context = new Context(env, spec, loop, state, clock, counters);
     context.cuts.onCommit(cut -> retainedCut.take(cut, context.shard, state, checkpoints));
+    context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
     Leader leader = new Leader(context);
     hungCode.forEach(leader::quarantine);
     return new Speculation(
@@ -407,6 +408,7 @@ final class Shard implements Replica.Owner {
       placement.tick(spec, replica, checkpoints);
     }
     hungCode.forgetOld(loop.millis());
+    hungCode.forgetResumed(env.slowCode(), state);
     if (proposer != null) {
       // A split is not over until its upper half has committed an entry.
       proposer.tick(

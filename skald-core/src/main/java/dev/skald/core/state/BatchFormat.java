@@ -82,10 +82,13 @@ final class BatchFormat {
     return (int) crc.getValue();
   }
 
-  /** The length of a batch's changes. {@code in} is after its header. */
+  /**
+   * The length of a batch's changes. {@code in} is after its header. It may be far beyond {@link
+   * Log#MAX_PAYLOAD}, which limits only the packed batch.
+   */
   static int changesLength(Input in) {
     int length = in.varint();
-    if (length >= Log.MAX_PAYLOAD || length > (long) MOST_EXPANSION * in.remaining()) {
+    if (length > (long) MOST_EXPANSION * in.remaining()) {
       throw new MalformedException("a batch is too long");
     }
     return length;

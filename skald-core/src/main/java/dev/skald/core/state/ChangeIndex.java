@@ -17,10 +17,10 @@ final class ChangeIndex {
   private static final long INSERTED = 1L << 62;
   private static final long DELETED = 1L << 61;
   private static final int TABLE_SHIFT = 48;
-  private static final int SLAB_SHIFT = 24;
+  private static final int SLAB_SHIFT = 31;
   private static final int GROUP = 64;
   private static final long PLACE = (1L << TABLE_SHIFT) - 1;
-  private static final int FIELD = (1 << 24) - 1;
+  private static final int OFFSET = Integer.MAX_VALUE;
 
   /** One change, where it lies in its slab. A value's length of -1 deletes. */
   record Change(byte[] slab, int keyAt, int keyLength, int valueAt, int valueLength) {
@@ -114,7 +114,7 @@ final class ChangeIndex {
     for (int i = 0; i < count; i++) {
       int home = group[i * 4 + 3] & (slots.length - 1);
       if (hashes[home] == group[i * 4 + 3] && slots[home] != 0) {
-        touched += slabOf(slots[home])[(int) slots[home] & FIELD];
+        touched += slabOf(slots[home])[(int) slots[home] & OFFSET];
       }
     }
     group[GROUP * 4] = touched;
@@ -175,7 +175,7 @@ final class ChangeIndex {
   }
 
   private byte[] slabOf(long slot) {
-    return slabs.get((int) (slot >>> SLAB_SHIFT) & FIELD);
+    return slabs.get((int) ((slot & PLACE) >>> SLAB_SHIFT));
   }
 
   /** Safe on any thread, once nothing more is added. */
@@ -201,7 +201,7 @@ final class ChangeIndex {
   /** The change that a slot or a place points to. */
   Change change(long slot) {
     byte[] slab = slabOf(slot);
-    Input in = new Input(slab, (int) slot & FIELD, slab.length);
+    Input in = new Input(slab, (int) slot & OFFSET, slab.length);
     boolean deletes = in.u8() == BatchFormat.DELETE;
     int keyLength = in.varint();
     int keyAt = in.skip(keyLength);

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class CommittedState {
   private static final Key META = Key.of(Table.META.key());
 
+  // What one scan may read from the store, whether or not it finds the keys that it wants.
+  private static final int MOST_SCANNED_ROWS = 4096;
+  private static final int MOST_SCANNED_BYTES = 4 << 20;
+
   private final Store store;
   private final ReadAhead ahead = new ReadAhead();
   private Generation active = new Generation();
@@ -170,22 +174,42 @@ public final class CommittedState {
   /** Offers the keys of a range, within one table, that {@code hidden} does not claim. */
   void collect(FirstKeys keys, Predicate<Key> hidden) {
 
-    store.scan(
-        keys.from().bytes(),
-        keys.to().bytes(),
-        (bytes, value) -> {
-          Key key = new Key(bytes);
-          if (recent(key) == null && !hidden.test(key)) {
-            keys.offer(key);
-            ahead.keep(key, value);
-          }
-          return !keys.full();
-        });
+    store.scan(keys.from().bytes(), keys.to().bytes(), new Collector(keys, hidden));
     active.index().collect(keys, hidden);
     Predicate<Key> superseded = hidden.or(key -> active.index().find(key) != null);
     for (Generation saving : checkpointing) {
       saving.index().collect(keys, superseded);
       superseded = superseded.or(key -> saving.index().find(key) != null);
+    }
+  }
+
+  /** Offers the store's keys, until it has enough or has read too much. */
+  private final class Collector implements Store.RowVisitor {
+    private final FirstKeys keys;
+    private final Predicate<Key> hidden;
+    private int rowsRead;
+    private long bytesRead;
+
+    Collector(FirstKeys keys, Predicate<Key> hidden) {
+      this.keys = keys;
+      this.hidden = hidden;
+    }
+
+    @Override
+    public boolean visit(byte[] bytes, byte[] value) {
+      Key key = new Key(bytes);
+      if (recent(key) == null) {
+        ahead.keep(key, value); // Only its value may tell whether it is hidden.
+        if (!hidden.test(key)) {
+          keys.offer(key);
+        }
+      }
+      bytesRead += value.length;
+      if (++rowsRead == MOST_SCANNED_ROWS || bytesRead >= MOST_SCANNED_BYTES) {
+        keys.cutAt(key.next());
+        return false;
+      }
+      return !keys.full();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.skald.core.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
@@ -93,7 +95,7 @@ public final class DueQueue {
     }
   }
 
-  /** The first key, if it is due by {@code time}. */
+  /** The first key, if it is due by {@code time}. Finding it may take several calls. */
   public @Nullable Key firstDue(long time) {
     present = time;
     return first(time);
@@ -111,23 +113,28 @@ public final class DueQueue {
     return window.stream().takeWhile(key -> due(key) <= time).limit(limit).toList();
   }
 
-  /** When the first key is due, or the end of time. */
+  /**
+   * When the first key is due, or the end of time. It is too soon while that key is still sought.
+   */
   public long nextDue() {
     Key first = first(Long.MAX_VALUE);
-    return first == null ? Long.MAX_VALUE : due(first);
+    return first != null ? due(first) : horizon.equals(end) ? Long.MAX_VALUE : horizonDue();
   }
 
   /** Whether a key beyond the horizon could be due by then. */
   private boolean mayHaveMoreBy(long time) {
-    boolean hasTime = horizon.bytes().length >= prefix.length + Long.BYTES;
-    return hasTime ? due(horizon) <= time : !horizon.equals(end);
+    return !horizon.equals(end) && horizonDue() <= time;
+  }
+
+  private long horizonDue() {
+    return horizon.bytes().length >= prefix.length + Long.BYTES ? due(horizon) : 0;
   }
 
   private void refill() {
     // A small part at a time, because the loop waits for it.
     int limit = Math.ceilDiv(capacity, 16) + taken.size();
-    List<Key> keys = rows.keysOnce(horizon, end, limit);
-    horizon = keys.size() < limit ? end : keys.getLast().next();
-    keys.stream().filter(key -> !taken.contains(key)).forEach(window::add);
+    KeyPage page = rows.pageOnce(horizon, end, limit);
+    horizon = requireNonNullElse(page.next(), end);
+    page.keys().stream().filter(key -> !taken.contains(key)).forEach(window::add);
   }
 }

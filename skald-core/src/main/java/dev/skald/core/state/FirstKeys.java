@@ -10,6 +10,7 @@ final class FirstKeys {
   private final Key from;
   private final int limit;
   private Key to;
+  private boolean cutShort;
 
   FirstKeys(Key from, Key to, int limit) {
     this.from = from;
@@ -21,7 +22,7 @@ final class FirstKeys {
     return from;
   }
 
-  /** Where the range ends. It draws in once there are enough keys. */
+  /** Where the range ends. It draws in once there are enough keys, or enough work is done. */
   Key to() {
     return to;
   }
@@ -47,7 +48,16 @@ final class FirstKeys {
     }
   }
 
-  List<Key> toList() {
-    return List.copyOf(keys);
+  /** Leaves the keys from {@code end} on to a later page, since some may not have been offered. */
+  void cutAt(Key end) {
+    if (end.compareTo(to) < 0) {
+      to = end;
+      cutShort = true;
+      keys.tailSet(end).clear();
+    }
+  }
+
+  KeyPage toPage() {
+    return new KeyPage(List.copyOf(keys), full() ? keys.last().next() : cutShort ? to : null);
   }
 }

@@ -4,6 +4,7 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.model.Address;
 import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -94,6 +95,17 @@ final class Ownership {
       }
       case FIRST_SHARD -> !shard.holds(0);
     };
+  }
+
+  /** The part of a range in which this shard's rows can be. It may end before it starts. */
+  Stretch clip(Key from, Key to) {
+    Clue clue = CLUES[from.table()];
+    if (clue != Clue.PREFIX && clue != Clue.EXPIRING_PREFIX) {
+      return new Stretch(from, to);
+    }
+    Key first = Key.of(new Output(Table.OWNER_AT).u8(from.table()).i32(shard.id()));
+    Key end = Key.of(new Output(Table.OWNER_AT).u8(from.table()).i32(shard.end()));
+    return new Stretch(from.compareTo(first) < 0 ? first : from, to.compareTo(end) > 0 ? end : to);
   }
 
   /** Where foreign rows that won't expire may be, in key order. */

@@ -9,9 +9,14 @@ public interface Row {
 
   void writeTo(Output out);
 
-  /** The bytes of whatever in it can be large, for keeping a batch to its size. */
-  default int weight() {
-    return 0;
+  /**
+   * At least the bytes that {@link #writeTo} writes, for keeping a batch to its size. It is asked
+   * at every change, so a row that changes often and may be large should know without being
+   * encoded.
+   */
+  default int encodedSize(Output scratch) {
+    writeTo(scratch.clear());
+    return scratch.size();
   }
 
   /**
@@ -37,7 +42,7 @@ public interface Row {
     }
 
     @Override
-    public int weight() {
+    public int encodedSize(Output scratch) {
       return bytes.length;
     }
   }
@@ -51,8 +56,12 @@ public interface Row {
       out.raw(bytes().array(), 0, bytes().size());
     }
 
-    @Override
     default int weight() {
+      return bytes().size();
+    }
+
+    @Override
+    default int encodedSize(Output scratch) {
       return bytes().size();
     }
   }

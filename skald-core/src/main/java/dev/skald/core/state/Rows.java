@@ -1,10 +1,14 @@
 package dev.skald.core.state;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.skald.core.port.Log;
 import dev.skald.core.state.Slots.Slot;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -29,13 +33,13 @@ public final class Rows {
   /** As many rows as the store reads together. */
   public static final int READ_AHEAD = 32;
 
-  /** What a change costs beyond its key and its row's own weight, roughly. */
-  private static final int CHANGE_WEIGHT = 24;
+  /** The most that a change takes beyond its key and its row: an operation and two lengths. */
+  private static final int CHANGE_WEIGHT = 8;
 
   /** The most heap for committed rows that stay objects. */
   private static final int MOST_KEPT_BYTES = 8 << 20;
 
-  private static final int PAGE = 16_384;
+  private static final int MOST_TO_EXPLORE = 64;
 
   private final CommittedState committed;
   private final IntSupplier format;
@@ -46,6 +50,9 @@ public final class Rows {
   /** The keys of uncommitted rows in order, for each table that has been scanned since a commit. */
   private final Map<Integer, NavigableSet<Key>> sorted = new HashMap<>();
 
+  /** Ranges that somebody waits to scan, and that start with more tombstones than it could pass. */
+  private final ArrayDeque<Ownership.Stretch> toExplore = new ArrayDeque<>();
+
   private final Output batchBuffer = new Output(1024);
   private final Output rowBuffer = new Output(256);
   private List<Slot> open = new ArrayList<>();
@@ -55,6 +62,7 @@ public final class Rows {
   private long committedBatch;
   private long weight;
   private long keptBytes;
+  private @Nullable Ownership ownership;
   private @Nullable Predicate<Key> foreign;
 
   public Rows(CommittedState committed) {
@@ -165,7 +173,8 @@ public final class Rows {
       slot.weight = 0;
       open.add(slot);
     }
-    int rowWeight = CHANGE_WEIGHT + key.bytes().length + (row == null ? 0 : row.weight());
+    int rowWeight =
+        CHANGE_WEIGHT + key.bytes().length + (row == null ? 0 : row.encodedSize(rowBuffer));
     weight += rowWeight - slot.weight;
     slot.weight = rowWeight;
     slot.row = row;
@@ -180,34 +189,72 @@ public final class Rows {
     }
   }
 
-  /** The first {@code limit} keys from {@code from} up to {@code to}, within one table. */
-  public List<Key> keys(Key from, Key to, int limit) {
-    if (foreign != null) {
-      return keysOnce(from, to, limit);
+  /**
+   * Up to {@code limit} of the first keys from {@code from} up to {@code to}, within one table. The
+   * work that it does is bounded, whatever is stored or has been deleted.
+   */
+  public KeyPage page(Key from, Key to, int limit) {
+    Ownership.Stretch own = clip(from, to);
+    KeyPage page = pageOnce(emptyRanges.skip(own.from()), own.to(), limit);
+    Key firstPossible = page.keys().isEmpty() ? page.next() : page.keys().getFirst();
+    emptyRanges.add(own.from(), requireNonNullElse(firstPossible, own.to()));
+    return page;
+  }
+
+  /** Has {@link #explore} find the first key of a range, so that a later {@link #page} is quick. */
+  public void exploreLater(Key from, Key to) {
+    if (toExplore.size() < MOST_TO_EXPLORE
+        && toExplore.stream().noneMatch(range -> range.to().equals(to))) {
+      toExplore.add(new Ownership.Stretch(from, to));
     }
-    List<Key> keys = keysOnce(emptyRanges.skip(from), to, limit);
-    if (limit > 0) {
-      emptyRanges.add(from, keys.isEmpty() ? to : keys.getFirst());
+  }
+
+  public boolean anyToExplore() {
+    return !toExplore.isEmpty();
+  }
+
+  public void explore() {
+    Ownership.Stretch range = toExplore.remove();
+    KeyPage page = page(range.from(), range.to(), 1);
+    if (page.keys().isEmpty() && page.next() != null) {
+      toExplore.add(new Ownership.Stretch(page.next(), range.to()));
+    }
+  }
+
+  private Ownership.Stretch clip(Key from, Key to) {
+    return ownership == null ? new Ownership.Stretch(from, to) : ownership.clip(from, to);
+  }
+
+  /**
+   * The first {@code limit} keys of a range, however many pages that takes. Use it only where few
+   * rows are ever stored.
+   */
+  public List<Key> keys(Key from, Key to, int limit) {
+    List<Key> keys = new ArrayList<>();
+    for (Key next = from; next != null && keys.size() < limit; ) {
+      KeyPage page = page(next, to, limit - keys.size());
+      keys.addAll(page.keys());
+      next = page.next();
     }
     return keys;
   }
 
-  /** As {@link #keys}, for a caller that will not look at this range again. */
-  List<Key> keysOnce(Key from, Key to, int limit) {
+  /** As {@link #page}, for a caller that will not look at this range again. */
+  KeyPage pageOnce(Key from, Key to, int limit) {
     Predicate<Key> changed = this::isUncommitted;
     return scan(from, to, limit, foreign == null ? changed : changed.or(foreign));
   }
 
-  private List<Key> scan(Key from, Key to, int limit, Predicate<Key> hidden) {
+  private KeyPage scan(Key from, Key to, int limit, Predicate<Key> hidden) {
     if (from.compareTo(to) >= 0) {
-      return List.of();
+      return KeyPage.END;
     }
     FirstKeys keys = new FirstKeys(from, to, limit);
     committed.collect(keys, hidden);
     sorted.computeIfAbsent(from.table(), this::sortUncommitted).subSet(from, keys.to()).stream()
         .limit(limit)
         .forEach(keys::offer);
-    return keys.toList();
+    return keys.toPage();
   }
 
   private NavigableSet<Key> sortUncommitted(int table) {
@@ -223,28 +270,26 @@ public final class Rows {
     return keys(from, from.endOfPrefix(), limit);
   }
 
+  /** Keeps scans out of the ranges that splits have given away, and that tombstones may fill. */
+  void confineTo(Ownership ownership) {
+    this.ownership = ownership;
+  }
+
   /**
-   * Keeps the rows of a split's other half out of {@link #keys}. Null means that there are none.
+   * Keeps the rows of a split's other half out of {@link #page}. Null means that there are none.
    */
   void hide(@Nullable Predicate<Key> foreign) {
     this.foreign = foreign;
   }
 
-  /** As {@link #keys}, with those that it hides. */
-  List<Key> allKeys(Key from, Key to, int limit) {
+  /** As {@link #page}, with the other half's rows. */
+  KeyPage pageOfAll(Key from, Key to, int limit) {
     return scan(from, to, limit, this::isUncommitted);
   }
 
-  /** Visits every key of a table, in order, a page at a time. */
+  /** Visits every key of a table that has only a few rows, in order. */
   public void forEachKey(Table table, Consumer<Key> visitor) {
-    Key from = Key.of(table.key());
-    Key end = from.endOfPrefix();
-    List<Key> page = keysOnce(from, end, PAGE);
-    page.forEach(visitor);
-    while (page.size() == PAGE) {
-      page = keysOnce(page.getLast().next(), end, PAGE);
-      page.forEach(visitor);
-    }
+    keys(table.key(), Integer.MAX_VALUE).forEach(visitor);
   }
 
   /**
@@ -255,6 +300,10 @@ public final class Rows {
     Output out = batchBuffer.clear();
     for (int i = 0; i < open.size(); i++) {
       write(open.get(i), out);
+    }
+    if (out.size() >= Log.MAX_PAYLOAD && format() < Format.V3) {
+      // Committed, it would halt every replica of an older release at each start.
+      throw new IllegalStateException("A batch of " + out.size() + " bytes is too long");
     }
     seals++;
     List<Slot> spare = sealed;

@@ -15,6 +15,11 @@ final class SortedKeys {
   /** Runs are not merged beyond this, since the loop waits for each merge. */
   private static final int LONGEST_RUN = 8192;
 
+  /**
+   * A scan sorts no more. If that leaves some unsorted, the scan finds nothing, and is repeated.
+   */
+  private static final int MOST_SORTED_AT_ONCE = 4 * LONGEST_RUN;
+
   private final ChangeIndex index;
   private final List<long[]> runs = new ArrayList<>();
   private long[] unsorted = new long[16];
@@ -37,6 +42,10 @@ final class SortedKeys {
     if (unsortedCount > 0) {
       sortNewKeys();
     }
+    if (unsortedCount > 0) {
+      keys.cutAt(keys.from());
+      return;
+    }
     for (long[] run : runs) {
       for (int i = firstFrom(run, keys.from()); i < run.length; i++) {
         Change change = index.change(run[i]);
@@ -52,8 +61,9 @@ final class SortedKeys {
   }
 
   private void sortNewKeys() {
-    long[] run = Arrays.copyOf(unsorted, unsortedCount);
-    unsortedCount = 0;
+    int left = Math.max(0, unsortedCount - MOST_SORTED_AT_ONCE);
+    long[] run = Arrays.copyOfRange(unsorted, left, unsortedCount);
+    unsortedCount = left;
     while (!runs.isEmpty()
         && runs.getLast().length <= 2 * run.length
         && runs.getLast().length + run.length <= LONGEST_RUN) {

@@ -1,7 +1,8 @@
 package dev.skald.core.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skald.core.cluster.ShardSpec;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ public final class Sweep {
   public Sweep(Rows rows, CommittedState state, ShardSpec shard) {
     this.rows = rows;
     ownership = new Ownership(state, shard);
+    rows.confineTo(ownership);
     Row.Raw row = rows.get(KEY, Row.Raw::read);
     if (row != null) {
       cursor = new Key(row.bytes());
@@ -43,9 +45,9 @@ public final class Sweep {
     for (Ownership.Stretch stretch : ownership.suspects()) {
       if (cursor.compareTo(stretch.to()) < 0) {
         Key from = cursor.compareTo(stretch.from()) > 0 ? cursor : stretch.from();
-        List<Key> keys = rows.allKeys(from, stretch.to(), limit);
-        keys.stream().filter(ownership::isForeign).forEach(this::remove);
-        cursor = keys.size() < limit ? stretch.to() : keys.getLast().next();
+        KeyPage page = rows.pageOfAll(from, stretch.to(), limit);
+        page.keys().stream().filter(ownership::isForeign).forEach(this::remove);
+        cursor = requireNonNullElse(page.next(), stretch.to());
         rows.put(KEY, new Row.Raw(cursor.bytes()));
         return;
       }

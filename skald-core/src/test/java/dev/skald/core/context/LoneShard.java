@@ -1,15 +1,23 @@
 package dev.skald.core.context;
 
+import dev.skald.api.App;
 import dev.skald.api.Http;
 import dev.skald.api.Service;
+import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.model.Catalog;
+import dev.skald.core.port.Growth;
 import dev.skald.core.port.Loop;
-import dev.skald.core.port.PartialStore;
+import dev.skald.core.port.Observer;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Settings;
 import dev.skald.core.port.SideJob;
+import dev.skald.core.port.Store;
+import dev.skald.core.routing.Leaders;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.MapStore;
 import dev.skald.core.wire.Format;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +25,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** One shard's rows and loop, with no log, network or node. A test plays all of those. */
 public final class LoneShard implements Loop {
@@ -26,26 +33,16 @@ public final class LoneShard implements Loop {
 
   private final RandomGenerator random = new SplittableRandom(1);
   private final ShardSpec shard;
-  private final CommittedState state =
-      new CommittedState(
-          new PartialStore() {
-            @Override
-            public Position position() {
-              return Position.NONE;
-            }
-
-            @Override
-            public byte @Nullable [] get(byte[] key) {
-              return null;
-            }
-
-            @Override
-            public void scan(byte[] from, byte[] to, RowVisitor visitor) {}
-          });
+  private final CommittedState state;
   private long millis = 1_000_000;
 
   /** {@code shard} must have a single replica, on node 0. */
   public LoneShard(ShardSpec shard) {
+    this(shard, new MapStore());
+  }
+
+  public LoneShard(ShardSpec shard, Store store) {
+    state = new CommittedState(store);
     this.shard = shard;
   }
 
@@ -58,6 +55,23 @@ public final class LoneShard implements Loop {
         new ShardClock(this, shard, 0),
         Settings.DEFAULT,
         Format::oldestWritten);
+  }
+
+  /** As {@link #replica}, for the whole of a leader, with an application that has nothing. */
+  public Context newContext() {
+    ClusterMap map = new ClusterMap(Topology.even(1, 2), List.of());
+    Environment env =
+        new Environment(
+            0,
+            map,
+            new Catalog(App.named("empty")),
+            Settings.DEFAULT,
+            new Growth(0, Growth.DEFAULT_REBUILD_AFTER),
+            new Leaders(map),
+            new RejoinPacer(),
+            new SlowCode(),
+            Observer.NONE);
+    return new Context(env, shard, this, state, new ShardClock(this, shard, 0), new Counters());
   }
 
   public void commit(BatchContext leader) {

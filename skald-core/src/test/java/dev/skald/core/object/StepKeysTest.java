@@ -1,10 +1,8 @@
 package dev.skald.core.object;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.App;
-import dev.skald.core.channel.BadMessageException;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Counters;
@@ -29,12 +27,13 @@ class StepKeysTest {
               new Counters()));
 
   @Test
-  void freeingAKeyTwiceIsRejectedAndHidesNoLaterFence() {
+  void freeingAKeyTwiceHidesNoLaterFence() {
     Key key = StepKeys.keyOf(7, new StepKey(1, 0));
     keys.add(key, StepKeys.Taken.CLOSED);
     keys.remove(key);
 
-    assertThatThrownBy(() -> keys.remove(key)).isInstanceOf(BadMessageException.class);
+    keys.remove(key);
+    assertThat(keys.find(key)).isNull();
 
     keys.add(key, StepKeys.Taken.CLOSED);
     assertThat(keys.find(key)).isEqualTo(StepKeys.Taken.CLOSED);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.port.PartialStore;
 import dev.skald.core.port.Position;
+import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,12 +12,18 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** A store in a map, whose checkpoints finish when the test says. */
-final class MapStore extends PartialStore {
+public final class MapStore extends PartialStore {
   final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   int deletesSeen;
-  int rowsScanned;
+  public int rowsScanned;
+  public long bytesScanned;
   private Position position = Position.NONE;
   private Runnable pending = () -> {};
+
+  /** Stores a row, as an earlier checkpoint would have. */
+  public void preload(Output key, byte[] value) {
+    rows.put(key.toBytes(), value);
+  }
 
   void finishCheckpoint() {
     Runnable finishing = pending;
@@ -38,6 +45,7 @@ final class MapStore extends PartialStore {
   public void scan(byte[] from, byte[] to, RowVisitor visitor) {
     for (Map.Entry<byte[], byte[]> row : rows.subMap(from, to).entrySet()) {
       rowsScanned++;
+      bytesScanned += row.getValue().length;
       if (!visitor.visit(row.getKey(), row.getValue())) {
         return;
       }

@@ -155,6 +155,62 @@ class RowsTest {
   }
 
   @Test
+  void aCommittedBatchThatUnpacksToMoreThanAnEntrysLimitIsRead() {
+    Output changes = new Output(64);
+    for (int i = 0; i < 40; i++) {
+      byte[] value = new byte[1 << 20];
+      value[0] = (byte) i;
+      changes.u8(BatchFormat.PUT).bytes(key(i).bytes()).bytes(value);
+    }
+    state.apply(
+        new Position(1, 1),
+        BatchFormat.pack(new BatchFormat.Header(2, 1, 0), changes, new Output(64)));
+
+    for (int i = 0; i < 40; i++) {
+      assertThat(new Rows(state).require(key(i), Row.Raw::read).bytes()[0]).isEqualTo((byte) i);
+    }
+    state.checkpoint(index -> {});
+    store.finishCheckpoint();
+    assertThat(store.get(key(39).bytes())[0]).isEqualTo((byte) 39);
+  }
+
+  @Test
+  void noBatchIsSealedThatAnOlderReplicaCouldNotRead() {
+    Rows beforeUpgrade = new Rows(state, () -> 2);
+    beforeUpgrade.put(key(1), new Row.Raw(new byte[17 << 20]));
+    assertThatThrownBy(() -> beforeUpgrade.seal(0)).hasMessageContaining("too long");
+  }
+
+  @Test
+  void anImportIsSortedInStepsAndNoPageMissesAKeyMeanwhile() {
+    for (int i = 0; i < 100_000; i++) {
+      rows.put(Key.of(Table.COLLECTION.key().i32(i)), Row.Raw.EMPTY);
+    }
+    commit();
+    Key first = Key.of(Table.COLLECTION.key());
+
+    assertThat(rows.page(first, first.endOfPrefix(), 1)).isEqualTo(new KeyPage(List.of(), first));
+    assertThat(rows.keys(Table.COLLECTION.key(), 200_000)).hasSize(100_000).isSorted();
+  }
+
+  @Test
+  void aQueuesHeadIsRememberedHoweverManyOtherRangesAreScanned() {
+    for (int i = 0; i < 1000; i++) {
+      store.preload(Table.COLLECTION.key().i32(0).i32(i), new byte[0]);
+    }
+    for (int i = 0; i < 990; i++) {
+      rows.delete(rows.keys(Table.COLLECTION.key().i32(0), 1).getFirst());
+    }
+    for (int other = 1; other < 5000; other++) {
+      assertThat(rows.keys(Table.COLLECTION.key().i32(2 * other), 1)).isEmpty();
+    }
+    store.rowsScanned = 0;
+
+    assertThat(rows.keys(Table.COLLECTION.key().i32(0), 100)).hasSize(10);
+    assertThat(store.rowsScanned).isLessThan(20);
+  }
+
+  @Test
   void aBatchMustFollowItsPredecessor() {
     byte[] first = commit();
     assertThatThrownBy(() -> state.apply(new Position(2, 2), first))

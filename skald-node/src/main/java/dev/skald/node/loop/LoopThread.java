@@ -1,15 +1,31 @@
 package dev.skald.node.loop;
 
+import com.sun.management.ThreadMXBean;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The thread that runs a loop or a job beside it, until that ends or the watchdog abandons it. */
 public final class LoopThread extends FastThreadLocalThread {
   private static final long ABANDONED = -1;
 
+  /** The most that one turn may allocate. */
+  static final long MOST_BYTES_A_TURN = Runtime.getRuntime().maxMemory() / 4;
+
+  private static final ThreadMXBean THREADS =
+      ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
   final Reactor reactor;
+
+  /** Counts the starts and ends of excused work, so it is odd exactly while some is under way. */
+  private final AtomicLong excuse = new AtomicLong();
+
+  private final AtomicLong excusedBytes = new AtomicLong();
+  private volatile long ownBytesAtExcuse;
+  private long ownBytesAtEntry;
 
   /** Counts entries and exits, so it is odd exactly while the application's code has the thread. */
   private final AtomicLong turn = new AtomicLong();
@@ -27,8 +43,51 @@ public final class LoopThread extends FastThreadLocalThread {
   }
 
   public static void enterUserCode() {
-    AtomicLong turn = ((LoopThread) currentThread()).turn;
-    turn.setRelease(turn.getPlain() + 1);
+    LoopThread thread = (LoopThread) currentThread();
+    thread.ownBytesAtEntry = THREADS.getCurrentThreadAllocatedBytes() - thread.excusedBytes.get();
+    thread.turn.setRelease(thread.turn.getPlain() + 1);
+  }
+
+  /** Runs the runtime's own work inside a turn. Calls do not nest. */
+  public static <T extends @Nullable Object> T excused(Supplier<T> work) {
+    if (!(currentThread() instanceof LoopThread thread)) {
+      return work.get();
+    }
+    long before = THREADS.getCurrentThreadAllocatedBytes();
+    thread.ownBytesAtExcuse = before - thread.excusedBytes.get();
+    thread.excuse.incrementAndGet();
+    try {
+      return work.get();
+    } finally {
+      thread.excusedBytes.addAndGet(THREADS.getCurrentThreadAllocatedBytes() - before);
+      thread.excuse.incrementAndGet();
+    }
+  }
+
+  /** Names the excused work that is under way, or is 0. */
+  long excuse() {
+    long count = excuse.get();
+    return count % 2 == 1 ? count : 0;
+  }
+
+  /** All that it has allocated outside excused work, as of the start of any that is under way. */
+  long ownBytes() {
+    long count = excuse.get();
+    long own = THREADS.getThreadAllocatedBytes(threadId()) - excusedBytes.get();
+    return count % 2 == 0 && excuse.get() == count ? own : ownBytesAtExcuse;
+  }
+
+  /**
+   * Whether the caller's turn has taken little memory, and the heap lacks what any turn may ask
+   * for. The JVM collects all garbage before it refuses, so what is in use just then is really
+   * held.
+   */
+  public static boolean heapWasFull() {
+    LoopThread thread = (LoopThread) currentThread();
+    Runtime runtime = Runtime.getRuntime();
+    long free = runtime.maxMemory() - runtime.totalMemory() + runtime.freeMemory();
+    return free < MOST_BYTES_A_TURN
+        && thread.ownBytes() - thread.ownBytesAtEntry < MOST_BYTES_A_TURN / 4;
   }
 
   /** Either this or the watchdog wins the turn, so two threads never run one loop. */

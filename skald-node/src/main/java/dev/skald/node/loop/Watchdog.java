@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * <p>A turn is charged only for time that is its own fault. Each charge is one period at most, so a
  * pause of the whole process costs it little. A thread that could run, or that waits for the store
  * or for a class, is charged the processor time that it got, so starvation and a slow disk cost it
- * little too.
+ * little too. What the runtime allocates to read the shard is not charged, and neither is a period
+ * that one read fills. Endless short reads are the turn's own fault.
  */
 public final class Watchdog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
@@ -50,7 +51,7 @@ public final class Watchdog implements AutoCloseable {
 
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final ClassLoadingMXBean classes = ManagementFactory.getClassLoadingMXBean();
-  private final long mostBytes = Runtime.getRuntime().maxMemory() / 4;
+
   private final List<Straggler> stragglers = new ArrayList<>();
   private final Duration timeout;
   private final Duration period;
@@ -91,8 +92,8 @@ public final class Watchdog implements AutoCloseable {
     thread.interrupt();
   }
 
-  private boolean isGreedy(LoopThread running, long allocatedBefore) {
-    return threads.getThreadAllocatedBytes(running.threadId()) - allocatedBefore > mostBytes;
+  private static boolean isGreedy(LoopThread running, long allocatedBefore) {
+    return running.ownBytes() - allocatedBefore > LoopThread.MOST_BYTES_A_TURN;
   }
 
   /**
@@ -133,8 +134,7 @@ public final class Watchdog implements AutoCloseable {
     private void stopIfGreedy() {
       if (abandoned.onLateReturn != null && isGreedy(abandoned, allocated)) {
         glancesLeft = -1;
-        allocated =
-            threads.getThreadAllocatedBytes(abandoned.threadId()); // It may catch the error.
+        allocated = abandoned.ownBytes(); // It may catch the error.
         if (!abandoned.returned) {
           stop(abandoned);
         }
@@ -165,6 +165,7 @@ public final class Watchdog implements AutoCloseable {
     long cpu;
     long loaded;
     long allocated;
+    long excuse;
 
     Watch(Reactor loop, @Nullable SideThread side) {
       this.side = side;
@@ -182,9 +183,11 @@ public final class Watchdog implements AutoCloseable {
         charged = 0;
         cpu = threads.getThreadCpuTime(running.threadId());
         loaded = classes.getTotalLoadedClassCount();
-        allocated = threads.getThreadAllocatedBytes(running.threadId());
+        allocated = running.ownBytes();
       } else if (isGreedy(running, allocated)) {
-        abandon(running, "has allocated over " + (mostBytes >> 20) + " MiB in one turn");
+        abandon(
+            running,
+            "has allocated over " + (LoopThread.MOST_BYTES_A_TURN >> 20) + " MiB in one turn");
       } else if (periodEnded() && (charged += charge(running)) >= timeout.toNanos()) {
         abandon(running, "has run for over " + timeout.toMillis() + " ms");
       }
@@ -205,6 +208,11 @@ public final class Watchdog implements AutoCloseable {
     private long charge(LoopThread running) {
       long before = cpu;
       cpu = threads.getThreadCpuTime(running.threadId());
+      long excuseBefore = excuse;
+      excuse = running.excuse();
+      if (excuse != 0 && excuse == excuseBefore) {
+        return 0;
+      }
       long whole = period.toNanos();
       long least = cpu < 0 ? whole : leastCharge(threads.getThreadInfo(running.threadId(), FRAMES));
       long time = Math.clamp(cpu - before, least, whole);

@@ -43,6 +43,7 @@ class ReactorTest {
   private final List<String> events = new CopyOnWriteArrayList<>();
 
   private final AtomicInteger lateReturns = new AtomicInteger();
+  private volatile byte[] garbage = {};
 
   @BeforeEach
   void start() {
@@ -205,6 +206,24 @@ class ReactorTest {
   }
 
   @Test
+  void aHandlerIsNotBlamedForTheTimeOrTheMemoryOfOneLongRead() {
+    handle(
+        () ->
+            LoopThread.excused(
+                () -> {
+                  long end = System.nanoTime() + 600_000_000;
+                  long bytes = 0;
+                  while (System.nanoTime() - end < 0 || bytes < 2 * LoopThread.MOST_BYTES_A_TURN) {
+                    garbage = new byte[64 << 10];
+                    bytes += garbage.length;
+                  }
+                  return bytes;
+                }));
+
+    eventually(() -> assertThat(events).containsExactly("returned"));
+  }
+
+  @Test
   void aHandlerIsNotBlamedForAClassThatIsSlowToLoad() {
     ClassLoader onSlowDisk =
         new ClassLoader() {
@@ -228,7 +247,7 @@ class ReactorTest {
     handle(
         () -> {
           while (!LoopThread.callerIsAbandoned()) {
-            state.contains(Key.of(Table.OBJECT.key()));
+            LoopThread.excused(() -> state.contains(Key.of(Table.OBJECT.key())));
           }
         });
 

@@ -1,0 +1,101 @@
+package dev.skald.core.context;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.json.Json;
+import dev.skald.core.leader.Leader;
+import dev.skald.core.model.Address;
+import dev.skald.core.request.JsonObject;
+import dev.skald.core.scheduler.Task;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.MapStore;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+
+/** No step of a leader reads more because more is stored. */
+class BoundedWorkTest {
+  private static final int ROWS = 100_000;
+  private static final int MOST_ROWS_A_STEP = 10_000;
+
+  private final ShardSpec upper = Topology.even(1, 2).shards().getLast();
+  private final MapStore store = new MapStore();
+  private final LoneShard shard = new LoneShard(upper, store);
+
+  @ParameterizedTest
+  @EnumSource(names = {"STEP_KEY", "QUARANTINE", "SAGA_INPUT"})
+  void aNewLeaderReadsFewOfItsOwnRowsAtOnce(Table table) {
+    for (int i = 0; i < ROWS; i++) {
+      store.preload(table.key(new Address("type", "k" + i)), Bytes.EMPTY);
+    }
+    leadForAFewRounds();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {"QUARANTINE", "SAGA_INPUT", "STALLED", "SAGA_TIMER", "PARKED_TIMER", "PURGE"})
+  void theUpperHalfOfASplitReadsFewOfTheLowerHalfsRowsAtOnce(Table table) {
+    boolean timed = table.name().endsWith("TIMER") || table == Table.PURGE;
+    for (int i = 0; i < ROWS; i++) {
+      Address owner = new Address("type", "k" + i);
+      if (!upper.holds(owner.hash())) {
+        store.preload(timed ? owner.writeTo(table.key().i64(0)) : table.key(owner), Bytes.EMPTY);
+      }
+    }
+    store.preload(Table.SWEEP.key(), Table.META.key().toBytes());
+    leadForAFewRounds();
+  }
+
+  private void leadForAFewRounds() {
+    Context context = shard.newContext();
+    Leader leader = new Leader(context);
+    for (int round = 0; round < 5; round++) {
+      for (Task task : leader.beginRound()) {
+        assertThat(store.rowsScanned).isLessThan(MOST_ROWS_A_STEP);
+        store.rowsScanned = 0;
+        if (task.ready()) {
+          task.run(shard.nanos(), shard.nanos());
+        }
+      }
+    }
+  }
+
+  @Test
+  void aListingOfLargeRowsReadsAFewMegabytesForEachPageAndMissesNone() throws Failure {
+    List<String> expected = new ArrayList<>();
+    byte[] large = new byte[800_000];
+    for (int i = 0; i < 2000; i++) {
+      Address object = new Address("doc", "d" + i);
+      store.preload(Table.OBJECT.key(object), large);
+      if (upper.holds(object.hash())) {
+        expected.add(object.key());
+      }
+    }
+    Context context = shard.newContext();
+    List<String> listed = new ArrayList<>();
+
+    for (String cursor = ""; cursor != null; ) {
+      store.bytesScanned = 0;
+      JsonNode page =
+          Json.tree(
+              Scan.ofShard(context, Table.OBJECT, cursor, 1000, "rows", BoundedWorkTest::describe)
+                  .body());
+      assertThat(store.bytesScanned).isLessThan(8 << 20);
+      listed.addAll(page.findValuesAsString("key"));
+      cursor = page.hasNonNull("next") ? page.get("next").asString() : null;
+    }
+
+    assertThat(listed).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  private static JsonObject describe(Key row) {
+    return new JsonObject().text("key", Address.read(row.from(Table.OWNER_AT)).key());
+  }
+}
