@@ -6,7 +6,8 @@
 
 **Fix.** The rule is turned round: only a failed checksum or a look at the files proves damage. Any other failed read is tried for 255 ms. Waiting for ever, as we did for shortages, would let one
 bad sector stop every shard on the loop. So `ShardSupervisor` then stops that replica, keeps its log and store, and starts it again, under the restart guard, once the same read works.
-It must also wait for checkpoints under way, or the store would move beneath the new replica.
+It must also wait for checkpoints under way, or the store would move beneath the new replica. Our first version forgot that a handler may catch the exception: `Proposer` held a batch back only for
+a damaged store. `Store.unreadable` now stays true until the replica starts again.
 
 That makes replays more common just when the disk is unwell, and the log had the same fault: `EntryReader` took an I/O error for the end of the log, and the replay then dropped the rest. A read of entries that
 no store has is now repeated until it works.

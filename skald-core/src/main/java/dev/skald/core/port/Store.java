@@ -143,9 +143,15 @@ public interface Store {
   void discard(Runnable done);
 
   /**
-   * Follows a read that failed with no {@linkplain DamagedException#proven proof} of damage. Calls
-   * back once all earlier work is done, and that read works or the store is {@link #damaged}.
+   * Whether a read has failed with no {@linkplain DamagedException#proven proof} of damage. It
+   * stays so until {@link #awaitReadable} calls back, since a handler may have caught the
+   * exception.
    */
+  default boolean unreadable() {
+    return false;
+  }
+
+  /** Calls back once all earlier work is done, and that read works or the store is damaged. */
   void awaitReadable(Runnable done);
 
   /** Whether any read or background work has found damage. */

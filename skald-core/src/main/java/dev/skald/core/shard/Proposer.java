@@ -117,8 +117,8 @@ final class Proposer {
     Leader leader = current.leader();
     boolean more = inRound && leader.endRound(roundNanos);
     inRound = false;
-    // A handler may have caught the exception of a damaged read, so its batch must not go out.
-    if (proposing || store.damaged()) {
+    // A handler may have caught the exception of a failed read, so its batch must not go out.
+    if (proposing || store.damaged() || store.unreadable()) {
       return more;
     }
     boolean due = leader.commitDue(more);

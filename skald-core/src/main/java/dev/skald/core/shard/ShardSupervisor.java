@@ -151,6 +151,8 @@ final class ShardSupervisor {
   void tick(Willingness willingness) {
     if (shard != null && store.damaged()) {
       rebuild(new DamagedException("its store is damaged", null));
+    } else if (shard != null && store.unreadable()) {
+      failed(DamagedException.unproven("a read of its store has failed", null));
     }
     if (pending != null) {
       follow(pending);

@@ -51,7 +51,7 @@ final class LiveDatabase {
   private volatile Position saved = Position.NONE;
 
   /** Repeats the last read that was given up without proof of damage. */
-  private volatile Query<?> failedRead = Database::position;
+  private volatile @Nullable Query<?> failedRead;
 
   private volatile boolean writable;
   private volatile boolean renewing;
@@ -175,6 +175,7 @@ final class LiveDatabase {
       filters.forget();
       folder.setAside();
       saved = Position.NONE;
+      failedRead = null;
       empty = true;
       damaged = false;
     } finally {
@@ -217,10 +218,18 @@ final class LiveDatabase {
     read(goOn.apply(remembering), goOn.apply((key, value) -> false));
   }
 
+  boolean unreadable() {
+    return failedRead != null;
+  }
+
   /** Whether the read that last failed works now. It may find damage instead. */
   boolean readsAgain() {
+    Query<?> probe = failedRead;
     try {
-      read(failedRead, failedRead);
+      if (probe != null) {
+        read(probe, probe);
+      }
+      failedRead = null;
       return true;
     } catch (DamagedException stillFails) {
       return false;
@@ -390,6 +399,7 @@ final class LiveDatabase {
         if (noteDamage(e)) {
           throw new DamagedException(problem, e);
         } else if (wait >= LAST_RETRY_NANOS) {
+          LOG.error("{}", problem);
           failedRead = probe;
           throw DamagedException.unproven(problem, e);
         }

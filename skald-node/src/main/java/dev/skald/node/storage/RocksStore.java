@@ -156,6 +156,11 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public boolean unreadable() {
+    return live.unreadable();
+  }
+
+  @Override
   public void awaitReadable(Runnable done) {
     threads.later(
         READ_RETRY_MILLIS,

@@ -170,11 +170,13 @@ class StoreDamageTest {
 
     assertThatThrownBy(this::assertAllRows).isInstanceOf(DamagedException.class);
     assertThat(store.damaged()).isFalse();
+    assertThat(store.unreadable()).as("it says so, in case a handler caught that").isTrue();
 
     Files.delete(folder);
     Files.move(away, folder);
     loop.finish(store::awaitReadable);
     assertThat(done[0]).isTrue();
+    assertThat(store.unreadable()).isFalse();
     model.map.putAll(rows.map);
     assertAllRows();
   }

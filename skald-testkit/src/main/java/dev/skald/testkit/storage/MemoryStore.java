@@ -58,6 +58,7 @@ final class MemoryStore implements Store {
   private Position position;
   private long expiredAt;
   private boolean damaged;
+  private boolean unreadable;
   private boolean stalled;
 
   MemoryStore(Home home, Executor loop, SimProcess process, RandomGenerator random) {
@@ -194,10 +195,20 @@ final class MemoryStore implements Store {
   }
 
   @Override
+  public boolean unreadable() {
+    return unreadable;
+  }
+
+  @Override
   public void awaitReadable(Runnable done) {
     process.later(
         RETRY_MILLIS,
-        () -> once(() -> report(home.unreadable() ? () -> awaitReadable(done) : done)));
+        () ->
+            once(
+                () -> {
+                  unreadable = home.unreadable();
+                  report(unreadable ? () -> awaitReadable(done) : done);
+                }));
   }
 
   @Override
@@ -221,6 +232,7 @@ final class MemoryStore implements Store {
 
   private void check(byte[] key) {
     if (home.unreadable()) {
+      unreadable = true;
       throw DamagedException.unproven("Input/output error", null);
     }
     if (Arrays.equals(key, home.contents().damagedKey)) {
