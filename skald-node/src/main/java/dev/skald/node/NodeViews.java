@@ -29,39 +29,33 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What a node tells operators of itself and of its cluster. It is put together off the loops. */
 final class NodeViews implements Views {
-  private static final Logger LOG = LoggerFactory.getLogger(NodeViews.class);
-
-  // Questions between nodes.
+  /** A question between nodes. */
   private static final String VIEW = "view";
-  private static final String ALIVE = "alive";
-  private static final String LOST = "lost ";
 
   private final Node node;
   private final int self;
   private final ClusterMap clusterMap;
+  private final LostNodes lostNodes;
   private volatile byte @Nullable [] openApi;
 
   NodeViews(Node node) {
     this.node = node;
     self = node.config.node();
     clusterMap = node.host.clusterMap();
+    lostNodes = new LostNodes(node, this::name);
   }
 
   CompletableFuture<byte[]> answer(String question) {
     if (Founding.owns(question)) {
       return node.founding.answer(question);
     }
-    if (question.startsWith(LOST)) {
-      int lost = Integer.parseInt(question.substring(LOST.length()));
-      LOG.warn("An operator has declared that {} will never return", name(lost));
-      node.host.assumeLost(lost);
+    if (LostNodes.owns(question)) {
+      return lostNodes.answer(question);
     }
     return question.equals(VIEW) ? node().thenApply(Answer::body) : completedFuture(Bytes.EMPTY);
   }
@@ -216,26 +210,7 @@ final class NodeViews implements Views {
     if (lost < 0) {
       return completedFuture(Answer.problem(404, "No node has that name"));
     }
-    return node.peerQueries
-        .ask(lost, ALIVE)
-        .thenCompose(
-            alive ->
-                alive.isPresent()
-                    ? completedFuture(
-                        Answer.problem(409, name + " still answers, so it is not lost"))
-                    : askAll(LOST + lost, answers -> told(lost, answers)));
-  }
-
-  private Answer told(int lost, Map<Integer, Optional<byte[]>> answers) {
-    ObjectNode view = object().put("lost", name(lost));
-    ArrayNode told = view.putArray("told");
-    ArrayNode unreachable = view.putArray("unreachable");
-    for (int i : answers.keySet()) {
-      if (i != lost) {
-        (answers.getOrDefault(i, Optional.empty()).isPresent() ? told : unreachable).add(name(i));
-      }
-    }
-    return Answer.json(view);
+    return lostNodes.assumeLost(lost);
   }
 
   private Optional<Integer> leader(ShardSpec shard) {

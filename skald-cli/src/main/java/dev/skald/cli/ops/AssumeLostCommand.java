@@ -36,6 +36,9 @@ final class AssumeLostCommand extends ClusterCommand {
     if (node.isEmpty() || !confirmed.equals(node)) {
       throw new IllegalArgumentException("Nothing was done. To go ahead, add --confirm " + node);
     }
+    if (connection.answers(node)) {
+      throw new Refused(node + " still answers this machine, so it is not lost");
+    }
     return cluster.send(HttpCall.of("POST", "v1", "admin", "assume-lost", node)).join();
   }
 

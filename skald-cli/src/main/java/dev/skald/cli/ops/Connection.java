@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.cli.option.PlainHttp;
 import dev.skald.client.ClientOptions;
+import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
@@ -14,6 +15,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +25,8 @@ import tools.jackson.databind.node.JsonNodeFactory;
 
 /** The options that say where a cluster is. A token is never an argument, which others can see. */
 final class Connection {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
   @Option(names = "--dir", paramLabel = "DIR", description = "The folder with cluster.json.")
   private @Nullable Path dir;
 
@@ -53,28 +58,49 @@ final class Connection {
   private int timeoutSeconds = 15;
 
   Transport open() {
-    if (dir == null && (urls.isEmpty() || tokenFile == null)) {
+    return open(urls, Duration.ofSeconds(timeoutSeconds));
+  }
+
+  /** With no addresses, it takes all those in {@code --dir}. */
+  private Transport open(List<URI> addresses, Duration timeout) {
+    if (dir == null && (addresses.isEmpty() || tokenFile == null)) {
       throw new IllegalArgumentException("Name the cluster with --dir, or --url and --token-file");
     }
     JsonNode cluster = dir == null ? JsonNodeFactory.instance.objectNode() : describedIn(dir);
-    List<URI> nodes =
-        urls.isEmpty()
-            ? cluster
-                .path("nodes")
-                .valueStream()
-                .map(node -> URI.create(node.path("http").asString("")))
-                .toList()
-            : urls;
+    List<URI> nodes = addresses.isEmpty() ? addressesIn(cluster, node -> true) : addresses;
     String token =
         tokenFile == null
             ? cluster.path("adminToken").asString(cluster.path("token").asString(""))
             : firstToken(tokenFile);
     ClientOptions options =
-        plainHttp
-            .optionsFor(nodes, token)
-            .withRouteToLeaders(false)
-            .withTimeout(Duration.ofSeconds(timeoutSeconds));
+        plainHttp.optionsFor(nodes, token).withRouteToLeaders(false).withTimeout(timeout);
     return new Transport(withTrust(options));
+  }
+
+  /** Whether the node of that name in {@code --dir} answers this machine at its own address. */
+  boolean answers(String name) {
+    List<URI> addresses =
+        dir == null
+            ? List.of()
+            : addressesIn(describedIn(dir), node -> node.path("name").asString("").equals(name));
+    if (addresses.isEmpty()) {
+      return false;
+    }
+    try (Transport node = open(addresses, PROBE_TIMEOUT)) {
+      JsonNode view = node.send(HttpCall.of("GET", "v1", "admin", "node")).join();
+      return view.path("name").asString("").equals(name);
+    } catch (CompletionException silent) {
+      return false;
+    }
+  }
+
+  private static List<URI> addressesIn(JsonNode cluster, Predicate<JsonNode> which) {
+    return cluster
+        .path("nodes")
+        .valueStream()
+        .filter(which)
+        .map(node -> URI.create(node.path("http").asString("")))
+        .toList();
   }
 
   /** Nodes show the cluster's own certificates, unless they have been given public ones. */

@@ -23,7 +23,7 @@ abstract class RemoteCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print one line of JSON.")
   boolean json;
 
-  @Mixin private Connection connection = new Connection();
+  @Mixin Connection connection = new Connection();
 
   @SuppressWarnings("NullAway.Init") // Set by picocli.
   @Spec
@@ -38,12 +38,23 @@ abstract class RemoteCommand implements Callable<Integer> {
       return run(cluster);
     } catch (IllegalArgumentException | BadJsonException e) {
       return fail(BAD_USAGE, 400, String.valueOf(e.getMessage()));
+    } catch (Refused e) {
+      return fail(FAILED, 409, String.valueOf(e.getMessage()));
     } catch (CompletionException e) {
       if (e.getCause() instanceof SkaldException failure) {
         int code = failure.outcomeUnknown() ? UNKNOWN : FAILED;
         return fail(code, failure.status(), String.valueOf(failure.getMessage()));
       }
       throw e;
+    }
+  }
+
+  /** The command has found, by itself, that it must not go on. */
+  static final class Refused extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Refused(String reason) {
+      super(reason);
     }
   }
 

@@ -154,6 +154,18 @@ class OpsTest {
   }
 
   @Test
+  void aNodeThatAnswersTheOperatorIsNotAssumedLost() throws IOException {
+    Files.writeString(
+        dir.resolve("cluster.json"),
+        "{\"adminToken\": \"secret\", \"nodes\": [{\"name\": \"n3\", \"http\": \"" + url + "\"}]}");
+    answer(200, "{'name': 'n3'}");
+    Run run = run("assume-lost", "n3", "--confirm", "n3");
+    assertThat(run.err()).contains("n3 still answers");
+    assertThat(run.exit()).isEqualTo(1);
+    assertThat(requests).containsExactly("GET /v1/admin/node");
+  }
+
+  @Test
   void assumeLostNeedsTheNodesNameTwice() {
     answer(200, "{'lost': 'n3', 'told': ['n1'], 'unreachable': ['n2']}");
     for (Run refused :

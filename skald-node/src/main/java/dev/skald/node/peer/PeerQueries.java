@@ -18,11 +18,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerQueries {
   public static final int LOOP = 0;
+  public static final int TIMEOUT_MILLIS = 1000;
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerQueries.class);
   private static final int QUESTION = 0xFE;
   private static final int ANSWER = 0xFF;
-  private static final int TIMEOUT_MILLIS = 1000;
 
   private final LoopTransport port;
   private final Function<String, CompletableFuture<byte[]>> answers;
@@ -40,13 +40,17 @@ public final class PeerQueries {
 
   /** Asks a node, this one included, from any thread. Gives nothing if no answer comes in time. */
   public CompletableFuture<Optional<byte[]>> ask(int node, String question) {
+    return ask(node, question, TIMEOUT_MILLIS);
+  }
+
+  public CompletableFuture<Optional<byte[]>> ask(int node, String question, int timeoutMillis) {
     CompletableFuture<Optional<byte[]>> answer = new CompletableFuture<>();
     port.loop.execute(
         () -> {
           long id = nextId++;
           open.put(id, answer);
           port.send(node, new Output(64).u8(QUESTION).i64(id).string(question).toBytes());
-          port.loop.after(TIMEOUT_MILLIS, () -> settle(id, Optional.empty()));
+          port.loop.after(timeoutMillis, () -> settle(id, Optional.empty()));
         });
     return answer;
   }

@@ -1,0 +1,68 @@
+package dev.skald.node;
+
+import static dev.skald.node.TestLoops.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.setup.ClusterSetup;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class LostNodesTest {
+  private final HttpClient client = HttpClient.newHttpClient();
+  private final List<Skald> nodes = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    client.close();
+    nodes.parallelStream().forEach(Skald::close);
+  }
+
+  @Test
+  void aNodeThatOnlyAnotherNodeHearsIsNotAssumedLost(@TempDir Path dir) throws Exception {
+    int base = TestLoops.freePorts();
+    ClusterSetup.onLoopback(3, base).shards(3).set("loops", "1").set("memory", "768MiB").write(dir);
+    // The first and the last dial each other at a port where nobody listens.
+    misdial(ClusterSetup.configFile(dir, 0), base + 31, base + 2);
+    misdial(ClusterSetup.configFile(dir, 2), base + 11, base + 2);
+    App app = App.named("counting").object("counter", new SkaldTest.Counter(0));
+    for (int i = 0; i < 3; i++) {
+      nodes.add(Skald.start(NodeConfig.load(ClusterSetup.configFile(dir, i)), app));
+    }
+    eventually(
+        () ->
+            assertThat(send(nodes.get(1), "GET", "/v1/admin/cluster").body())
+                .doesNotContain("\"reachable\":false"));
+
+    HttpResponse<String> answer = send(nodes.getFirst(), "POST", "/v1/admin/assume-lost/n3");
+
+    assertThat(answer.body()).contains("n3 still answers n2");
+    assertThat(answer.statusCode()).isEqualTo(409);
+  }
+
+  private static void misdial(Path config, int port, int wrong) throws Exception {
+    String line = "peer = \"127.0.0.1:%d\"";
+    Files.writeString(
+        config, Files.readString(config).replace(line.formatted(port), line.formatted(wrong)));
+  }
+
+  private HttpResponse<String> send(Skald node, String method, String path) throws Exception {
+    return client.send(
+        HttpRequest.newBuilder(node.uri().resolve(path))
+            .method(method, HttpRequest.BodyPublishers.noBody())
+            .header("Authorization", "Bearer " + node.adminToken())
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+}
