@@ -114,11 +114,8 @@ public final class Skald implements AutoCloseable {
    * @param port the HTTP port on loopback, or 0 for any free one
    */
   public static Skald embedded(App app, Path dir, int port) {
-    Path file = ClusterSetup.configFile(dir, 0);
-    if (!Files.exists(file)) {
-      ClusterSetup.onLoopback(1, 9000).write(dir);
-    }
-    NodeConfig config = NodeConfig.load(file);
+    ClusterSetup.onLoopback(1, 9000).writeIfAbsent(dir);
+    NodeConfig config = NodeConfig.load(ClusterSetup.configFile(dir, 0));
     if (config.nodes().size() != 1) {
       throw new ConfigException(dir + " holds a cluster of several nodes, which can't be embedded");
     }

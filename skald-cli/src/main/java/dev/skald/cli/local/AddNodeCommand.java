@@ -57,6 +57,7 @@ public final class AddNodeCommand extends FolderCommand {
     try (LocalCluster local = LocalCluster.lock(dir);
         DirectoryClient directory = new DirectoryClient(local.file(), plainHttp)) {
       ClusterFile cluster = local.file();
+      Probe.requireNoCopy(cluster);
       if (cluster.separateHosts() != (host != null)) {
         throw new ConfigException("Give --host if, and only if, the cluster was made with --hosts");
       }

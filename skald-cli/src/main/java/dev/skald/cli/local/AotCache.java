@@ -74,6 +74,8 @@ final class AotCache {
     Path own = Libraries.homeOf(JavaCommand.classpathOf(first)).resolve(shared.get().getFileName());
     try {
       Libraries.linkOrCopy(shared.get(), own);
+      Folders.sync(own);
+      Folders.sync(own.resolveSibling("."));
     } catch (IOException e) {
       doWithout(e);
       return cluster;

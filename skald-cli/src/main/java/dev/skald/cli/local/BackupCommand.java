@@ -5,6 +5,8 @@ import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.wire.Format;
 import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.storage.StoreCheck;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -64,20 +66,18 @@ public final class BackupCommand extends FolderCommand {
     ClusterFile cluster = ClusterFile.read(dir);
     try (BackupFolder folder = BackupFolder.forWriting(to);
         DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
-      BackupFolder.Origin origin = Origins.save(cluster, folder);
-      requireSameCluster(folder, origin);
+      requireSameCluster(folder, cluster);
       Map<Integer, URI> nodes = addresses(cluster, directory);
-      List<BackupFolder.Shard> shards;
+      BackupFolder.Contents contents;
       try (CutClient client =
           new CutClient(
               directory,
               nodes,
               DirectoryClient.options(cluster, List.copyOf(nodes.values()), plainHttp))) {
-        shards = attemptUntilWhole(client, folder);
+        contents = attemptUntilWhole(client, folder);
       }
-      String name =
-          folder.write(Instant.now(), new BackupFolder.Contents(Format.newest(), origin, shards));
-      folder.prune(keep);
+      String name = folder.write(Instant.now(), contents);
+      List<BackupFolder.Shard> shards = contents.shards();
       long size =
           shards.stream()
               .flatMap(shard -> shard.cut().parts().stream())
@@ -91,14 +91,13 @@ public final class BackupCommand extends FolderCommand {
               shards.size(),
               size / 1e6,
               copied.get() / 1e6));
+      folder.prune(keep);
     }
   }
 
-  private void requireSameCluster(BackupFolder folder, BackupFolder.Origin origin)
-      throws IOException {
-    List<String> earlier = folder.names();
-    if (!earlier.isEmpty()
-        && !folder.read(earlier.getLast()).origin().cluster().equals(origin.cluster())) {
+  private void requireSameCluster(BackupFolder folder, ClusterFile cluster) throws IOException {
+    String own = NodeConfig.load(Path.of(cluster.nodes().getFirst().config())).cluster();
+    if (!folder.cluster().orElse(own).equals(own)) {
       throw new ConfigException(
           to + " holds the backups of another cluster; choose another folder");
     }
@@ -116,12 +115,14 @@ public final class BackupCommand extends FolderCommand {
   }
 
   /** The files that a failed attempt has copied stay, so the next has less to do. */
-  private List<BackupFolder.Shard> attemptUntilWhole(CutClient client, BackupFolder folder)
+  private BackupFolder.Contents attemptUntilWhole(CutClient client, BackupFolder folder)
       throws IOException, InterruptedException {
     Backup backup = new Backup(client);
     for (int attempt = 1; ; attempt++) {
       try {
-        return copy(backup.cut(), client, folder);
+        List<ShardCut> cuts = backup.cut();
+        BackupFolder.Origin origin = Origins.save(ClusterFile.read(dir), folder);
+        return new BackupFolder.Contents(Format.newest(), origin, copy(cuts, client, folder));
       } catch (IOException failure) {
         if (attempt == ATTEMPTS || failure instanceof InterruptedIOException) {
           throw failure;
@@ -135,12 +136,15 @@ public final class BackupCommand extends FolderCommand {
   private List<BackupFolder.Shard> copy(List<ShardCut> cuts, CutClient client, BackupFolder folder)
       throws IOException, InterruptedException {
     List<BackupFolder.Shard> shards = new ArrayList<>();
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (StoreCheck check = new StoreCheck();
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<List<BackupFolder.Shard>>> copies = new ArrayList<>();
       for (List<ShardCut> its :
           cuts.stream().collect(Collectors.groupingBy(ShardCut::node)).values()) {
         copies.add(
-            threads.submit(new CutCopier(client, folder, its, rate * 1_000_000L, copied)::copy));
+            threads.submit(
+                new CutCopier(client, folder, check, this::say, its, rate * 1_000_000L, copied)
+                    ::copy));
       }
       for (Future<List<BackupFolder.Shard>> copy : copies) {
         shards.addAll(copy.get());

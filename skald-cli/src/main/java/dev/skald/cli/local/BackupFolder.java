@@ -27,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,18 @@ final class BackupFolder implements AutoCloseable {
         .toList();
   }
 
+  /** The cluster that these are backups of. One that is damaged must not stop the next. */
+  Optional<String> cluster() throws IOException {
+    for (String name : names().reversed()) {
+      try {
+        return Optional.of(read(name).origin().cluster());
+      } catch (IOException damaged) {
+        // An earlier one may tell.
+      }
+    }
+    return Optional.empty();
+  }
+
   Contents read(String name) throws IOException {
     Path file = root.resolve("backups").resolve(name + ".json");
     try {
@@ -144,10 +157,15 @@ final class BackupFolder implements AutoCloseable {
   /** Names give the order in which backups are restored and pruned, so they never go back. */
   private String nextName(Instant time) throws IOException {
     String name = NAMES.format(time);
-    List<String> earlier = names();
+    List<String> earlier = ownNames();
     return earlier.isEmpty() || name.compareTo(earlier.getLast()) > 0
         ? name
         : NAMES.format(NAMES.parse(earlier.getLast(), Instant::from).plusMillis(1));
+  }
+
+  /** Leaves out any backup that an operator has renamed. */
+  private List<String> ownNames() throws IOException {
+    return names().stream().filter(name -> name.matches("[0-9]{8}T[0-9]{6}\\.[0-9]{3}Z")).toList();
   }
 
   Path file(String name) {
@@ -158,31 +176,39 @@ final class BackupFolder implements AutoCloseable {
     return root.resolve("files").resolve(name);
   }
 
-  boolean has(String name, long size) throws IOException {
-    return Files.exists(file(name)) && Files.size(file(name)) == size;
-  }
-
   /** Somewhere to write a file before it is {@linkplain #keep kept}. */
   Path draft() throws IOException {
     return Files.createTempFile(root.resolve("files"), "draft-", "");
   }
 
+  /** Takes the place of any file of that name, which mends the backups that share it. */
   void keep(Path draft, String name) throws IOException {
     Folders.sync(draft);
     Folders.move(draft, file(name));
   }
 
-  /** Adds a file of this machine, unless it is there, and gives its name. */
+  /** Adds a file of this machine, unless an intact copy is there, and gives its name. */
   String add(Path source) throws IOException {
     String name = nameOf(source);
-    if (!has(name, Files.size(source))) {
+    if (!Files.exists(file(name)) || !isIntact(name)) {
       Path draft = draft();
       try (OutputStream out = Files.newOutputStream(draft)) {
         Files.copy(source, out);
       }
+      if (!nameOf(draft).equals(name)) {
+        throw new IOException(source + " changed while it was copied");
+      }
       keep(draft, name);
     }
     return name;
+  }
+
+  private boolean isIntact(String name) {
+    try {
+      return nameOf(file(name)).equals(name);
+    } catch (IOException unreadable) {
+      return false;
+    }
   }
 
   static String nameOf(Path file) throws IOException {
@@ -204,15 +230,15 @@ final class BackupFolder implements AutoCloseable {
    * Deletes all but the latest {@code keep} backups, and every file that none of the rest needs.
    */
   void prune(int keep) throws IOException {
-    List<String> names = names();
-    List<String> kept = names.subList(Math.max(0, names.size() - keep), names.size());
+    List<String> own = ownNames();
+    List<String> old = own.subList(0, Math.max(0, own.size() - keep));
     Set<String> needed = new HashSet<>();
-    for (String name : kept) {
+    for (String name : names().stream().filter(name -> !old.contains(name)).toList()) {
       Contents contents = read(name);
       needed.addAll(contents.origin().code().values());
       contents.shards().forEach(shard -> needed.addAll(shard.files()));
     }
-    for (String name : names.subList(0, names.size() - kept.size())) {
+    for (String name : old) {
       Files.delete(root.resolve("backups").resolve(name + ".json"));
     }
     Folders.sync(root.resolve("backups"));

@@ -7,6 +7,7 @@ import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Memory;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.ClusterSetup;
+import dev.skald.node.storage.Folders;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -94,7 +96,7 @@ final class ClusterOptions {
   /** Writes the cluster's folder. {@code cluster.json} comes last, and marks it as complete. */
   ClusterFile create(Path folder, Example example, AotCache caches)
       throws IOException, InterruptedException {
-    ClusterFile file = prepare(folder, example);
+    ClusterFile file = prepare(folder, example, UnaryOperator.identity());
     file.write(); // The cluster is usable even if the training is interrupted.
     file = caches.addTo(file);
     file.write();
@@ -127,8 +129,13 @@ final class ClusterOptions {
     }
   }
 
-  /** As {@link #create}, but with no cache, and the caller writes {@code cluster.json}. */
-  ClusterFile prepare(Path folder, Example example) throws IOException {
+  /** As {@link #create}, but the caller adds the data, the cache and {@code cluster.json}. */
+  ClusterFile prepareWithoutData(Path folder, Example example) throws IOException {
+    return prepare(folder, example, ClusterSetup::withoutData);
+  }
+
+  private ClusterFile prepare(Path folder, Example example, UnaryOperator<ClusterSetup> adjust)
+      throws IOException {
     check(folder);
     Libraries libraries = new Libraries(application.classpath);
     List<String> jvm = libraries.jvmFlags();
@@ -136,8 +143,8 @@ final class ClusterOptions {
     boolean ownProvider = provider == null && !application.given();
     URI providerUri = ownProvider ? URI.create("http://127.0.0.1:" + basePort()) : provider;
 
-    Path dir = Files.createDirectories(folder).toRealPath();
-    ClusterSetup.Cluster cluster = setup(providerUri).write(dir);
+    Path dir = Folders.create(folder).toRealPath();
+    ClusterSetup.Cluster cluster = adjust.apply(setup(providerUri)).write(dir);
     String installed = libraries.installIn(dir);
     List<ClusterFile.Node> members = new ArrayList<>();
     for (ClusterSetup.Node node : cluster.nodes()) {

@@ -5,7 +5,10 @@ import dev.skald.core.host.CutReader;
 import dev.skald.core.port.Store;
 import dev.skald.core.shard.RetainedCut;
 import dev.skald.core.wire.Output;
+import dev.skald.node.storage.Folders;
+import dev.skald.node.storage.StoreCheck;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,9 +20,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
- * Copies one node's cuts into a backup folder, at a bounded rate, but for the files that it has.
+ * Copies one node's cuts into a backup folder, at a bounded rate, but for the tables of which it
+ * has intact copies. Each cut is checked as it lies in the folder.
  */
 final class CutCopier {
   /** A table's end holds the random identity that RocksDB gave it, and a table never changes. */
@@ -33,6 +38,8 @@ final class CutCopier {
 
   private final CutClient client;
   private final BackupFolder folder;
+  private final StoreCheck check;
+  private final Consumer<String> say;
   private final long bytesPerSecond;
   private final AtomicLong copied;
   private final List<ShardCut> waiting;
@@ -43,11 +50,15 @@ final class CutCopier {
   CutCopier(
       CutClient client,
       BackupFolder folder,
+      StoreCheck check,
+      Consumer<String> say,
       List<ShardCut> cuts,
       long bytesPerSecond,
       AtomicLong copied) {
     this.client = client;
     this.folder = folder;
+    this.check = check;
+    this.say = say;
     this.bytesPerSecond = bytesPerSecond;
     this.copied = copied;
     waiting = new ArrayList<>(cuts);
@@ -61,6 +72,11 @@ final class CutCopier {
       for (int part = 0; part < cut.parts().size(); part++) {
         files.add(copy(cut, part));
       }
+      try {
+        check.verifyStore(cut.parts(), files.stream().map(folder::file).toList());
+      } catch (IOException e) {
+        throw damagedCopy(cut, e);
+      }
       shards.add(new BackupFolder.Shard(cut, files));
       client.release(cut);
     }
@@ -70,7 +86,7 @@ final class CutCopier {
   private String copy(ShardCut cut, int number) throws IOException {
     Store.Part part = cut.parts().get(number);
     String table = part.name().endsWith(".sst") ? nameOfTable(cut, number) : null;
-    if (table != null && folder.has(table, part.size())) {
+    if (table != null && hasIntact(table)) {
       return table;
     }
     Path draft = folder.draft();
@@ -86,6 +102,13 @@ final class CutCopier {
           }
         }
       }
+      if (table != null) {
+        try {
+          verify(draft, table);
+        } catch (IOException e) {
+          throw damagedCopy(cut, e);
+        }
+      }
       String name = table != null ? table : BackupFolder.nameOf(draft);
       folder.keep(draft, name);
       copied.addAndGet(part.size());
@@ -95,12 +118,45 @@ final class CutCopier {
     }
   }
 
+  private static IOException damagedCopy(ShardCut cut, IOException cause) {
+    return new IOException(
+        "The copy of shard " + cut.shard() + " is damaged: " + cause.getMessage(), cause);
+  }
+
+  private boolean hasIntact(String table) {
+    Path file = folder.file(table);
+    try {
+      if (!Folders.exists(file)) {
+        return false;
+      }
+      verify(file, table);
+      return true;
+    } catch (IOException e) {
+      say.accept(file + " is damaged, and is copied again. Check that disk.");
+      return false;
+    }
+  }
+
+  private void verify(Path file, String table) throws IOException {
+    long size = Files.size(file);
+    try (InputStream in = Files.newInputStream(file)) {
+      in.skipNBytes(Math.max(0, size - TAIL_BYTES));
+      if (!nameOfTable(size, in.readAllBytes()).equals(table)) {
+        throw new IOException("a table does not end as it should");
+      }
+    }
+    check.verifyTable(file);
+  }
+
   private String nameOfTable(ShardCut cut, int part) throws IOException {
     long size = cut.parts().get(part).size();
+    return nameOfTable(size, read(cut, part, Math.max(0, size - TAIL_BYTES), TAIL_BYTES));
+  }
+
+  private static String nameOfTable(long size, byte[] tail) {
     MessageDigest digest = BackupFolder.sha256();
     digest.update(new Output(8).i64(size).toBytes());
-    return HexFormat.of()
-        .formatHex(digest.digest(read(cut, part, Math.max(0, size - TAIL_BYTES), TAIL_BYTES)));
+    return HexFormat.of().formatHex(digest.digest(tail));
   }
 
   private byte[] read(ShardCut cut, int part, long offset, int most) throws IOException {

@@ -1,6 +1,7 @@
 package dev.skald.cli.local;
 
 import dev.skald.node.config.ConfigException;
+import dev.skald.node.storage.Folders;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,9 +67,9 @@ final class Libraries {
     return Stream.concat(application.stream(), skald.stream()).toList();
   }
 
-  /** Returns the class path of the copy. */
+  /** Returns the class path of the copy, which is durable by then. */
   String installIn(Path dir) throws IOException {
-    Path lib = Files.createDirectories(dir.resolve("lib"));
+    Path lib = Folders.create(dir.resolve("lib"));
     int number = 1;
     while (Files.exists(lib.resolve(String.valueOf(number)))) {
       number++;
@@ -87,6 +88,8 @@ final class Libraries {
       }
     }
     classpath.add(shared + File.separator + "*");
+    Folders.syncAll(home);
+    Folders.sync(lib);
     return String.join(File.pathSeparator, classpath);
   }
 
@@ -94,6 +97,12 @@ final class Libraries {
   static Path homeOf(String installed) {
     String shared = installed.substring(installed.lastIndexOf(File.pathSeparator) + 1);
     return Path.of(shared).resolve("../..").normalize();
+  }
+
+  /** Later installations have higher numbers. */
+  static int numberOf(String installed) {
+    String name = homeOf(installed).getFileName().toString();
+    return name.matches("[0-9]{1,9}") ? Integer.parseInt(name) : 0;
   }
 
   /** The application's entries in a class path that {@link #installIn} gave. */

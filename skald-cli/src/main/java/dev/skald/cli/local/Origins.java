@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,12 +18,21 @@ import java.util.stream.Stream;
 final class Origins {
   private Origins() {}
 
+  /**
+   * In the middle of an upgrade it saves the newer build, which has been checked to read what the
+   * older one stores. So {@code cluster} must have been read after the cut was taken.
+   */
   static BackupFolder.Origin save(ClusterFile cluster, BackupFolder folder) throws IOException {
     ClusterFile.Node first = cluster.nodes().getFirst();
+    List<String> command =
+        cluster.nodes().stream()
+            .map(ClusterFile.Node::command)
+            .max(Comparator.comparingInt(its -> Libraries.numberOf(JavaCommand.classpathOf(its))))
+            .orElseThrow();
     NodeConfig config = NodeConfig.load(Path.of(first.config()));
     List<String> classpath = new ArrayList<>();
     Map<String, String> code = new TreeMap<>();
-    for (Path entry : Libraries.applicationIn(JavaCommand.classpathOf(first.command()))) {
+    for (Path entry : Libraries.applicationIn(JavaCommand.classpathOf(command))) {
       classpath.add(entry.getFileName().toString());
       try (Stream<Path> files = Files.walk(entry)) {
         for (Path file : files.filter(Files::isRegularFile).toList()) {
@@ -41,7 +51,7 @@ final class Origins {
         config.shards(),
         ClusterSetup.settingsIn(Path.of(first.config())),
         app,
-        classpath.isEmpty() ? null : JavaCommand.mainClassOf(first.command()),
+        classpath.isEmpty() ? null : JavaCommand.mainClassOf(command),
         classpath,
         code);
   }

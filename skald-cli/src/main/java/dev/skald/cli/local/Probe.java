@@ -1,6 +1,9 @@
 package dev.skald.cli.local;
 
 import dev.skald.cli.local.ClusterFile.Program;
+import dev.skald.node.config.Endpoint;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.storage.NodeStorage;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
@@ -8,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a program on this machine how it is. */
@@ -37,24 +41,66 @@ final class Probe {
 
   /** Whether someone started it by its own command. Fails if a stranger holds its port. */
   static boolean runsAlready(Program program, String token) throws IOException {
-    String trouble;
+    int status;
     try {
-      int status =
+      status =
           program instanceof ClusterFile.Node
               ? status(program.http().resolve("/v1/routes"), token)
               : status(program.http().resolve("/admin/settings"), null);
-      if (status == 200 || status == 503) {
-        return true;
-      }
-      trouble = "answers " + status;
     } catch (ConnectException e) {
       return false;
     } catch (IOException e) {
-      trouble = "does not answer";
+      throw portHeld(program, "does not answer");
     }
-    throw new IOException(
+    if (status != 200 && status != 503) {
+      throw portHeld(program, "answers " + status);
+    }
+    if (program instanceof ClusterFile.Node node && !usesItsData(node)) {
+      throw copyRuns(node);
+    }
+    return true;
+  }
+
+  /**
+   * Fails if a node of a copy of the cluster's folder, or of its original, answers in place of one
+   * of these. It has the same ports and tokens, so it would obey any command.
+   */
+  static void requireNoCopy(ClusterFile cluster) throws IOException {
+    if (!cluster.separateHosts()) {
+      for (ClusterFile.Node node : cluster.nodes()) {
+        if (isOnLoopback(node) && takesToken(node, cluster.token()) && !usesItsData(node)) {
+          throw copyRuns(node);
+        }
+      }
+    }
+  }
+
+  private static boolean isOnLoopback(ClusterFile.Node node) {
+    return new Endpoint(node.http().getHost(), node.http().getPort()).loopback();
+  }
+
+  private static boolean takesToken(ClusterFile.Node node, String token) {
+    try {
+      return status(node.http().resolve("/v1/routes"), token) == 200;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static boolean usesItsData(ClusterFile.Node node) throws IOException {
+    return NodeStorage.isInUse(NodeConfig.load(Path.of(node.config())).data());
+  }
+
+  private static IOException portHeld(Program program, String trouble) {
+    return new IOException(
         "%s needs port %d, but a program that %s holds it; stop that, or use another --dir and --port"
             .formatted(program.name(), program.http().getPort(), trouble));
+  }
+
+  private static IOException copyRuns(ClusterFile.Node node) {
+    return new IOException(
+        "%s needs port %d, but a node with another data folder holds it, such as one of a copy of this cluster; stop that first"
+            .formatted(node.name(), node.http().getPort()));
   }
 
   private static int status(URI uri, @Nullable String token) throws IOException {

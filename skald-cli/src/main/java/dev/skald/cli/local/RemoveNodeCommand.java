@@ -26,7 +26,9 @@ public final class RemoveNodeCommand extends FolderCommand {
 
   @Override
   void run() throws IOException, InterruptedException {
-    try (DirectoryClient directory = new DirectoryClient(ClusterFile.read(dir), plainHttp)) {
+    ClusterFile cluster = ClusterFile.read(dir);
+    Probe.requireNoCopy(cluster);
+    try (DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
       int told = -1;
       Overview.Node node = find(directory.remove(name));
       while (!node.state().equals("removed")) {

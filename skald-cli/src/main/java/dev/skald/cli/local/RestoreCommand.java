@@ -11,6 +11,7 @@ import dev.skald.node.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ public final class RestoreCommand extends FolderCommand {
   private @Nullable String name;
 
   @Mixin private ClusterOptions options = new ClusterOptions();
+
+  /** The data folders that this run has made its own. They may lie outside {@code dir}. */
+  private final List<Path> claimed = new ArrayList<>();
 
   public RestoreCommand(Example example) {
     this.example = example;
@@ -97,13 +101,16 @@ public final class RestoreCommand extends FolderCommand {
   }
 
   private void removeContents() throws IOException {
+    for (Path data : claimed) {
+      RestoredFolder.abandon(data);
+    }
     for (Path made : contents()) {
       Folders.delete(made);
     }
   }
 
   private List<Path> contents() throws IOException {
-    try (Stream<Path> files = Files.exists(dir) ? Files.list(dir) : Stream.of()) {
+    try (Stream<Path> files = Folders.exists(dir) ? Files.list(dir) : Stream.of()) {
       return files.toList();
     }
   }
@@ -111,12 +118,22 @@ public final class RestoreCommand extends FolderCommand {
   private ClusterFile restore(BackupFolder.Contents backup, BackupFolder folder)
       throws IOException, InterruptedException {
     BackupFolder.Origin origin = backup.origin();
-    Path code = Files.createDirectories(dir).toRealPath().resolve("code-from-backup");
+    Path code = Folders.create(dir).toRealPath().resolve("code-from-backup");
     options.inherit(origin, options.namesCode() ? "" : Origins.unpack(origin, folder, code));
-    ClusterFile cluster = options.prepare(dir, example);
+    ClusterFile cluster = options.prepareWithoutData(dir, example);
     Folders.delete(code);
-    for (ClusterFile.Node node : cluster.nodes()) {
-      fill(NodeConfig.load(Path.of(node.config())), backup.shards(), folder);
+    List<NodeConfig> configs =
+        cluster.nodes().stream().map(node -> NodeConfig.load(Path.of(node.config()))).toList();
+    if (configs.stream().map(config -> config.data().normalize()).distinct().count()
+        < configs.size()) {
+      throw new ConfigException(
+          "These settings give several nodes one data folder here; leave out --set data, and move"
+              + " each node's folder afterwards");
+    }
+    for (NodeConfig config : configs) {
+      RestoredFolder.claim(config.data(), config.clusterIdentity(), config.node());
+      claimed.add(config.data());
+      fill(config, backup.shards(), folder);
     }
     cluster = new AotCache(this::say).addTo(cluster);
     cluster.write();

@@ -37,6 +37,7 @@ public final class UpgradeCommand extends FolderCommand {
   void run() throws IOException, InterruptedException {
     try (LocalCluster local = LocalCluster.lock(dir)) {
       ClusterFile before = local.file();
+      Probe.requireNoCopy(before);
       Libraries libraries = new Libraries(classpath);
       libraries.requireClass(JavaCommand.mainClassOf(before.nodes().getFirst().command()));
       String installed = libraries.installIn(Path.of(before.dir()));
@@ -119,24 +120,28 @@ public final class UpgradeCommand extends FolderCommand {
     ClusterFile soFar = before;
     for (int i = 0; i < after.nodes().size(); i++) {
       if (local.startedByUp(before.nodes().get(i))) {
-        replace(local, before.nodes().get(i), after.nodes().get(i));
+        replace(local, soFar, before.nodes().get(i), after.nodes().get(i));
         soFar = soFar.withNode(after.nodes().get(i));
-        soFar.write(); // If a later node fails, this one must not restart on the old code.
       }
     }
     return soFar.nodes().equals(after.nodes());
   }
 
   /** Takes one node away only while all others serve, so that every shard keeps its quorum. */
-  private void replace(LocalCluster local, ClusterFile.Node old, ClusterFile.Node next)
+  private void replace(
+      LocalCluster local, ClusterFile soFar, ClusterFile.Node old, ClusterFile.Node next)
       throws IOException, InterruptedException {
     new Steadiness(local.file(), plainHttp, timeoutOption.timeout()).await();
+    // The file names new code before any of it runs. A backup saves that code, and if this command
+    // is killed, the node must not restart on the old code over what the new has written.
+    soFar.withNode(next).write();
     local.stop(List.of(old));
     try {
       local.start(List.of(next), timeoutOption.timeout());
     } catch (IOException e) {
       say(old.name() + " is not ready on the new code, so it goes back to the old.");
       local.stop(List.of(next));
+      soFar.write();
       local.start(List.of(old), timeoutOption.timeout());
       throw e;
     }

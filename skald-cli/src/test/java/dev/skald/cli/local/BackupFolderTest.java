@@ -1,8 +1,10 @@
 package dev.skald.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -29,6 +31,33 @@ class BackupFolderTest {
       folder.prune(1);
 
       assertThat(folder.names()).containsExactly(third);
+    }
+  }
+
+  @Test
+  void aDamagedListStopsPruningButNotTheNextBackup(@TempDir Path dir) throws IOException {
+    try (BackupFolder folder = BackupFolder.forWriting(dir)) {
+      folder.write(Instant.EPOCH, EMPTY);
+      String damaged = folder.write(Instant.EPOCH, EMPTY);
+      Files.writeString(dir.resolve("backups/" + damaged + ".json"), "{");
+
+      assertThat(folder.cluster()).contains("c");
+      folder.write(Instant.EPOCH, EMPTY);
+      assertThatThrownBy(() -> folder.prune(2)).hasMessageContaining(damaged + ".json is damaged");
+      assertThat(folder.names()).hasSize(3);
+    }
+  }
+
+  @Test
+  void aBackupThatWasRenamedIsNeverPruned(@TempDir Path dir) throws IOException {
+    try (BackupFolder folder = BackupFolder.forWriting(dir)) {
+      String first = folder.write(Instant.EPOCH, EMPTY);
+      Files.move(dir.resolve("backups/" + first + ".json"), dir.resolve("backups/0-keep.json"));
+      String second = folder.write(Instant.EPOCH, EMPTY);
+
+      folder.prune(1);
+
+      assertThat(folder.names()).containsExactly("0-keep", second);
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.skald.node.setup;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Endpoint;
@@ -12,7 +15,9 @@ import dev.skald.node.storage.Folders;
 import dev.skald.node.storage.NodeStorage;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
@@ -21,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.dataformat.toml.TomlMapper;
 
@@ -46,6 +52,7 @@ public final class ClusterSetup {
 
   private static final Set<String> NOT_INHERITED =
       Set.of("version", "cluster", "node", "shards", "founders", "data");
+  private static final String UNFINISHED = "skald-unfinished";
   private static final int SHARDS_A_NODE = 3;
 
   private final List<Endpoint> http = new ArrayList<>();
@@ -54,6 +61,7 @@ public final class ClusterSetup {
   private int shards;
   private boolean tlsByProxy;
   private boolean containers;
+  private boolean withData = true;
 
   private ClusterSetup(List<String> hosts, int basePort) {
     checkCount(hosts.size());
@@ -96,6 +104,12 @@ public final class ClusterSetup {
     containers = true;
     int port = http.getFirst().port();
     http.replaceAll(endpoint -> new Endpoint(endpoint.host(), port));
+    return withoutData();
+  }
+
+  /** Makes no data folders, because they are to be filled in another way. */
+  public ClusterSetup withoutData() {
+    withData = false;
     return this;
   }
 
@@ -120,12 +134,7 @@ public final class ClusterSetup {
     Path root = dir.toAbsolutePath().normalize();
     String id = "skald-" + Secrets.randomHex(8);
     NodeConfig.parse(configText(id, 0), Path.of(CONFIG)); // Fails before anything is written.
-    for (int i = -1; i < http.size(); i++) {
-      Path folder = root.resolve(i < 0 ? AUTHORITY : name(i));
-      if (Files.exists(folder)) {
-        throw new ConfigException(folder + " exists already; make a new cluster in a new folder");
-      }
-    }
+    requireNoCluster(root);
     try {
       Authority authority = Authority.create(root.resolve(AUTHORITY), id);
       Path trusted = root.resolve(AUTHORITY).resolve(Authority.CERTIFICATE);
@@ -142,7 +151,7 @@ public final class ClusterSetup {
         Secrets.write(config.http().clientTokens(), token + "\n");
         Secrets.write(config.http().adminTokens(), adminToken + "\n");
         List<Integer> held = config.topology().shardsOn(i).stream().map(ShardSpec::id).toList();
-        if (!containers) {
+        if (withData) {
           NodeStorage.format(config.data(), config.clusterIdentity(), i, held);
         }
         Secrets.write(file, text); // Last, so that a folder with this file is whole.
@@ -151,6 +160,53 @@ public final class ClusterSetup {
       return new Cluster(token, adminToken, trusted, List.copyOf(nodes));
     } catch (IOException | GeneralSecurityException e) {
       throw new ConfigException("Can't write a cluster in " + root + ": " + e, e);
+    }
+  }
+
+  /**
+   * Writes the cluster unless {@code dir} has it already, and begins again if a crash cut an
+   * earlier call short. A file marks the time in which all of the cluster is new and nothing has
+   * run.
+   */
+  public void writeIfAbsent(Path dir) {
+    Path last = configFile(dir, http.size() - 1);
+    Path mark = dir.resolve(UNFINISHED);
+    try {
+      if (!Folders.exists(mark)) {
+        if (Folders.exists(configFile(dir, 0))) {
+          return;
+        }
+        requireNoCluster(dir);
+        Folders.createPrivate(dir);
+      }
+      try (FileChannel marked = FileChannel.open(mark, CREATE, WRITE)) {
+        marked.lock(); // Another process may be writing it now.
+        Folders.sync(dir);
+        if (!Folders.exists(last)) {
+          for (Path part : partsIn(dir)) {
+            Folders.delete(part);
+          }
+          write(dir);
+        }
+        Files.deleteIfExists(mark);
+        Folders.sync(dir);
+      }
+    } catch (IOException e) {
+      throw new ConfigException("Can't write a cluster in " + dir + ": " + e, e);
+    }
+  }
+
+  private List<Path> partsIn(Path root) {
+    return IntStream.range(-1, http.size())
+        .mapToObj(i -> root.resolve(i < 0 ? AUTHORITY : name(i)))
+        .toList();
+  }
+
+  private void requireNoCluster(Path root) {
+    for (Path part : partsIn(root)) {
+      if (Files.exists(part, LinkOption.NOFOLLOW_LINKS)) {
+        throw new ConfigException(part + " exists already; make a new cluster in a new folder");
+      }
     }
   }
 

@@ -56,6 +56,12 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
+  /** Whether a process has the folder open. It changes nothing. */
+  static boolean isInUse(Path path) throws IOException {
+    return Folders.exists(path)
+        && (IN_USE.contains(path.toRealPath()) || FileDisk.isInUse(path.resolve(LOG)));
+  }
+
   Path log() {
     return root.resolve(LOG);
   }
@@ -88,9 +94,32 @@ final class DataFolder implements AutoCloseable {
     return !Folders.exists(root.resolve(IDENTITY)) && isEmpty(log()) && isEmpty(stores());
   }
 
+  /** Refuses a folder in which a new node would read, replace or delete anything. */
+  void requireUnused() throws IOException {
+    if (!isEmpty()) {
+      throw refusal("already holds a node's data. Choose another");
+    }
+    for (Path own : List.of(map(), erasure(), reserve())) {
+      if (Folders.exists(own)) {
+        throw inTheWay(own);
+      }
+    }
+  }
+
+  /** Undoes {@link #claim}, and deletes all that the node has stored. Other files stay. */
+  void release() throws IOException {
+    for (Path own :
+        List.of(stores(), log(), scratch(), map(), erasure(), reserve(), root.resolve(IDENTITY))) {
+      Folders.delete(own);
+    }
+  }
+
   /** Makes an empty folder this node's, or checks that it already is. */
   void claim(String clusterId, int node) throws IOException {
     if (isEmpty()) {
+      if (!isEmpty(scratch())) {
+        throw inTheWay(scratch());
+      }
       writeIdentity(clusterId, node);
       Path parent = root.resolve("..");
       if (Files.isReadable(parent)) {
@@ -164,6 +193,12 @@ final class DataFolder implements AutoCloseable {
               .formatted(ownerNode, node));
     }
     return format;
+  }
+
+  private StorageException inTheWay(Path own) {
+    return refusal(
+        "holds \"%s\", a name that a node needs for itself. Move that away, or choose another folder"
+            .formatted(own.getFileName()));
   }
 
   private StorageException refusal(String reason) {

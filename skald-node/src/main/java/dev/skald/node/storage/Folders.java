@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,17 +41,33 @@ public final class Folders {
     }
   }
 
+  /** Makes a folder's files and names durable, at every depth. */
+  public static void syncAll(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      for (Path path : paths.toList()) {
+        sync(path);
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
   /** Durably makes a folder, and any missing above it, that only its owner can enter. */
   public static void createPrivate(Path folder) throws IOException {
+    create(
+        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
+  /** Durably makes a folder, and any missing above it. */
+  public static Path create(Path folder, FileAttribute<?>... attributes) throws IOException {
     Path parent = folder.toAbsolutePath().getParent();
     if (parent != null && !Files.isDirectory(folder)) {
-      createPrivate(parent);
+      create(parent, attributes);
       // Unlike createDirectory, this allows for another thread having just made it.
-      Files.createDirectories(
-          folder,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      Files.createDirectories(folder, attributes);
       sync(parent);
     }
+    return folder;
   }
 
   /** Unlike {@link Files#exists}, it does not take a failure to look for an absence. */

@@ -83,15 +83,17 @@ public final class NodeStorage implements Storage, AutoCloseable {
   /** Founds the replicas of a new cluster, in a folder that holds no data. */
   public static void format(Path dataDir, String clusterId, int node, List<Integer> shards) {
     try (DataFolder folder = DataFolder.lock(dataDir)) {
-      if (!folder.isEmpty()) {
-        throw new StorageException(
-            "The data folder " + dataDir + " already holds a node's data. Choose another.");
-      }
+      folder.requireUnused();
       folder.claim(clusterId, node);
       WriteAheadLog.format(new FileDisk(folder.log()), shards, new SecureRandom());
     } catch (IOException e) {
       throw unusable(dataDir, e);
     }
+  }
+
+  /** Whether a node is running on the folder. */
+  public static boolean isInUse(Path dataDir) throws IOException {
+    return DataFolder.isInUse(dataDir);
   }
 
   /**

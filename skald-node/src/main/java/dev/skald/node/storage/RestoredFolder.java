@@ -20,11 +20,20 @@ public final class RestoredFolder implements AutoCloseable {
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private final NodeStorage storage;
 
-  /** Replaces the replicas that the folder was founded with by none. */
-  public RestoredFolder(Path dataDir, String clusterId, int node, StorageLimits limits)
-      throws IOException {
-    Folders.delete(dataDir);
+  /** Makes a folder the node's, with no replicas. It refuses one that holds a node's data. */
+  public static void claim(Path dataDir, String clusterId, int node) {
     NodeStorage.format(dataDir, clusterId, node, List.of());
+  }
+
+  /** Deletes what {@link #claim} and the restore made in the folder, and nothing else. */
+  public static void abandon(Path dataDir) throws IOException {
+    try (DataFolder folder = DataFolder.lock(dataDir)) {
+      folder.release();
+    }
+  }
+
+  /** For a folder that has just been {@linkplain #claim claimed}. */
+  public RestoredFolder(Path dataDir, String clusterId, int node, StorageLimits limits) {
     storage =
         NodeStorage.open(dataDir, clusterId, node, false, limits, failure::completeExceptionally);
   }

@@ -46,6 +46,30 @@ class ClusterSetupTest {
   }
 
   @Test
+  void aFirstWriteThatWasCutShortIsBegunAgain() throws IOException {
+    // It fails after the authority and the node's keys, at the data folder.
+    Path obstacle = Files.createFile(dir.resolve("obstacle"));
+    ClusterSetup setup = ClusterSetup.onLoopback(1, 9000).set("data", obstacle + "/data");
+    assertThatThrownBy(() -> setup.writeIfAbsent(dir)).isInstanceOf(RuntimeException.class);
+    assertThat(dir.resolve("n1/node.key")).exists();
+
+    ClusterSetup.onLoopback(1, 9000).writeIfAbsent(dir);
+
+    assertThat(NodeConfig.load(dir.resolve("n1/node.toml")).data()).isNotEmptyDirectory();
+    assertThat(obstacle).exists();
+  }
+
+  @Test
+  void aFolderThatHasOnlyLostItsConfigurationKeepsItsData() throws IOException {
+    ClusterSetup.onLoopback(1, 9000).writeIfAbsent(dir);
+    Files.delete(dir.resolve("n1/node.toml"));
+
+    assertThatThrownBy(() -> ClusterSetup.onLoopback(1, 9000).writeIfAbsent(dir))
+        .hasMessageContaining("exists already");
+    assertThat(dir.resolve("n1/data/log")).isNotEmptyDirectory();
+  }
+
+  @Test
   void aSecretThatEveryUserCanReadIsRefused() throws IOException {
     var hosts = List.of("a.example", "b.example", "c.example");
     NodeConfig config =

@@ -1,0 +1,145 @@
+package dev.skald.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** What a command makes is durable and usable, and it harms nothing that it did not make. */
+@Timeout(240)
+class FoldersTest {
+  @TempDir Path temp;
+
+  @Test
+  void theNodeOfACopyIsNotTakenForTheFoldersOwn() throws Exception {
+    Path copy = temp.resolve("copy");
+    try (RealCluster live = RealCluster.up(temp.resolve("live"), "--nodes=1")) {
+      Cli.succeed("down", "--dir", live.dir());
+      Process cp = new ProcessBuilder("cp", "-a", live.dir().toString(), copy.toString()).start();
+      assertThat(cp.waitFor()).isZero();
+      Cli.succeed("up", "--dir", live.dir());
+
+      for (String command : List.of("up", "upgrade", "add-node")) {
+        Cli run = Cli.run(command, "--dir", copy);
+        assertThat(run.err()).as(command).contains("a node with another data folder holds it");
+        assertThat(run.exit()).isNotZero();
+      }
+    }
+  }
+
+  @Test
+  void aBackupMendsTheFilesThatItSharesAndARestoreDeletesNoneOfThem() throws Exception {
+    Path disk = temp.resolve("disk");
+    Path backups = disk.resolve("backups");
+    try (RealCluster cluster = bank(BankBuild.original())) {
+      Cli.succeed("backup", "--dir", cluster.dir(), "--to", backups);
+      for (Path file : filesIn(backups.resolve("files"))) {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[3] ^= 1;
+        Files.write(file, bytes);
+      }
+      Cli.succeed("backup", "--dir", cluster.dir(), "--to", backups, "--keep=1");
+    }
+    Files.writeString(Files.createDirectory(disk.resolve("scratch")).resolve("notes"), "mine");
+    List<Path> before = filesIn(disk);
+
+    Cli refused = restore(backups, temp.resolve("refused"), "--set=data=" + disk);
+    assertThat(filesIn(disk)).containsAll(before);
+    assertThat(refused.err()).contains("holds \"scratch\"");
+    Files.move(disk.resolve("scratch"), disk.resolve("elsewhere"));
+    before = filesIn(disk);
+
+    Path dir = temp.resolve("restored");
+    assertThat(restore(backups, dir, "--set=data=" + disk).err()).isEmpty();
+    assertThat(filesIn(disk)).containsAll(before);
+    try (RealCluster restored = new RealCluster(dir)) {
+      Cli.succeed("up", "--dir", dir);
+      assertThat(restore(backups, temp.resolve("again"), "--set=data=" + disk).err())
+          .contains("in use");
+      assertThat(restored.state("account/ann").path("balance").asInt()).isEqualTo(1000);
+    }
+  }
+
+  @Test
+  void aBackupThatSpansAnUpgradeHoldsTheCodeOfItsCut() throws Exception {
+    Path backups = temp.resolve("backups");
+    Path migrating = BankBuild.original().withAddedField().withMigration().compileIn(temp);
+    try (RealCluster cluster = bank(BankBuild.original().withAddedField())) {
+      // The backup begins while the node is paused, and its cut comes after the upgrade.
+      Process pause = new ProcessBuilder("kill", "-STOP", "" + cluster.process("n1").pid()).start();
+      assertThat(pause.waitFor()).isZero();
+      CompletableFuture<Cli> backup =
+          CompletableFuture.supplyAsync(
+              () -> Cli.run("backup", "--dir", cluster.dir(), "--to", backups),
+              task -> Thread.ofPlatform().start(task));
+      while (!Files.exists(backups.resolve("backups"))) {
+        Thread.sleep(20);
+      }
+      cluster.kill("n1");
+      Cli.succeed("upgrade", "--dir", cluster.dir(), "--classpath", migrating);
+      Cli.succeed("up", "--dir", cluster.dir());
+      assertThat(backup.join().exit()).as(backup.join().err()).isZero();
+    }
+    JsonNode list = Json.tree(Files.readAllBytes(filesIn(backups.resolve("backups")).getFirst()));
+    assertThat(list.at("/contents/origin/code").propertyNames())
+        .anyMatch(name -> name.endsWith("Bank$V1.class"));
+  }
+
+  @Test
+  void initSyncsTheCodeThatItInstalls() throws Exception {
+    Path dir = temp.toRealPath().resolve("new/cluster");
+    Path classes = BankBuild.original().compileIn(temp);
+    Path events = temp.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      Cli.succeed(
+          "init", "--dir", dir, "--nodes=1", "--main=dev.skald.bank.Bank", "--classpath", classes);
+      recording.dump(events);
+    }
+    List<Path> synced = new ArrayList<>();
+    for (RecordedEvent event : RecordingFile.readAllEvents(events)) {
+      synced.add(Path.of(event.getString("path")).toAbsolutePath().normalize());
+    }
+    try (Stream<Path> code = Files.walk(dir.resolve("lib"))) {
+      assertThat(synced).containsAll(code.toList()).contains(dir, dir.resolve("..").normalize());
+    }
+  }
+
+  private RealCluster bank(BankBuild build) throws Exception {
+    RealCluster cluster =
+        RealCluster.up(
+            temp.resolve("bank"),
+            "--nodes=1",
+            "--main=dev.skald.bank.Bank",
+            "--classpath=" + build.compileIn(temp),
+            "--app=clearing=http://127.0.0.1:" + RealCluster.freePorts());
+    cluster.call("account/ann/open", "{'owner':'ann'}");
+    cluster.call("account/ann/deposit", "{'amount':1000}");
+    return cluster;
+  }
+
+  private static Cli restore(Path backups, Path dir, String option) {
+    return Cli.run(
+        "restore", "--from", backups, "--dir", dir, "--port", RealCluster.freePorts(), option);
+  }
+
+  private static List<Path> filesIn(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files.filter(Files::isRegularFile).toList();
+    }
+  }
+}
