@@ -6,7 +6,10 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
-/** Sets the stored name of a message or an action, so that its class can be renamed. */
+/**
+ * Sets the stored name of a message, an action or a record that has migrations, so that its class
+ * can be renamed.
+ */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE)

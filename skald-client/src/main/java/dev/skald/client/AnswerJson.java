@@ -2,11 +2,10 @@ package dev.skald.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -16,11 +15,7 @@ import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.cfg.JsonNodeFeature;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -48,15 +43,6 @@ final class AnswerJson {
           .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
           .build();
 
-  private static final JsonMapper VALUES =
-      Json.mapper()
-          .rebuild()
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-          .addModule(
-              new SimpleModule("sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
-          .build();
-
   private final String text;
   private final JsonParser parser;
 
@@ -79,13 +65,17 @@ final class AnswerJson {
     }
   }
 
-  /** Ignores fields that {@code type} lacks, since a newer build may have added them. */
+  /** Throws IllegalStateException for a value in another form, such as before a migration. */
   @SuppressWarnings("TypeParameterUnusedInFormals") // The caller's signature ties T to the type.
   static <T> T value(JsonNode json, Type type) {
     // From a tree, a float would be rounded twice, by way of a double.
-    String text = VALUES.writeValueAsString(json);
+    String text = Json.mapper().writeValueAsString(json);
     try (JsonParser parser = PARSERS.createParser(ObjectReadContext.empty(), text)) {
-      return VALUES.readValue(parser, VALUES.constructType(type));
+      return Json.readAnswer(parser, type);
+    } catch (BadJsonException other) {
+      throw new IllegalStateException(
+          "The request succeeded, but this build can't read its answer. " + other.getMessage(),
+          other);
     }
   }
 

@@ -171,14 +171,13 @@ public final class Sim {
 
   /** Runs a command on the object with that key. */
   public <R> R call(Command<?, R> command, String key) throws Refusal {
-    return Json.mapper()
-        .readValue(handle(command, key), Json.typeArgument(command.getClass(), Command.class, 1));
+    return Json.readAnswer(
+        handle(command, key), Json.typeArgument(command.getClass(), Command.class, 1));
   }
 
   /** Runs a query on the object with that key. */
   public <R> R call(Query<?, R> query, String key) throws Refusal {
-    return Json.mapper()
-        .readValue(handle(query, key), Json.typeArgument(query.getClass(), Query.class, 1));
+    return Json.readAnswer(handle(query, key), Json.typeArgument(query.getClass(), Query.class, 1));
   }
 
   /** The state of the object with that key. */
@@ -186,7 +185,7 @@ public final class Sim {
     JsonNode answer =
         caller.expectSuccess(
             Request.read(find(catalog -> catalog.objectOf(stateType)).name(), key));
-    return Json.read(Json.write(answer.path("state")), stateType);
+    return Json.readAnswer(Json.write(answer.path("state")), stateType);
   }
 
   /**

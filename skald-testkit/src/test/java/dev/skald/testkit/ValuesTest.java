@@ -11,6 +11,7 @@ import dev.skald.api.Callback;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.ExternalStep;
+import dev.skald.api.Keyed;
 import dev.skald.api.Outcome;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
@@ -133,8 +134,30 @@ class ValuesTest {
     sim.settle();
 
     assertThat(sim.state(Guide.class, "g").seen()).containsExactly(new Town("Ely"));
-    assertThat(Json.read(Json.writeWithTags(Optional.of(List.of(new Town("Ely")))), Stop[].class))
+    assertThat(Json.read(Json.write(Optional.of(List.of(new Town("Ely")))), Stop[].class))
         .containsExactly(new Town("Ely"));
+  }
+
+  record Tally(long points) {
+    static final Keyed<Long> POINTS = new Keyed<>("points", long.class);
+
+    @Exposed
+    record Score() implements Event<Tally> {
+      @Override
+      public Tally apply(Tally tally, Turn<Tally> turn) {
+        turn.put(POINTS, "ann", 7L);
+        return new Tally(turn.get(POINTS, "ann").orElseThrow());
+      }
+    }
+  }
+
+  @Test
+  void aCollectionOfAPrimitiveTypeCanBeRead() throws Refusal {
+    Sim sim = Sim.of(App.named("game").object("tally", new Tally(0)));
+
+    sim.send(new Tally.Score(), "t");
+
+    assertThat(sim.state(Tally.class, "t").points()).isEqualTo(7);
   }
 
   record Registry() {

@@ -21,10 +21,12 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.UnknownFields;
+import dev.skald.core.json.UnreadableException;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
+import dev.skald.core.model.ObjectModel;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.model.UnavailableCodeException;
 import dev.skald.core.port.SideJob;
@@ -34,7 +36,6 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * The {@link Turn} that a handler is given. It only collects effects, so that a throw discards
  * them.
  */
-final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
+final class BufferedTurn implements Turn<Object> {
   private static final int MAX_EFFECT_BYTES = 4 << 20;
   private static final int MAX_EFFECTS = 10_000;
   private static final int MAX_PAGE = 1000;
@@ -67,9 +68,8 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
   private @Nullable Key request;
   private long requestFingerprint;
 
-  // What a newer build had added to the state, and to the entries that this turn has read.
-  private @Nullable UnknownFields unknownInState;
-  private @Nullable Map<Key, UnknownFields> unknownInEntries;
+  /** What a newer build had added to the state, and to the entries that this turn has read. */
+  private final UnknownFields unknown = new UnknownFields();
 
   BufferedTurn(TurnContext context, ObjectRow object) {
     this.context = context;
@@ -98,14 +98,15 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
     }
   }
 
-  @Override
-  public void keep(UnknownFields fields) {
-    unknownInState = fields;
+  Object readState(ObjectModel model, int version, byte[] stored) {
+    return model.read(version, stored, unknown.at(object.address));
   }
 
-  /** The new state, with any fields of the old one that this build lacks. */
-  byte[] withUnknownFields(byte[] state) {
-    return unknownInState == null || deletes ? state : unknownInState.carryInto(state);
+  /** The turn's last write, since only then is it known where each record has gone. */
+  byte[] writeState(ObjectModel model, Object state) {
+    byte[] json = model.write(state, unknown.at(object.address));
+    unknown.requireAllKept();
+    return json;
   }
 
   List<Effect> effects() {
@@ -304,17 +305,9 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
   @Override
   public <V> void put(Keyed<V> collection, String key, V value) {
     Address.checkKey("An entry's key", key);
-    byte[] json = encode(catalog.codecOf(collection), requireNonNull(value, "value"));
-    UnknownFields unknown =
-        unknownInEntries == null
-            ? null
-            : unknownInEntries.get(entryKey(object, collection.name(), key));
-    if (unknown != null) {
-      byte[] known = json;
-      byte[] whole = guard.vital(() -> unknown.carryInto(known));
-      effectBytes += whole.length - json.length;
-      json = whole;
-    }
+    requireNonNull(value, "value");
+    byte[] json =
+        encode(() -> catalog.codecOf(collection).toStore(value, placeOf(collection, key)));
     setEntry(collection, key, json);
   }
 
@@ -322,9 +315,11 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
   public void remove(Keyed<?> collection, String key) {
     guard.checkOpen();
     Address.checkKey("An entry's key", key);
-    if (unknownInEntries != null) {
-      unknownInEntries.remove(entryKey(object, collection.name(), key));
-    }
+    guard.vital(
+        () -> {
+          placeOf(collection, key).remove();
+          return true;
+        });
     setEntry(collection, key, null);
   }
 
@@ -391,20 +386,16 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
   }
 
   private <V> Optional<V> decode(Keyed<V> collection, String key, byte @Nullable [] value) {
-    UnknownFields.Listener listener = fields -> keepForEntry(collection, key, fields);
     if (value == null) {
       return Optional.empty();
     }
-    Codec<Object> codec = catalog.codecOf(collection);
-    return Optional.ofNullable(
-        collection.valueType().cast(guard.vital(() -> codec.fromStore(value, listener))));
+    Object entry =
+        guard.vital(() -> catalog.codecOf(collection).fromStore(value, placeOf(collection, key)));
+    return Optional.ofNullable(collection.valueType().cast(entry));
   }
 
-  private void keepForEntry(Keyed<?> collection, String key, UnknownFields fields) {
-    if (unknownInEntries == null) {
-      unknownInEntries = new HashMap<>();
-    }
-    unknownInEntries.put(entryKey(object, collection.name(), key), fields);
+  private UnknownFields.Place placeOf(Keyed<?> collection, String key) {
+    return unknown.at(Map.entry(collection.name(), key));
   }
 
   /** Work for a part that the build now being deployed lacks would never be done. */
@@ -435,8 +426,17 @@ final class BufferedTurn implements Turn<Object>, UnknownFields.Listener {
   }
 
   private byte[] encode(Codec<Object> codec, Object value) {
+    return encode(() -> codec.toStore(value));
+  }
+
+  private byte[] encode(Supplier<byte[]> write) {
     guard.checkOpen();
-    byte[] json = codec.toStore(value);
+    byte[] json;
+    try {
+      json = write.get();
+    } catch (UnreadableException needsAnotherBuild) {
+      throw guard.fail(needsAnotherBuild);
+    }
     if (json.length > Request.MAX_BODY) {
       throw new IllegalArgumentException(
           "A message or a value may have up to " + Request.MAX_BODY + " bytes");

@@ -46,7 +46,7 @@ public final class ObjectReader {
   private byte[] state(ObjectModel model, ObjectRow object) throws Failure {
     try {
       return context.user.runFirmly(
-          object.address, () -> model.write(model.read(object.version, object.state)));
+          object.address, () -> model.show(model.read(object.version, object.state)));
     } catch (Failure failure) {
       // What is stored can still be shown, such as when the object is quarantined.
       if (object.state.length == 0

@@ -111,7 +111,7 @@ final class Turns {
         new CodeName(handler.owner(), handler.name()),
         turn,
         () -> {
-          Object returned = turn.run(invocation, model.read(version, state, turn));
+          Object returned = turn.run(invocation, turn.readState(model, version, state));
           byte[] result = Bytes.EMPTY;
           if (returned instanceof Reply<?, ?> reply) {
             result =
@@ -119,11 +119,12 @@ final class Turns {
                     "the result", encodeResult(handler, reply, turn), Request.MAX_BODY);
             returned = reply.state();
           }
+          if (handler.kind() == Handler.Kind.QUERY) {
+            return new Done(state, result, turn); // It stores nothing, so it can lose nothing.
+          }
           return new Done(
               Failure.checkSize(
-                  "the object's state",
-                  turn.withUnknownFields(model.write(returned)),
-                  Request.MAX_BODY),
+                  "the object's state", turn.writeState(model, returned), Request.MAX_BODY),
               result,
               turn);
         });

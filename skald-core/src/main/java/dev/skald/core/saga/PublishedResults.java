@@ -70,7 +70,7 @@ final class PublishedResults {
       return context.user.runFirmly(
           saga.address,
           () -> {
-            byte[] json = Json.writeWithTags(planner.progress(saga, plan).get(published.result()));
+            byte[] json = Json.write(planner.progress(saga, plan).get(published.result()));
             if (json.length > MAX_BYTES) {
               throw new IllegalStateException(
                   "The published result " + published.name() + " has over " + MAX_BYTES + " bytes");

@@ -1,7 +1,11 @@
 package dev.skald.core.deploy;
 
+import dev.skald.core.json.Shape;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -10,10 +14,18 @@ import java.util.TreeSet;
 /**
  * The forms of data that a build writes, or that any of a cluster's builds may have written.
  *
+ * <p>A directory of format 2 refuses a manifest with fields that it does not know, and passes over
+ * entries of {@code states} that a build lacks. So shapes and stored names are filed there too,
+ * under keys with a space, which no object type's name has.
+ *
  * @param states by object type
- * @param records how many migrations each other stored record has, if it has any
+ * @param records how many migrations each other stored record has, if any, by its name in Java
  */
 public record Schema(SortedMap<String, State> states, SortedMap<String, Integer> records) {
+  private static final String SHAPE = "shape ";
+  private static final String ALWAYS = "always ";
+  private static final String NAMES = "names ";
+
   /** One object type's state: how many migrations it has, and its fields after the last. */
   public record State(int migrations, SortedSet<String> fields) {
     private State union(State other) {
@@ -24,17 +36,58 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
       all.addAll(other.fields);
       return new State(migrations, all);
     }
+
+    private State intersection(State other) {
+      SortedSet<String> both = new TreeSet<>(fields);
+      both.retainAll(other.fields);
+      return new State(migrations, both);
+    }
   }
 
   public static Schema empty() {
     return new Schema(new TreeMap<>(), new TreeMap<>());
   }
 
-  /** All that either may have written. */
-  public Schema union(Schema other) {
+  /** {@code shapes} are those of each migration's old type, and then of the state itself. */
+  public void addState(String type, SortedSet<String> fields, List<SortedSet<String>> shapes) {
+    states.put(type, new State(shapes.size() - 1, fields));
+    for (int version = 0; version < shapes.size(); version++) {
+      states.put(shapeKey(type, version), new State(0, shapes.get(version)));
+    }
+  }
+
+  /** {@code storedName} is one that stays the same when the class is renamed. */
+  public void addRecord(String javaName, String storedName, int migrations) {
+    records.merge(javaName, migrations, Math::max);
+    states.merge(NAMES + javaName, new State(0, new TreeSet<>(Set.of(storedName))), State::union);
+  }
+
+  private static String shapeKey(String type, int version) {
+    return SHAPE + version + " " + type;
+  }
+
+  private Set<String> lines(String key) {
+    State entry = states.get(key);
+    return entry == null ? Set.of() : entry.fields;
+  }
+
+  /** All that this cluster may have written, once it has also run {@code build}. */
+  public Schema union(Schema build) {
     Schema all = new Schema(new TreeMap<>(states), new TreeMap<>(records));
-    other.states.forEach((type, state) -> all.states.merge(type, state, State::union));
-    other.records.forEach((name, count) -> all.records.merge(name, count, Math::max));
+    build.states.forEach(
+        (key, state) -> {
+          if (!key.startsWith(SHAPE)) {
+            all.states.merge(key, state, State::union);
+          }
+          // A migration's old type only reads, so only the last shape is written.
+          String current = shapeKey(key, state.migrations);
+          State shape = build.states.get(current);
+          if (shape != null) {
+            all.states.merge(current, shape, State::union);
+            all.states.merge(ALWAYS + current, shape, State::intersection);
+          }
+        });
+    build.records.forEach((name, count) -> all.records.merge(name, count, Math::max));
     return all;
   }
 
@@ -44,25 +97,91 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
     states.forEach(
         (type, stored) -> {
           State next = build.states.get(type);
-          if (next == null || next.migrations > stored.migrations) {
-            return;
-          }
-          if (next.migrations < stored.migrations) {
-            reasons.add(lacksMigration("the state of " + type, stored.migrations));
-          } else if (!stored.fields.containsAll(next.fields)
-              && !next.fields.containsAll(stored.fields)) {
-            reasons.add(
-                "It changes the fields of %s from %s to %s without a migration."
-                    .formatted(type, stored.fields, next.fields));
+          if (next != null && !type.contains(" ")) {
+            reasons.addAll(unreadableStates(type, stored, next, build));
           }
         });
     records.forEach(
         (name, count) -> {
-          if (build.records.getOrDefault(name, 0) < count) {
+          if (build.migrationsOf(name, lines(NAMES + name)) < count) {
             reasons.add(lacksMigration(name, count));
           }
         });
     return reasons;
+  }
+
+  private List<String> unreadableStates(String type, State stored, State next, Schema build) {
+    if (next.migrations < stored.migrations) {
+      return List.of(lacksMigration("the state of " + type, stored.migrations));
+    }
+    if (next.migrations == stored.migrations
+        && !stored.fields.containsAll(next.fields)
+        && !next.fields.containsAll(stored.fields)) {
+      return List.of(
+          "It changes the fields of %s from %s to %s without a migration."
+              .formatted(type, stored.fields, next.fields));
+    }
+    List<String> reasons = new ArrayList<>();
+    // A state is migrated only when it is next used, so every version may still be stored.
+    for (int version = 0; version <= stored.migrations; version++) {
+      String key = shapeKey(type, version);
+      ShapeChange change = new ShapeChange(written(key, version, stored), build.lines(key));
+      Set<String> paths = new TreeSet<>(change.retyped());
+      if (version < next.migrations) {
+        paths.addAll(change.removed());
+        add(
+            reasons,
+            "The old type of migration "
+                + (version + 1)
+                + " of %s can't read what is stored at %s.",
+            type,
+            paths);
+      } else {
+        change.removed().stream()
+            .filter(path -> change.addsBeside(path) || losesChoice(key, change, path))
+            .forEach(paths::add);
+        add(reasons, "It changes the state of %s at %s without a migration.", type, paths);
+      }
+    }
+    return reasons;
+  }
+
+  /** Builds on earlier releases told only the names of the state's own fields. */
+  private Set<String> written(String key, int version, State stored) {
+    Set<String> lines = new TreeSet<>(lines(key));
+    if (version == stored.migrations) {
+      lines.add(Shape.Kind.RECORD + " ");
+      stored.fields.stream()
+          .map(field -> " " + Shape.path("", field))
+          .filter(path -> lines(key).stream().noneMatch(line -> line.endsWith(path)))
+          .forEach(path -> lines.add(Shape.Kind.ANY + path));
+    }
+    return lines;
+  }
+
+  /** A constant or a tag that some build lacked may go again, so that a rollback is possible. */
+  private boolean losesChoice(String key, ShapeChange change, String path) {
+    return !change.isField(path)
+        && lines(ALWAYS + key).stream().anyMatch(line -> line.endsWith(" " + path));
+  }
+
+  private static void add(
+      List<String> reasons, String sentence, String type, Collection<String> paths) {
+    if (!paths.isEmpty()) {
+      reasons.add(sentence.formatted(type, String.join(", ", paths)));
+    }
+  }
+
+  /** Those of the record with that name in Java or, if there is none, with one of those stored. */
+  private int migrationsOf(String javaName, Set<String> storedNames) {
+    Integer own = records.get(javaName);
+    return own != null
+        ? own
+        : records.entrySet().stream()
+            .filter(other -> !Collections.disjoint(lines(NAMES + other.getKey()), storedNames))
+            .mapToInt(other -> other.getValue())
+            .max()
+            .orElse(0);
   }
 
   private static String lacksMigration(String of, int number) {

@@ -3,6 +3,7 @@ package dev.skald.core.json;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.lang.reflect.Modifier;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueInstantiator;
 import tools.jackson.databind.deser.bean.PropertyValueBuffer;
+import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 
 /**
@@ -36,10 +38,21 @@ final class AnnotatedRecords extends ValueInstantiator.Delegating {
             .collect(Collectors.toMap(RecordField::name, field -> field, (first, next) -> first));
   }
 
-  /** A property that a method derives is written, so it must be passed over when read. */
-  static void skipDerived(BeanDescription bean, BeanDeserializerBuilder builder) {
+  /**
+   * A property that a method derives is written, so it must be passed over when read. So is a final
+   * field that a client sends, unless it is a collection: the class has set that field itself.
+   */
+  static void skipDerived(BeanDescription bean, BeanDeserializerBuilder builder, boolean strict) {
     for (BeanPropertyDefinition property : bean.findProperties()) {
-      if (property.hasGetter() && property.getMutator() == null) {
+      boolean fixed =
+          strict
+              && property.getMutator() instanceof AnnotatedField field
+              && Modifier.isFinal(field.getModifiers())
+              && !field.getType().isContainerType();
+      if (fixed) {
+        builder.removeProperty(property.getFullName());
+      }
+      if (fixed || (property.hasGetter() && property.getMutator() == null)) {
         builder.addIgnorable(property.getName());
       }
     }
@@ -56,6 +69,7 @@ final class AnnotatedRecords extends ValueInstantiator.Delegating {
       DeserializationContext context,
       SettableBeanProperty[] properties,
       PropertyValueBuffer given) {
+    String missing = null;
     for (SettableBeanProperty property : properties) {
       RecordField field = fieldOf(property);
       if (field == null) {
@@ -67,11 +81,40 @@ final class AnnotatedRecords extends ValueInstantiator.Delegating {
         } else if (given.getParameter(context, property) == null) {
           throw problem(context, field, "must not be null");
         }
-      } else if (!strict && !given.hasParameter(property) && !mayBeOmitted(property)) {
-        given.assignParameter(property, MissingFields.valueFor(type, field, context));
+      } else if (!strict && !given.hasParameter(property)) {
+        Omission omission =
+            Omission.of(
+                field,
+                property.getAnnotation(JsonInclude.class),
+                property.getContextAnnotation(JsonInclude.class));
+        boolean added = omission == Omission.NEVER || context.getAttribute(Seal.ATTRIBUTE) != null;
+        missing = missing == null && added ? field.name() : missing;
+        Object value = valueOfAbsent(field, omission, added, context);
+        if (value != null || omission == Omission.NEVER) {
+          given.assignParameter(property, value);
+        }
       }
     }
-    return delegate().createFromObjectWith(context, properties, given);
+    Object record = delegate().createFromObjectWith(context, properties, given);
+    SkippedFields skipped = SkippedFields.of(context);
+    if (skipped != null) {
+      skipped.made(record, missing);
+    }
+    return record;
+  }
+
+  /**
+   * {@code added} says that the field can't have been omitted. Null stands for whatever value is
+   * omitted, where the field has one.
+   */
+  private @Nullable Object valueOfAbsent(
+      RecordField field, Omission omission, boolean added, DeserializationContext context) {
+    if (added && omission != Omission.OF_A_VALUE) {
+      return MissingFields.valueFor(type, field, context);
+    }
+    return added || omission == Omission.OF_A_STRAY_NULL
+        ? MissingFields.statedValue(type, field, context)
+        : null;
   }
 
   /** Null for a parameter that does not come from a field of the JSON. */
@@ -84,19 +127,6 @@ final class AnnotatedRecords extends ValueInstantiator.Delegating {
             && property.getAnnotation(JsonAnySetter.class) == null
             && property.getAnnotation(JsonBackReference.class) == null;
     return read ? field : null;
-  }
-
-  /** With {@code @JsonInclude}, a field's absence is how its null or empty value is written. */
-  private static boolean mayBeOmitted(SettableBeanProperty property) {
-    JsonInclude include = property.getAnnotation(JsonInclude.class);
-    include = include != null ? include : property.getContextAnnotation(JsonInclude.class);
-    if (include == null || include.value() == JsonInclude.Include.ALWAYS) {
-      return false;
-    }
-    // A primitive is never null or empty, so only a new one can be missing.
-    return !property.getType().isPrimitive()
-        || include.value() == JsonInclude.Include.NON_DEFAULT
-        || include.value() == JsonInclude.Include.CUSTOM;
   }
 
   private JacksonException problem(DeserializationContext context, RecordField field, String what) {

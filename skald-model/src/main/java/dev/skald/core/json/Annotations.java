@@ -1,6 +1,8 @@
 package dev.skald.core.json;
 
 import com.fasterxml.jackson.annotation.JacksonAnnotation;
+import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -11,6 +13,10 @@ import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.introspect.ClassIntrospector;
 
 /** Finds out whether Jackson's annotations give a class a JSON form of its own. */
 final class Annotations {
@@ -33,12 +39,42 @@ final class Annotations {
   }
 
   static boolean any(Class<?> type) {
-    return elements(type).anyMatch(element -> on(element).findAny().isPresent());
+    return all(type).findAny().isPresent();
+  }
+
+  /** Those on it, on its members and on its supertypes. */
+  static Stream<Annotation> all(Class<?> type) {
+    return elements(type).flatMap(Annotations::on);
   }
 
   static Stream<Annotation> on(AnnotatedElement element) {
     return Stream.of(element.getDeclaredAnnotations())
-        .filter(found -> found.annotationType().isAnnotationPresent(JacksonAnnotation.class));
+        .filter(
+            found ->
+                found.annotationType().isAnnotationPresent(JacksonAnnotation.class)
+                    || found.annotationType().isAnnotationPresent(JacksonAnnotationsInside.class));
+  }
+
+  static boolean ignoresUnknown(Class<?> type) {
+    JsonIgnoreProperties ignored = ofClass(type, JsonIgnoreProperties.class);
+    return ignored != null && ignored.ignoreUnknown();
+  }
+
+  /** A class's annotation as Jackson sees it, so perhaps from a supertype or a bundle. */
+  static <A extends Annotation> @Nullable A ofClass(Class<?> type, Class<A> annotation) {
+    return classes()
+        .introspectClassAnnotations(Mappers.STORE.constructType(type))
+        .getAnnotation(annotation);
+  }
+
+  /** What Jackson would write of it. */
+  static BeanDescription describe(Class<?> of) {
+    JavaType type = Mappers.STORE.constructType(of);
+    return classes().introspectForSerialization(type, classes().introspectClassAnnotations(type));
+  }
+
+  private static ClassIntrospector classes() {
+    return Mappers.STORE.serializationConfig().classIntrospectorInstance();
   }
 
   static boolean renames(Annotation annotation, AnnotatedElement element, Class<?> type) {
@@ -65,6 +101,7 @@ final class Annotations {
   }
 
   static boolean isJdk(Class<?> type) {
-    return type.getPackageName().startsWith("java.");
+    ClassLoader loader = type.getClassLoader();
+    return loader == null || loader.equals(ClassLoader.getPlatformClassLoader());
   }
 }

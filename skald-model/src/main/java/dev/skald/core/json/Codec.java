@@ -1,61 +1,94 @@
 package dev.skald.core.json;
 
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.ObjectWriter;
 
 /**
  * Reads and writes one type. Make it once and share it between threads. {@code Void} reads and
  * writes as null. Every failure to read or write is a {@link BadJsonException}.
  */
 public final class Codec<T> {
-  private static final int TRIALS = 100;
-  private static final int ALWAYS = Integer.MAX_VALUE;
-
-  /**
-   * How many more writes to read back whatever the type. A plain record can still have a
-   * constructor or an accessor that alters its value, which only trying it shows. Threads may race
-   * on this count, since it need not be exact.
-   */
-  private int trialsLeft = TRIALS;
-
-  private final JavaType type;
-  private final boolean isVoid;
-  private final PlainTypes.Check check;
-  private final ObjectReader client;
-  private final ObjectReader store;
-  private final ObjectWriter writer;
-  private final Migrations migrations;
-
-  private Codec(Codec<T> base, Migrations migrations) {
-    type = base.type;
-    isVoid = base.isVoid;
-    check = base.check;
-    client = base.client;
-    store = base.store;
-    writer = base.writer;
-    this.migrations = migrations;
+  /** How values are stored. All but the first have a {@link Seal}, unless they predate it. */
+  private enum Form {
+    /** As clients see it, since journals show these bytes and fingerprints are taken of them. */
+    MESSAGE,
+    /** With no seal, it is tagged if it has had migrations. */
+    RECORD,
+    /** With no seal, it was never tagged, so what looks like a tag is the application's own. */
+    DOCUMENT,
+    /** With no seal and no tag, it may be in any version. */
+    COMMAND_RESULT
   }
 
-  private Codec(JavaType type, @Nullable Supplier<@Nullable Object> initial) {
+  private static final ClassValue<Codec<Object>> MIGRATED =
+      new ClassValue<>() {
+        @Override
+        protected Codec<Object> computeValue(Class<?> type) {
+          return new Codec<>(Mappers.STORE.constructType(type), null, Form.DOCUMENT);
+        }
+      };
+
+  private final JavaType type;
+  private final @Nullable Supplier<@Nullable Object> initial;
+  private final Form form;
+  private final Migrations migrations;
+
+  /** The application's records that have migrations. Only a whole value may be one of them. */
+  private final Set<Class<?>> migrated;
+
+  private final ObjectReader client;
+  private final ObjectReader store;
+  private final ObjectReader sealed;
+  private final RootWriter writer;
+
+  /** Null if the type does not say what its items are. */
+  private final @Nullable RootWriter shown;
+
+  private Codec(JavaType type, @Nullable Supplier<@Nullable Object> initial, Form form) {
+    this(type, initial, form, Migrations.NONE, Set.of());
+  }
+
+  private Codec(
+      JavaType type,
+      @Nullable Supplier<@Nullable Object> initial,
+      Form form,
+      Migrations migrations,
+      Set<Class<?>> migrated) {
     this.type = type;
-    migrations = Migrations.NONE;
-    isVoid = type.hasRawClass(Void.class);
-    check = PlainTypes.checkFor(type);
+    this.initial = initial;
+    this.form = form;
+    this.migrations = migrations;
+    this.migrated = migrated;
     client = Mappers.CLIENT.readerFor(type);
     ObjectReader stored = ReusedParser.readerFor(type);
     store = initial == null ? stored : stored.withAttribute(MissingFields.INITIAL, initial);
-    writer = Mappers.STORE.writerFor(type);
+    sealed = store.withAttribute(Seal.ATTRIBUTE, true);
+    writer = new RootWriter(form == Form.MESSAGE ? Mappers.STORE : Mappers.EVERY_FIELD, type);
+    shown = isUntyped(type) ? null : new RootWriter(Mappers.STORE, type);
+  }
+
+  private static boolean isUntyped(JavaType type) {
+    return type.isJavaLangObject()
+        || (Annotations.isJdk(type.getRawClass())
+            && type.getContentType() != null
+            && isUntyped(type.getContentType()));
   }
 
   public static <T> Codec<T> of(Class<T> type) {
-    return new Codec<>(Mappers.STORE.constructType(type), null);
+    return new Codec<>(Mappers.STORE.constructType(type), null, Form.MESSAGE);
   }
 
   public static Codec<Object> of(JavaType type) {
-    return new Codec<>(type, null);
+    return new Codec<>(type, null, Form.MESSAGE);
+  }
+
+  /** For a command's result, which is stored if the command is a saga's step. */
+  public static Codec<Object> ofCommandResult(JavaType type) {
+    return new Codec<>(type, null, type.isRecordType() ? Form.COMMAND_RESULT : Form.MESSAGE);
   }
 
   /**
@@ -64,19 +97,25 @@ public final class Codec<T> {
    */
   public static <T> Codec<T> withDefaults(T initial) {
     JavaType type = Mappers.STORE.constructType(initial.getClass());
-    Codec<Object> plain = of(type).storable();
+    Codec<Object> plain = new Codec<>(type, null, Form.DOCUMENT).storable();
     byte[] json = plain.toStore(initial);
-    return new Codec<>(type, () -> plain.fromStore(json));
+    return new Codec<>(type, () -> plain.fromStore(json), Form.DOCUMENT);
   }
 
   /** For state that has no initial value, such as a collection's entries. */
   public static <T> Codec<T> withoutDefaults(Class<T> type) {
-    return new Codec<T>(Mappers.STORE.constructType(type), () -> null).storable();
+    boolean document = Annotations.isJdk(type) || JsonNode.class.isAssignableFrom(type);
+    return new Codec<T>(
+            Mappers.STORE.constructType(type), () -> null, document ? Form.DOCUMENT : Form.RECORD)
+        .storable();
   }
 
-  /** The same codec for a record that has had these migrations. */
-  public Codec<T> withMigrations(Migrations those) {
-    return new Codec<>(this, those);
+  /**
+   * The same codec for a type that has had {@code own} migrations. {@code all} are the records that
+   * have any, and a value with one of them inside it is neither read nor written.
+   */
+  public Codec<T> withMigrations(Migrations own, Set<Class<?>> all) {
+    return new Codec<>(type, initial, form, own, all);
   }
 
   public JavaType type() {
@@ -99,7 +138,7 @@ public final class Codec<T> {
    */
   public T fromClient(byte[] json) {
     T value = Json.read(client, json);
-    if (value == null && !isVoid) {
+    if (value == null && !type.hasRawClass(Void.class)) {
       throw new BadJsonException("The body must not be null");
     }
     return value;
@@ -112,67 +151,133 @@ public final class Codec<T> {
    * @throws UnreadableException if this build can't read it
    */
   public T fromStore(byte[] stored) {
-    return fromStore(stored, fields -> {});
+    return fromStore(stored, null);
   }
 
-  /** As {@link #fromStore(byte[])}, and gives {@code listener} any fields that were passed over. */
-  public T fromStore(byte[] stored, UnknownFields.Listener listener) {
-    byte[] json = migrations.current(stored);
+  /**
+   * As {@link #fromStore(byte[])}, and leaves any fields that were passed over at {@code place}.
+   */
+  public T fromStore(byte[] stored, UnknownFields.@Nullable Place place) {
+    byte[] json = current(stored);
+    T value;
     try {
-      return Json.readStored(store, json);
+      value = fromStoreExactly(json);
     } catch (BadJsonException perhapsUnknownFields) {
-      UnknownFields unknown = new UnknownFields(json);
-      try {
-        T value = Json.readStored(store.withAttribute(UnknownFields.ATTRIBUTE, unknown), json);
-        listener.keep(unknown);
-        return value;
-      } catch (BadJsonException bad) {
-        throw new UnreadableException(String.valueOf(bad.getMessage()));
+      SkippedFields skipped = new SkippedFields();
+      value = read(json, skipped);
+      if (place != null) {
+        place.read(value, skipped);
       }
+    }
+    requireNoMigratedPart(value);
+    return value;
+  }
+
+  private byte[] current(byte[] stored) {
+    if (form == Form.DOCUMENT && !Seal.isOn(stored)) {
+      return stored;
+    }
+    return form == Form.COMMAND_RESULT && !Seal.isOn(stored) && !Migrations.isTagged(stored)
+        ? migrations.currentByShape(stored, this)
+        : migrations.current(stored);
+  }
+
+  private T read(byte[] json, SkippedFields skipped) {
+    try {
+      return Json.readStored(readerOf(json).withAttribute(SkippedFields.class, skipped), json);
+    } catch (BadJsonException bad) {
+      throw new UnreadableException(String.valueOf(bad.getMessage()));
     }
   }
 
   /** Reads JSON that has no version tag. An unknown field fails. */
   public T fromStoreExactly(byte[] json) {
-    return Json.readStored(store, json);
+    return Json.readStored(readerOf(json), json);
+  }
+
+  private ObjectReader readerOf(byte[] json) {
+    return form != Form.MESSAGE && Seal.isOn(json) ? sealed : store;
+  }
+
+  /** Types alone don't show every place where a record can be, so values are checked too. */
+  @SuppressWarnings("ReferenceEquality") // The whole value is that very instance.
+  private void requireNoMigratedPart(@Nullable T value) {
+    ValueTree tree = migrated.isEmpty() ? null : ValueTree.of(value);
+    if (tree != null) {
+      tree.forEachRecord(
+          record -> {
+            Class<?> found = record.value().getClass();
+            boolean whole = record.value() == value && type.hasRawClass(found);
+            if (migrated.contains(found) && !whole) {
+              throw new UnreadableException(StorableTypes.migratedInside(found, type));
+            }
+          });
+    }
   }
 
   /**
-   * Writes a value that {@link #fromStore} will be asked for. One that would come back changed, or
-   * not at all, fails now, while nothing depends on it.
+   * Writes a value that {@link #fromStore} will be asked for. It is read back at once, so that one
+   * that would come back changed, or not at all, fails while nothing depends on it.
    */
   public byte[] toStore(@Nullable T value) {
-    byte[] json = Json.writeExactly(writer, value);
-    if (trialsLeft > 0
-        || check == PlainTypes.Check.READ_BACK
-        || (check == PlainTypes.Check.INSPECT && !PlainTypes.passesInspection(value))) {
-      verify(value, json);
-    }
-    return migrations.tagged(json);
+    requireNoMigratedPart(value);
+    byte[] stored = stored(writer.write(value));
+    RoundTrip.requireSame(value, readBack(stored));
+    return stored;
   }
 
-  private void verify(@Nullable T value, byte[] json) {
-    try {
-      RoundTrip.requireSame(value, readBack(json));
-      trialsLeft = trialsLeft == ALWAYS ? ALWAYS : Math.max(0, trialsLeft - 1);
-    } catch (BadJsonException changed) {
-      trialsLeft = check == PlainTypes.Check.NONE ? ALWAYS : trialsLeft;
-      throw changed;
+  /**
+   * As {@link #toStore(Object)}, with the fields that were passed over as its records were read.
+   */
+  public byte[] toStore(T value, UnknownFields.Place place) {
+    byte[] plain = toStore(value);
+    Lineage.Bequest bequest = place.replace(value);
+    if (bequest.heirs() == 0) {
+      return plain;
     }
+    byte[] stored =
+        stored(writer.write(value, (json, root) -> CarryingGenerator.write(json, root, bequest)));
+    SkippedFields carried = new SkippedFields();
+    read(current(stored), carried);
+    if (carried.byRecord().size() != bequest.heirs()) {
+      throw Lineage.unsure(value, "its JSON has no place for them");
+    }
+    return stored;
   }
 
-  private T readBack(byte[] json) {
+  private byte[] stored(byte[] json) {
+    byte[] tagged = migrations.tagged(json);
+    return form == Form.MESSAGE ? tagged : Seal.add(tagged);
+  }
+
+  private T readBack(byte[] stored) {
     try {
-      return fromStoreExactly(json);
+      return fromStoreExactly(current(stored));
     } catch (BadJsonException unreadable) {
       throw new BadJsonException(
           "The value could not be read back once stored. " + unreadable.getMessage());
     }
   }
 
+  /** Writes what a migration has returned, for the next version's codec to read. */
+  static byte[] migrated(Object value) {
+    // Only a record's class says enough of its type to read it back.
+    return value instanceof Record && value.getClass().getTypeParameters().length == 0
+        ? MIGRATED.get(value.getClass()).toStore(value)
+        : Json.writeExactly(value);
+  }
+
+  /**
+   * Fails for an initial state with a sorted map or set that would come back as one that does not
+   * sort, since handlers that add to it in place count on that.
+   */
+  public void requireStaysSorted(T initialState) {
+    RoundTrip.requireStaysSorted(initialState, fromStore(toStore(initialState)));
+  }
+
   /** Writes a value that only goes to a client. */
   public byte[] write(@Nullable T value) {
-    return Json.validText(Json.writeExactly(writer, value));
+    return shown == null ? Json.write(value) : Json.validText(shown.write(value));
   }
 
   /** Whether no part of a value can be changed, so that turns may share it. */
@@ -182,6 +287,6 @@ public final class Codec<T> {
 
   /** A value that the application may change without changing {@code value}. */
   public T copy(T value) {
-    return Immutability.holds(value) ? value : fromStoreExactly(Json.writeExactly(writer, value));
+    return Immutability.holds(value) ? value : readBack(stored(writer.write(value)));
   }
 }

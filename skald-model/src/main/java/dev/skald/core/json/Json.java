@@ -1,5 +1,7 @@
 package dev.skald.core.json;
 
+import java.lang.reflect.Type;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -7,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
@@ -49,30 +52,39 @@ public final class Json {
     return Mappers.LENIENT;
   }
 
+  /** Writes a value by the classes that it has, with the type tags that those ask for. */
   public static byte[] write(@Nullable Object value) {
-    return validText(writeExactly(WRITER, value));
+    return validText(writeExactly(value));
   }
 
-  /**
-   * As {@link #write}, for a value that may be a list, a map or an {@code Optional}. With no
-   * declared type to go by, Jackson would leave out the type tags of what those hold.
-   */
-  public static byte[] writeWithTags(@Nullable Object value) {
-    return write(itemsAsRoots(value));
+  static byte[] writeExactly(@Nullable Object value) {
+    return writeExactly(WRITER, isContainer(value) ? itemsAsRoots(value) : value);
   }
 
+  /** With no declared type to go by, Jackson leaves out the type tags of all but a root. */
   private static @Nullable Object itemsAsRoots(@Nullable Object value) {
+    if (!isContainer(value)) {
+      return value == null ? null : new POJONode(value);
+    }
     return switch (value) {
       case Optional<?> optional -> itemsAsRoots(optional.orElse(null));
+      case Object[] items -> itemsAsRoots(Arrays.asList(items));
       case Collection<?> items -> items.stream().map(Json::itemsAsRoots).toList();
       case Map<?, ?> map -> {
         Map<Object, @Nullable Object> copy = new LinkedHashMap<>();
         map.forEach((key, item) -> copy.put(key, itemsAsRoots(item)));
         yield copy;
       }
-      case null -> null;
-      default -> new POJONode(value);
+      case null, default -> value;
     };
+  }
+
+  /** False for a collection of the application's that has a JSON form of its own. */
+  private static boolean isContainer(@Nullable Object value) {
+    return value instanceof Optional<?>
+        || value instanceof Object[]
+        || ((value instanceof Collection<?> || value instanceof Map<?, ?>)
+            && (Annotations.isJdk(value.getClass()) || !Annotations.any(value.getClass())));
   }
 
   /**
@@ -122,6 +134,26 @@ public final class Json {
   /** Reads another system's JSON, ignoring fields that {@code type} lacks. */
   public static <T> T read(byte[] json, Class<T> type) {
     return read(LENIENT.get(type), json);
+  }
+
+  /**
+   * Reads a state or a result that Skald has answered with. It may be of another build, so fields
+   * may be unknown or missing as in a stored message. Both at once is a rename, and fails.
+   */
+  @SuppressWarnings("TypeParameterUnusedInFormals") // The caller's signature ties T to the type.
+  public static <T> T readAnswer(JsonParser json, Type type) {
+    ObjectReader reader =
+        Mappers.ANSWERS
+            .readerFor(Mappers.ANSWERS.constructType(type))
+            .withAttribute(SkippedFields.class, new SkippedFields());
+    return reading(() -> reader.readValue(json));
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  public static <T> T readAnswer(byte[] json, Type type) {
+    try (JsonParser parser = Mappers.ANSWERS.createParser(orEmptyObject(json))) {
+      return readAnswer(parser, type);
+    }
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // The reader was made for T.

@@ -1,5 +1,7 @@
 package dev.skald.core.json;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -24,10 +26,12 @@ import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.introspect.AccessorNamingStrategy;
+import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.DefaultAccessorNamingStrategy;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.LogicalType;
@@ -59,8 +63,22 @@ final class Mappers {
   static final JsonMapper STORE =
       exact(builder(MAX_DEPTH, Json.MAX_NAME))
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .annotationIntrospector(new NoFieldIgnored())
+          .addHandler(new SkippedFields.Collector())
           .addModule(records(false))
           .addModule(new SimpleModule("classes").setSerializerModifier(new WholeClasses()))
+          .build();
+
+  /** Writes what {@link #STORE} does, and the fields that {@code @JsonInclude} would omit. */
+  static final JsonMapper EVERY_FIELD =
+      STORE.rebuild().annotationIntrospector(new NoFieldOmitted()).build();
+
+  /** For Skald's answers, which another build may have written. */
+  static final JsonMapper ANSWERS =
+      STORE
+          .rebuild()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .build();
 
   /** For JSON that is passed on: a fraction keeps its digits. */
@@ -100,9 +118,13 @@ final class Mappers {
         .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY);
   }
 
-  /** A decimal keeps its digits even where no type is declared, and a set keeps its order. */
+  /**
+   * A decimal keeps its digits even where no type is declared, a set keeps its order, and a class's
+   * final field is filled like any other.
+   */
   private static JsonMapper.Builder exact(JsonMapper.Builder builder) {
     return builder
+        .enable(MapperFeature.ALLOW_FINAL_FIELDS_AS_MUTATORS)
         .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
         .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
         .addModule(new SimpleModule("sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class));
@@ -117,7 +139,7 @@ final class Mappers {
                   DeserializationConfig config,
                   BeanDescription.Supplier bean,
                   BeanDeserializerBuilder builder) {
-                AnnotatedRecords.skipDerived(bean.get(), builder);
+                AnnotatedRecords.skipDerived(bean.get(), builder, strict);
                 if (bean.getBeanClass().isRecord()) {
                   builder.setValueInstantiator(
                       new AnnotatedRecords(builder.getValueInstantiator(), bean.getType(), strict));
@@ -135,6 +157,26 @@ final class Mappers {
                     : standard;
               }
             });
+  }
+
+  /** A stored field that is ignored as it is read would be erased by the next write. */
+  private static final class NoFieldIgnored extends JacksonAnnotationIntrospector {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public JsonIgnoreProperties.Value findPropertyIgnoralByName(
+        MapperConfig<?> config, Annotated annotated) {
+      return super.findPropertyIgnoralByName(config, annotated).withoutIgnoreUnknown();
+    }
+  }
+
+  private static final class NoFieldOmitted extends JacksonAnnotationIntrospector {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public JsonInclude.Value findPropertyInclusion(MapperConfig<?> config, Annotated annotated) {
+      return JsonInclude.Value.empty();
+    }
   }
 
   /** Keeps a record's helpers, such as {@code isEmpty()}, from becoming fields. */

@@ -24,15 +24,10 @@ final class MissingFields {
   /** Call it with the parser at the end of the record. */
   static @Nullable Object valueFor(
       JavaType record, RecordField field, DeserializationContext context) {
-    if (field.added() != null) {
-      return Mappers.STORE.readValue(field.added(), field.type());
+    if (field.added() != null || initialRecord(record, context) != null) {
+      return statedValue(record, field, context);
     }
-    Supplier<?> state = (Supplier<?>) context.getAttribute(INITIAL);
-    Object initial =
-        state == null ? null : locate(state.get(), context.getParser().streamReadContext());
-    if (record.getRawClass().isInstance(initial)) {
-      return part(initial, field.name());
-    }
+    Object state = context.getAttribute(INITIAL);
     if (field.optional()) {
       return context.findRootValueDeserializer(field.type()).getNullValue(context);
     }
@@ -50,6 +45,21 @@ final class MissingFields {
     return hasEmptyValue
         ? context.findRootValueDeserializer(field.type()).getEmptyValue(context)
         : null;
+  }
+
+  /** What {@code @Added} or the initial state gives the field, or null if neither gives it any. */
+  static @Nullable Object statedValue(
+      JavaType record, RecordField field, DeserializationContext context) {
+    return field.added() != null
+        ? Mappers.STORE.readValue(field.added(), field.type())
+        : part(initialRecord(record, context), field.name());
+  }
+
+  private static @Nullable Object initialRecord(JavaType record, DeserializationContext context) {
+    Supplier<?> state = (Supplier<?>) context.getAttribute(INITIAL);
+    Object initial =
+        state == null ? null : locate(state.get(), context.getParser().streamReadContext());
+    return record.getRawClass().isInstance(initial) ? initial : null;
   }
 
   /**

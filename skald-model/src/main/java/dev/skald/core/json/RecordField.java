@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
-import tools.jackson.databind.introspect.ClassIntrospector;
 
 /**
  * A record's component, as its JSON has it.
@@ -29,11 +28,7 @@ public record RecordField(String name, JavaType type, boolean nullable, @Nullabl
             names.put(component.getName(), plain ? component.getName() : renamed.value());
           }
           if (Annotations.customize(record)) { // It may have a naming strategy.
-            JavaType type = Mappers.STORE.constructType(record);
-            ClassIntrospector classes =
-                Mappers.STORE.serializationConfig().classIntrospectorInstance();
-            classes
-                .introspectForSerialization(type, classes.introspectClassAnnotations(type))
+            Annotations.describe(record)
                 .findProperties()
                 .forEach(property -> names.replace(property.getInternalName(), property.getName()));
           }

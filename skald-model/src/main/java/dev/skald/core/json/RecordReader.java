@@ -5,7 +5,9 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -16,6 +18,7 @@ import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.std.StdDeserializer;
+import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * Reads a record through its canonical constructor. Jackson's own reader can't tell required
@@ -92,14 +95,18 @@ final class RecordReader extends StdDeserializer<Object> {
           default -> throw Problems.field(parser, "must be an object");
         };
     @Nullable Object[] values = new Object[fields.length];
-    String unknown = null;
-    for (; index >= 0 || skipsUnknown(index, context); index = parser.nextNameMatch(names)) {
+    SkippedFields skipped = strict ? null : SkippedFields.of(context);
+    Map<String, TokenBuffer> unknown = skipped == null ? Map.of() : new LinkedHashMap<>();
+    for (; index != PropertyNameMatcher.MATCH_END_OBJECT; index = parser.nextNameMatch(names)) {
       if (index < 0) {
-        unknown = parser.currentName();
-        ((UnknownFields) context.getAttribute(UnknownFields.ATTRIBUTE))
-            .add(parser.streamReadContext().pathAsPointer());
+        String name = parser.currentName();
+        if (skipped == null || index != PropertyNameMatcher.MATCH_UNKNOWN_NAME) {
+          List<String> known = Arrays.stream(fields).map(Field::name).toList();
+          throw Problems.field(parser, "is unknown; the fields are " + known)
+              .prependPath(type, name);
+        }
         parser.nextToken();
-        parser.skipChildren();
+        unknown.put(name, context.bufferAsCopyOfValue(parser));
         continue;
       }
       try {
@@ -108,30 +115,22 @@ final class RecordReader extends StdDeserializer<Object> {
         throw e.prependPath(type, fields[index].name);
       }
     }
-    if (index != PropertyNameMatcher.MATCH_END_OBJECT) {
-      List<String> known = Arrays.stream(fields).map(Field::name).toList();
-      throw Problems.field(parser, "is unknown; the fields are " + known)
-          .prependPath(type, parser.currentName());
-    }
     for (int i = 0; i < values.length; i++) {
-      if (values[i] == null && unknown != null) {
-        // Builds that only add fields can't bring this about, and a default would hide a rename.
-        throw Problems.field(
-                parser,
-                "is missing while " + unknown + " is unknown; a renamed field needs a migration")
-            .prependPath(type, fields[i].name);
+      if (values[i] == null && !unknown.isEmpty()) {
+        throw SkippedFields.renamed(
+            parser, type, fields[i].name, unknown.keySet().iterator().next());
       } else if (values[i] == null) {
         values[i] = missing(fields[i], parser, context);
       } else if (values[i] == GIVEN_NULL) {
         values[i] = null;
       }
     }
-    return construct(values, parser);
-  }
-
-  private static boolean skipsUnknown(int match, DeserializationContext context) {
-    return match == PropertyNameMatcher.MATCH_UNKNOWN_NAME
-        && context.getAttribute(UnknownFields.ATTRIBUTE) != null;
+    Object record = construct(values, parser);
+    if (skipped != null) {
+      skipped.made(record, null);
+      unknown.forEach((name, value) -> skipped.add(record, name, value));
+    }
+    return record;
   }
 
   private Object read(Field field, JsonParser parser, DeserializationContext context) {

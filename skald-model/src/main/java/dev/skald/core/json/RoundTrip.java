@@ -2,19 +2,27 @@ package dev.skald.core.json;
 
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -32,12 +40,27 @@ final class RoundTrip {
   }
 
   /** Instances of the application's classes already compared, since those may form a cycle. */
-  private @Nullable Set<Object> visited;
+  private @Nullable Set<Object> entered;
 
-  private RoundTrip() {}
+  /**
+   * Whether a sorted map or set must come back as one. A handler's own may be a copy that it sorts
+   * afresh in each turn. One in an initial state or in an ordinary class is there to be added to.
+   */
+  private boolean keepsSorting;
+
+  private RoundTrip(boolean keepsSorting) {
+    this.keepsSorting = keepsSorting;
+  }
 
   static void requireSame(@Nullable Object value, @Nullable Object back) {
-    Change change = new RoundTrip().compare(value, back);
+    require(new RoundTrip(false).compare(value, back));
+  }
+
+  static void requireStaysSorted(Object value, Object back) {
+    require(new RoundTrip(true).compare(value, back));
+  }
+
+  private static void require(@Nullable Change change) {
     if (change != null) {
       throw Problems.changed(change.path().replaceFirst("^\\.", ""), change.how());
     }
@@ -61,6 +84,13 @@ final class RoundTrip {
           when back instanceof Collection<?> other
               && items instanceof Set<?> == other instanceof Set<?> ->
           compareItems(items, other);
+      case Map.Entry<?, ?> entry
+          when back instanceof Map.Entry<?, ?> other && Annotations.isJdk(entry.getClass()) ->
+          compare(
+              Arrays.asList(entry.getKey(), entry.getValue()),
+              Arrays.asList(other.getKey(), other.getValue()));
+      case AtomicReference<?> reference when back instanceof AtomicReference<?> other ->
+          compare(reference.get(), other.get());
       case JsonNode tree -> tree.toString().equals(back.toString()) ? null : becomes(value, back);
       default -> compareObjects(value, back);
     };
@@ -81,14 +111,18 @@ final class RoundTrip {
   }
 
   private @Nullable Change compareMaps(Map<?, ?> map, Map<?, ?> back) {
-    if (losesComparator(map, back)) {
-      return lostComparator();
+    Change change = compareContainers(map, back);
+    if (change != null) {
+      return change;
     }
-    if (map.size() != back.size() || !back.keySet().containsAll(map.keySet())) {
+    if (map.size() != back.size() || compareMembers(map.keySet(), back.keySet()) != null) {
       return new Change("", "its keys would come back changed");
     }
     for (Map.Entry<?, ?> entry : map.entrySet()) {
-      Change change = compare(entry.getValue(), back.get(entry.getKey()));
+      change =
+          back.containsKey(entry.getKey())
+              ? compare(entry.getValue(), back.get(entry.getKey()))
+              : new Change("", "its key would come back changed");
       if (change != null) {
         return change.under("." + entry.getKey());
       }
@@ -97,27 +131,78 @@ final class RoundTrip {
   }
 
   private @Nullable Change compareItems(Collection<?> items, Collection<?> back) {
-    if (losesComparator(items, back)) {
-      return lostComparator();
+    Change change = compareContainers(items, back);
+    if (change != null) {
+      return change;
     }
     if (items.size() != back.size()) {
       return new Change("", "it would come back with " + back.size() + " items");
     }
+    return items instanceof Set<?> ? compareMembers(items, back) : compareInOrder(items, back);
+  }
+
+  private @Nullable Change compareInOrder(Collection<?> items, Collection<?> back) {
     Iterator<?> others = back.iterator();
     int index = 0;
     for (Object item : items) {
       Change change = compare(item, others.next());
       if (change != null) {
-        // A set that is declared as a HashSet has no order to keep.
-        boolean reordered =
-            items instanceof Set<?>
-                && back.containsAll(items)
-                && PlainTypes.passesInspection(items);
-        return reordered ? null : change.under("[" + index + "]");
+        return change.under("[" + index + "]");
       }
       index++;
     }
     return null;
+  }
+
+  /** A set that is declared as a HashSet has no order to keep. */
+  private @Nullable Change compareMembers(Collection<?> members, Collection<?> back) {
+    Change change = compareInOrder(members, back);
+    if (change == null) {
+      return null;
+    }
+    Map<@Nullable Object, @Nullable Object> others = new HashMap<>();
+    back.forEach(other -> others.put(other, other));
+    return members.stream().allMatch(member -> compare(member, others.get(member)) == null)
+        ? null
+        : change;
+  }
+
+  /** Compares all but the contents. */
+  private @Nullable Change compareContainers(Object value, Object back) {
+    if (losesComparator(value, back)) {
+      return new Change("", "its comparator would be lost; use the natural order, or a list");
+    }
+    if (sorts(value) && !sorts(back) && (keepsSorting || value instanceof Queue<?>)) {
+      return new Change(
+          "",
+          "it would come back as a collection that does not sort; declare it as a "
+              + value.getClass().getSimpleName());
+    }
+    if (addsFields(value.getClass())) {
+      return value.getClass() == back.getClass()
+          ? compareFields(value, back)
+          : becomes(value, back);
+    }
+    return null;
+  }
+
+  private static boolean sorts(Object container) {
+    return container instanceof SortedMap<?, ?>
+        || container instanceof SortedSet<?>
+        || container instanceof PriorityQueue<?>
+        || container instanceof PriorityBlockingQueue<?>;
+  }
+
+  /** Whether it extends one of the JDK's finished collections with state of its own. */
+  private static boolean addsFields(Class<?> container) {
+    Class<?> base = container;
+    while (!Annotations.isJdk(base)) {
+      base = base.getSuperclass();
+    }
+    return base != container
+        && base != Object.class
+        && !Modifier.isAbstract(base.getModifiers())
+        && !Fields.stored(container).isEmpty();
   }
 
   private static boolean losesComparator(Object value, Object back) {
@@ -132,6 +217,7 @@ final class RoundTrip {
           case SortedMap<?, ?> map -> map.comparator();
           case SortedSet<?> set -> set.comparator();
           case PriorityQueue<?> queue -> queue.comparator();
+          case PriorityBlockingQueue<?> queue -> queue.comparator();
           default -> null;
         };
     return comparator == null || comparator == Comparator.naturalOrder()
@@ -139,43 +225,55 @@ final class RoundTrip {
         : comparator.getClass();
   }
 
-  private static Change lostComparator() {
-    return new Change("", "its comparator would be lost; use the natural order, or a list");
-  }
-
+  /** The application's own {@code equals} may go by an id alone, so it is never asked. */
   private @Nullable Change compareObjects(Object value, Object back) {
     Class<?> type = value.getClass();
-    if (!type.isRecord() && value.equals(back) && !type.isArray()) {
-      return null;
+    if (!type.isArray() && (value instanceof Enum<?> || Annotations.isJdk(type))) {
+      return value.equals(back) || sameWithoutEquals(value, back) ? null : becomes(value, back);
     }
     if (type != back.getClass()) {
       return becomes(value, back);
     }
-    if (type.isArray()) {
-      return compareArrays(value, back);
+    return type.isArray() ? compareArrays(value, back) : compareFields(value, back);
+  }
+
+  /** For those of the JDK's classes that Jackson stores, and that have no {@code equals}. */
+  private static boolean sameWithoutEquals(Object value, Object back) {
+    return value.getClass() == back.getClass()
+        && (value instanceof CharSequence
+            || value instanceof AtomicBoolean
+            || (value instanceof Pattern pattern && pattern.flags() == ((Pattern) back).flags()))
+        && value.toString().equals(back.toString());
+  }
+
+  private @Nullable Change compareFields(Object value, Object back) {
+    if (value instanceof Record) {
+      return compareEachField(value, back);
     }
-    if (type.isEnum() || Annotations.isJdk(type)) {
-      // Some of the JDK's classes, such as StringBuilder, have no equals.
-      boolean same = !(value instanceof Enum<?>) && value.toString().equals(back.toString());
-      return same ? null : becomes(value, back);
+    if (entered == null) {
+      entered = Collections.newSetFromMap(new IdentityHashMap<>());
     }
-    if (!type.isRecord() && !firstVisit(value)) {
+    if (!entered.add(value)) {
       return null;
     }
-    for (Field field : Fields.stored(type)) {
+    boolean outside = keepsSorting;
+    keepsSorting = true;
+    Change change = compareEachField(value, back);
+    keepsSorting = outside;
+    if (change != null) {
+      entered.remove(value); // It may yet be compared with another member of a set.
+    }
+    return change;
+  }
+
+  private @Nullable Change compareEachField(Object value, Object back) {
+    for (Field field : Fields.stored(value.getClass())) {
       Change change = compare(Fields.get(field, value), Fields.get(field, back));
       if (change != null) {
         return change.under("." + field.getName());
       }
     }
     return null;
-  }
-
-  private boolean firstVisit(Object value) {
-    if (visited == null) {
-      visited = Collections.newSetFromMap(new IdentityHashMap<>());
-    }
-    return visited.add(value);
   }
 
   private @Nullable Change compareArrays(Object array, Object back) {

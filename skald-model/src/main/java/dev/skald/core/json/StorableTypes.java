@@ -1,26 +1,122 @@
 package dev.skald.core.json;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.type.TypeBindings;
 
 /**
  * Finds, from a type alone, the parts that JSON could never fill again. What only a value can show
  * is left to {@link RoundTrip}.
  */
-final class StorableTypes {
+public final class StorableTypes {
   private final Set<JavaType> seen = new HashSet<>();
 
   private StorableTypes() {}
 
   static void require(JavaType type) {
     new StorableTypes().visit(type, type.getRawClass().getSimpleName(), 0);
+  }
+
+  /**
+   * Only a whole stored value carries a version, so a record inside another would be misread.
+   *
+   * @throws IllegalArgumentException if {@code whole} has room for one of {@code migrated}
+   */
+  public static void requireNoneInside(JavaType whole, Set<Class<?>> migrated) {
+    if (!migrated.isEmpty()) {
+      new StorableTypes().visitParts(whole, whole, migrated, 0);
+    }
+  }
+
+  private void visitParts(JavaType type, JavaType whole, Set<Class<?>> migrated, int depth) {
+    for (JavaType part : partsOf(type)) {
+      if (migrated.contains(part.getRawClass())) {
+        throw new IllegalArgumentException(migratedInside(part.getRawClass(), whole));
+      }
+      if (depth < Mappers.MAX_CLIENT_DEPTH && seen.add(part)) {
+        visitParts(part, whole, migrated, depth + 1);
+      }
+    }
+  }
+
+  /** The types of its keys, items and fields, and its declared subtypes. */
+  private static List<JavaType> partsOf(JavaType type) {
+    Class<?> raw = type.getRawClass();
+    List<JavaType> parts = new ArrayList<>();
+    Stream.of(type.getKeyType(), type.getContentType())
+        .filter(Objects::nonNull)
+        .forEach(parts::add);
+    if (!parts.isEmpty() || Annotations.isJdk(raw) || raw.isEnum() || isTree(raw)) {
+      return parts;
+    }
+    for (Field field : Fields.stored(raw)) {
+      TypeBindings bindings = type.findSuperType(field.getDeclaringClass()).getBindings();
+      parts.add(Mappers.STORE.getTypeFactory().resolveMemberType(field.getGenericType(), bindings));
+      parts.addAll(subtypes(field.getAnnotation(JsonSubTypes.class), Object.class));
+    }
+    if (raw.isSealed()) {
+      Stream.of(raw.getPermittedSubclasses()).map(Mappers.STORE::constructType).forEach(parts::add);
+    }
+    parts.addAll(subtypes(Annotations.ofClass(raw, JsonSubTypes.class), raw));
+    return parts;
+  }
+
+  /** A class inherits the list that it is on, so only its own subtypes count. */
+  private static List<JavaType> subtypes(@Nullable JsonSubTypes listed, Class<?> of) {
+    return Stream.ofNullable(listed)
+        .flatMap(list -> Stream.of(list.value()))
+        .<Class<?>>map(JsonSubTypes.Type::value)
+        .filter(kind -> kind != of && of.isAssignableFrom(kind))
+        .map(Mappers.STORE::constructType)
+        .toList();
+  }
+
+  static String migratedInside(Class<?> record, JavaType whole) {
+    return "%s has a migration, but is also stored inside %s, where it would not be applied. Migrate the whole value instead."
+        .formatted(record.getName(), whole.getRawClass().getName());
+  }
+
+  /**
+   * A record's version is a field of its JSON, so that must be an object. What a serializer of its
+   * own writes shows only in a value.
+   */
+  public static void requireRoomForVersion(Class<?> record) {
+    JsonFormat format = Annotations.ofClass(record, JsonFormat.class);
+    JsonTypeInfo tag = Annotations.ofClass(record, JsonTypeInfo.class);
+    AnnotatedMember value = Annotations.describe(record).findJsonValueAccessor();
+    if ((format != null && format.shape() == JsonFormat.Shape.ARRAY)
+        || (tag != null && tag.include() == JsonTypeInfo.As.WRAPPER_ARRAY)
+        || (value != null && !mayBeObject(value.getType()))) {
+      throw new IllegalArgumentException(
+          record.getName()
+              + " has a migration, so it must be written as a JSON object, to carry its version."
+              + " Give it plain fields; only the old type need keep the old form.");
+    }
+  }
+
+  private static boolean mayBeObject(JavaType type) {
+    return type.isMapLikeType() || type.isRecordType() || isTree(type.getRawClass());
+  }
+
+  private static boolean isTree(Class<?> type) {
+    return JsonNode.class.isAssignableFrom(type);
   }
 
   private void visit(JavaType type, String place, int depth) {
@@ -67,6 +163,17 @@ final class StorableTypes {
         } catch (JacksonException e) {
           throw unstorable(place, "the text in @Added must be the JSON of such a value");
         }
+        Omission omission =
+            Omission.of(
+                field,
+                accessor.getAnnotation(JsonInclude.class),
+                Annotations.ofClass(raw, JsonInclude.class));
+        String omitted = field.type().isPrimitive() ? "0|0\\.0|false" : "null";
+        if (omission == Omission.OF_A_VALUE && !field.added().matches(omitted)) {
+          throw unstorable(
+              place,
+              "@JsonInclude omits one of its values, which would be read as the one in @Added, so annotate the field with @JsonInclude(ALWAYS)");
+        }
       }
       if (!ownForm
           && Annotations.on(accessor).allMatch(a -> Annotations.renames(a, accessor, raw))) {
@@ -81,7 +188,7 @@ final class StorableTypes {
         && !type.isPrimitive()
         && !type.isEnum()
         && !Annotations.isJdk(type)
-        && !JsonNode.class.isAssignableFrom(type);
+        && !isTree(type);
   }
 
   private static boolean isMadeFromText(Class<?> record) {

@@ -10,12 +10,18 @@ import java.time.Month;
 import java.time.Year;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
 import java.util.Calendar;
 import java.util.Date;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.TimeZone;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
@@ -34,6 +40,7 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.jackson.JsonNodeDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.ext.jdk8.OptionalDoubleDeserializer;
 import tools.jackson.databind.jsontype.TypeDeserializer;
 import tools.jackson.databind.module.SimpleDeserializers;
 import tools.jackson.databind.module.SimpleModule;
@@ -57,9 +64,18 @@ final class StrictScalars extends ValueDeserializerModifier {
           LocalDate.class, DateTimeFormatter.ISO_LOCAL_DATE,
           LocalTime.class, DateTimeFormatter.ISO_LOCAL_TIME,
           LocalDateTime.class, DateTimeFormatter.ISO_LOCAL_DATE_TIME);
+
+  /** A day that exists, perhaps with a time in whole milliseconds, and perhaps with an offset. */
+  private static final DateTimeFormatter OLD_DATE =
+      DateTimeFormatter.ofPattern(
+              "uuuu-MM-dd['T'HH:mm[:ss[.[SSS][SS][S]]][XXX][XX][X]]", Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
   private static final List<Class<?>> CHECKED =
       List.of(
           String.class,
+          CharSequence.class,
+          StringBuilder.class,
           Object.class,
           Number.class,
           BigDecimal.class,
@@ -78,20 +94,34 @@ final class StrictScalars extends ValueDeserializerModifier {
     /** Jackson would take a number, even a quoted one, for seconds or for days. */
     TIME,
     /** Jackson would take 128 to 255 for negative numbers. */
-    BYTE
+    BYTE,
+    /** Jackson would take any name that it does not know for GMT. */
+    ZONE
+  }
+
+  /** The keys so far of the map that the parser is in. */
+  private record Keys(Set<Object> met) {
+    /** False if the map has had this key in another spelling, whose value would be dropped. */
+    static boolean isNew(Object key, JsonParser parser) {
+      Keys keys = parser.currentValue() instanceof Keys known ? known : new Keys(new HashSet<>());
+      parser.assignCurrentValue(keys);
+      return keys.met.add(key instanceof BigDecimal number ? number.stripTrailingZeros() : key);
+    }
   }
 
   private StrictScalars() {}
 
   static JacksonModule module() {
-    // Jackson does not offer its readers of trees to a modifier.
-    SimpleDeserializers trees = new SimpleDeserializers();
+    // Jackson does not offer its readers of trees and of OptionalDouble to a modifier.
+    SimpleDeserializers unoffered = new SimpleDeserializers();
     for (Class<?> type : List.of(JsonNode.class, ObjectNode.class, ArrayNode.class)) {
-      trees.addDeserializers(
+      unoffered.addDeserializers(
           Map.of(type, new Checked(JsonNodeDeserializer.getDeserializer(type), Form.ANY)));
     }
+    unoffered.addDeserializers(
+        Map.of(OptionalDouble.class, new Checked(new OptionalDoubleDeserializer(), Form.ANY)));
     return new SimpleModule("scalars")
-        .setDeserializers(trees)
+        .setDeserializers(unoffered)
         .setDeserializerModifier(new StrictScalars());
   }
 
@@ -120,13 +150,16 @@ final class StrictScalars extends ValueDeserializerModifier {
       @Override
       public Object deserializeKey(String text, DeserializationContext context) {
         Object key = standard.deserializeKey(text, context);
-        // "01" and "1" would be one key, and one of the two values would be dropped.
+        // "01" would come back as "1".
         boolean whole = key instanceof Long || key instanceof Integer || key instanceof Short;
         if (key == null
             || problemWith(key) != null
             || ((whole || key instanceof Byte) && !key.toString().equals(text))
             || (time && !isTime(text, type.getRawClass()))) {
           throw Problems.field(context.getParser(), "has a key that is not valid");
+        }
+        if (!(key instanceof String) && !Keys.isNew(key, context.getParser())) {
+          throw Problems.field(context.getParser(), "has the same key twice, spelt differently");
         }
         return key;
       }
@@ -136,6 +169,9 @@ final class StrictScalars extends ValueDeserializerModifier {
   private static Form formOf(Class<?> type) {
     if (type == byte.class || type == Byte.class) {
       return Form.BYTE;
+    }
+    if (type == TimeZone.class) {
+      return Form.ZONE;
     }
     if (List.of(char.class, Character.class, char[].class, byte[].class, UUID.class, URI.class)
         .contains(type)) {
@@ -149,12 +185,21 @@ final class StrictScalars extends ValueDeserializerModifier {
         : Form.ANY;
   }
 
-  /** Jackson would also cut a whole timestamp down to a local date or time, whatever its zone. */
+  private static boolean isZone(String name) {
+    return name.equals("GMT") || !TimeZone.getTimeZone(name).getID().equals("GMT");
+  }
+
+  /**
+   * Jackson would also cut a whole timestamp down to a local date or time, whatever its zone, and
+   * take 30 February for a {@link Date} in March.
+   */
   private static boolean isTime(String text, Class<?> type) {
+    DateTimeFormatter form =
+        type == Date.class || Calendar.class.isAssignableFrom(type)
+            ? OLD_DATE
+            : LOCAL_FORMS.get(type);
     try {
-      return LOCAL_FORMS.containsKey(type)
-          ? LOCAL_FORMS.get(type).parse(text) != null
-          : !NUMERAL.matcher(text).matches();
+      return form != null ? form.parse(text) != null : !NUMERAL.matcher(text).matches();
     } catch (DateTimeParseException other) {
       return false;
     }
@@ -171,6 +216,8 @@ final class StrictScalars extends ValueDeserializerModifier {
       case Float number -> Float.isFinite(number) ? null : "is out of range";
       case BigDecimal number ->
           Math.abs((long) number.scale()) <= MAX_SCALE ? null : "is out of range";
+      case OptionalDouble number -> problemWith(number.orElse(0));
+      case CharSequence letters -> problemWith(letters.toString());
       case Character letter -> problemWith(letter.toString());
       case char[] letters -> problemWith(new String(letters));
       case double[] numbers -> firstProblem(numbers.length, i -> numbers[i]);
@@ -265,6 +312,7 @@ final class StrictScalars extends ValueDeserializerModifier {
           throw Problems.field(parser, "is out of range");
         }
       } else if (!parser.hasToken(JsonToken.VALUE_STRING)
+          || (form == Form.ZONE && !isZone(parser.getString()))
           || (form == Form.TIME && !isTime(parser.getString(), handledType()))) {
         context.reportInputMismatch(handledType(), "It has the wrong form");
       }

@@ -14,6 +14,7 @@ import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.Codec;
+import dev.skald.core.json.UnreadableException;
 import dev.skald.core.wire.Format;
 import java.util.Collection;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ public final class Catalog {
     for (ObjectType<?> type : app.objects()) {
       ObjectModel model = new ObjectModel(type, records);
       Declarations.putOnce(objects, type.name(), model, "object type");
+      Declarations.entryTypes(model.stateType()).forEach(this::entryCodec);
       model.handlers().forEach(h -> Declarations.putOnce(handlers, h.type(), h, "message"));
     }
     for (Saga<?, ?> saga : app.sagas()) {
@@ -68,9 +70,20 @@ public final class Catalog {
     handlers.values().forEach(handler -> parts.add(handler.part()));
     actions.values().forEach(action -> parts.add(Parts.action(action.service(), action.name())));
     sagas.values().forEach(versions -> versions.values().forEach(plan -> parts.add(plan.part())));
-    Schema schema = new Schema(new TreeMap<>(), records.counts());
-    objects.forEach((name, model) -> schema.states().put(name, model.schema()));
+    Schema schema = Schema.empty();
+    objects.values().forEach(model -> model.describeIn(schema));
+    records.describeIn(schema, this::storedName);
     return new Manifest(Format.newest(), parts, schema);
+  }
+
+  /** Messages and actions of different owners may share a name, so it includes the owner's. */
+  private String storedName(Class<?> record) {
+    Handler handler = handlers.get(record);
+    ActionModel action = actions.get(record);
+    String name = Declarations.storedName(record);
+    return handler != null
+        ? Parts.handler(handler.owner(), name)
+        : action != null ? Parts.action(action.service(), name) : name;
   }
 
   public Manifest manifest() {
@@ -151,12 +164,22 @@ public final class Catalog {
     return declared(actions, action, "the type of one of the application's services");
   }
 
-  /** The codec for the values of a keyed collection. */
-  @SuppressWarnings("unchecked") // A collection is given only values of its own type.
+  /**
+   * The codec for the values of a keyed collection.
+   *
+   * @throws UnreadableException if they can't be stored, so that the work waits for another build
+   */
   public Codec<Object> codecOf(Keyed<?> collection) {
-    return valueCodecs.computeIfAbsent(
-        collection.valueType(),
-        type -> (Codec<Object>) records.versioned(Codec.withoutDefaults(type)));
+    try {
+      return entryCodec(collection.valueType());
+    } catch (IllegalArgumentException unstorable) {
+      throw new UnreadableException(String.valueOf(unstorable.getMessage()));
+    }
+  }
+
+  @SuppressWarnings("unchecked") // A collection is given only values of its own type.
+  private Codec<Object> entryCodec(Class<?> valueType) {
+    return valueCodecs.computeIfAbsent(valueType, type -> (Codec<Object>) records.forEntries(type));
   }
 
   private static <T> T declared(Map<Class<?>, T> known, Object value, String where) {

@@ -1,11 +1,17 @@
 package dev.skald.core.model;
 
+import dev.skald.api.Keyed;
+import dev.skald.api.Message;
 import dev.skald.api.Named;
 import dev.skald.core.json.Codec;
+import dev.skald.core.json.Json;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Reads an application's classes at start-up. */
 final class Declarations {
@@ -24,6 +30,27 @@ final class Declarations {
     }
     found.sort(Comparator.comparing(Declarations::storedName));
     return found;
+  }
+
+  /**
+   * The value types of the {@link Keyed} constants in a state's class, in its messages, and in the
+   * classes around it. Collections are not declared, so any others are first met in a turn.
+   */
+  static List<Class<?>> entryTypes(Class<?> state) {
+    Stream<Class<?>> owners =
+        Stream.concat(
+            Stream.<Class<?>>iterate(state, Objects::nonNull, Class::getEnclosingClass),
+            nested(state, Message.class).stream());
+    return owners
+        .flatMap(owner -> Stream.of(owner.getDeclaredFields()))
+        .filter(field -> field.getType() == Keyed.class && Modifier.isStatic(field.getModifiers()))
+        .<Class<?>>map(
+            field ->
+                Json.mapper()
+                    .constructType(field.getGenericType())
+                    .containedTypeOrUnknown(0)
+                    .getRawClass())
+        .toList();
   }
 
   static String storedName(Class<?> type) {

@@ -71,12 +71,6 @@ public record Handler(
     }
     JavaType result =
         kind == Kind.EVENT || kind == Kind.STEP ? null : Json.typeArgument(type, kind.api, 1);
-    Codec<Object> resultCodec = result == null ? Declarations.codec(Void.class) : Codec.of(result);
-    if (kind == Kind.STEP_WITH_RESULT || kind == Kind.CALLBACK) {
-      resultCodec =
-          versions.versioned(
-              resultCodec.storable()); // The other kinds' results only go to clients.
-    }
     return new Handler(
         owner,
         Declarations.storedName(type),
@@ -85,7 +79,16 @@ public record Handler(
         exposed,
         versions.versioned(Declarations.codec(type)),
         result,
-        resultCodec,
+        result == null ? Declarations.codec(Void.class) : resultCodec(kind, result, versions),
         Parts.handler(owner, Declarations.storedName(type)));
+  }
+
+  /** Most commands only answer clients, so their results are checked if a saga stores one. */
+  private static Codec<Object> resultCodec(Kind kind, JavaType result, RecordVersions versions) {
+    return switch (kind) {
+      case COMMAND -> versions.versionedIfStored(Codec.ofCommandResult(result));
+      case QUERY -> Codec.of(result);
+      default -> versions.versioned(Codec.of(result).storable());
+    };
   }
 }

@@ -10,14 +10,16 @@ import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
 import dev.skald.core.json.RecordField;
+import dev.skald.core.json.Shape;
 import dev.skald.core.json.UnknownFields;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One object type: its handlers, and how its state is stored. */
@@ -37,9 +39,14 @@ public final class ObjectModel {
     if (!stateType().isRecord()) {
       throw new IllegalArgumentException("The state of " + type.name() + " must be a record");
     }
+    if (versions.has(stateType())) {
+      throw new IllegalArgumentException(
+          "Migrate the state of " + type.name() + " with ObjectType.withMigration");
+    }
     try {
-      codec = Codec.<Object>withDefaults(type.initial());
+      codec = versions.versioned(Codec.<Object>withDefaults(type.initial()));
       initial = codec.toStore(type.initial());
+      codec.requireStaysSorted(type.initial());
       Object copy = codec.fromStore(initial);
       sharedInitial = Codec.isImmutable(copy) ? copy : null;
     } catch (BadJsonException bad) {
@@ -50,18 +57,13 @@ public final class ObjectModel {
       Handler handler = Handler.of(type.name(), stateType(), message, versions);
       Declarations.putOnce(handlers, handler.name(), handler, type.name() + " handler");
     }
-    migrations = new Migrations(type.migrations().stream().map(ObjectModel::onJson).toList());
-    versions.requireNoneInside(codec.type());
-    if (versions.of(stateType()).count() > 0) {
-      throw new IllegalArgumentException(
-          "Migrate the state of " + type.name() + " with ObjectType.withMigration");
-    }
+    migrations =
+        new Migrations(
+            type.migrations().stream().<Migrations.Step<?>>map(ObjectModel::step).toList());
   }
 
-  private static <T extends Record> UnaryOperator<byte[]> onJson(
-      ObjectType.Migration<T> migration) {
-    Codec<T> from = Codec.withDefaults(migration.initial());
-    return json -> Json.write(migration.change().apply(from.fromStoreExactly(json)));
+  private static <T extends Record> Migrations.Step<T> step(ObjectType.Migration<T> migration) {
+    return new Migrations.Step<>(Codec.withDefaults(migration.initial()), migration.change());
   }
 
   public String name() {
@@ -91,27 +93,37 @@ public final class ObjectModel {
 
   /** A fresh copy of stored state, migrated if need be. No bytes stand for the initial state. */
   public Object read(int version, byte[] stored) {
-    return read(version, stored, fields -> {});
+    return read(version, stored, null);
   }
 
   /**
-   * As {@link #read(int, byte[])}, and gives {@code listener} the fields that a newer build added.
+   * As {@link #read(int, byte[])}, and leaves the fields that a newer build added at {@code place}.
    */
-  public Object read(int version, byte[] stored, UnknownFields.Listener listener) {
+  public Object read(int version, byte[] stored, UnknownFields.@Nullable Place place) {
     if (stored.length == 0 && sharedInitial != null) {
       return sharedInitial;
     }
-    return codec.fromStore(
-        stored.length == 0 ? initial : migrations.apply(version, stored), listener);
+    return codec.fromStore(stored.length == 0 ? initial : migrations.apply(version, stored), place);
   }
 
-  Schema.State schema() {
+  void describeIn(Schema schema) {
     SortedSet<String> fields = new TreeSet<>();
     RecordField.of(codec.type()).forEach(field -> fields.add(field.name()));
-    return new Schema.State(version(), fields);
+    List<SortedSet<String>> shapes = new ArrayList<>();
+    for (ObjectType.Migration<?> migration : type.migrations()) {
+      shapes.add(Shape.of(Json.mapper().constructType(migration.initial().getClass())));
+    }
+    shapes.add(Shape.of(codec.type()));
+    schema.addState(name(), fields, shapes);
   }
 
-  public byte[] write(Object state) {
-    return codec.toStore(requireNonNull(state, "the handler returned no state"));
+  /** Gives the bytes to store, with the fields that were left at {@code place}. */
+  public byte[] write(Object state, UnknownFields.Place place) {
+    return codec.toStore(requireNonNull(state, "the handler returned no state"), place);
+  }
+
+  /** The state as clients see it. */
+  public byte[] show(Object state) {
+    return codec.write(state);
   }
 }

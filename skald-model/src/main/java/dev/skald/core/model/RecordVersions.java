@@ -1,38 +1,47 @@
 package dev.skald.core.model;
 
 import dev.skald.api.RecordMigration;
+import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.Codec;
-import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
-import dev.skald.core.json.RecordField;
+import dev.skald.core.json.StorableTypes;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
-import tools.jackson.databind.JavaType;
+import java.util.function.Function;
 
 /** An application's migrations of stored records other than objects' states. */
 final class RecordVersions {
-  private static final int MAX_DEPTH = 64;
-
+  private final Map<Class<?>, List<RecordMigration<?>>> declared = new HashMap<>();
   private final Map<Class<?>, Migrations> byType = new HashMap<>();
 
-  RecordVersions(List<RecordMigration<?>> declared) {
-    Map<Class<?>, List<UnaryOperator<byte[]>>> steps = new HashMap<>();
-    for (RecordMigration<?> migration : declared) {
-      steps.computeIfAbsent(migration.type(), type -> new ArrayList<>()).add(onJson(migration));
+  RecordVersions(List<RecordMigration<?>> migrations) {
+    for (RecordMigration<?> migration : migrations) {
+      declared.computeIfAbsent(migration.type(), type -> new ArrayList<>()).add(migration);
     }
-    steps.forEach((type, its) -> byType.put(type, new Migrations(its)));
+    for (Class<?> type : declared.keySet()) {
+      StorableTypes.requireRoomForVersion(type);
+      byType.put(type, migrationsOf(type, false));
+    }
   }
 
-  private static <T> UnaryOperator<byte[]> onJson(RecordMigration<T> migration) {
-    Codec<T> from = Codec.of(migration.from()).storable();
-    return json -> Json.write(migration.change().apply(from.fromStoreExactly(json)));
+  private Migrations migrationsOf(Class<?> type, boolean state) {
+    return new Migrations(
+        declared.getOrDefault(type, List.of()).stream()
+            .<Migrations.Step<?>>map(migration -> step(migration, state))
+            .toList());
+  }
+
+  /** The old type gets its added fields by the same rules as the record itself. */
+  private static <T> Migrations.Step<T> step(RecordMigration<T> migration, boolean state) {
+    Class<T> from = migration.from();
+    return new Migrations.Step<>(
+        state ? Codec.withoutDefaults(from) : Codec.of(from).storable(), migration.change());
+  }
+
+  boolean has(Class<?> type) {
+    return byType.containsKey(type);
   }
 
   Migrations of(Class<?> type) {
@@ -41,48 +50,28 @@ final class RecordVersions {
 
   /** Gives {@code codec}, for values that are stored, with the migrations of its type. */
   <T> Codec<T> versioned(Codec<T> codec) {
-    requireNoneInside(codec.type());
-    return codec.withMigrations(of(codec.type().getRawClass()));
+    StorableTypes.requireNoneInside(codec.type(), byType.keySet());
+    return versionedIfStored(codec);
   }
 
-  /** Only a whole stored value carries a version, so a record inside another would be misread. */
-  void requireNoneInside(JavaType whole) {
-    if (!byType.isEmpty()) {
-      visitParts(whole, whole, new HashSet<>(), 0);
-    }
+  /** As {@link #versioned}, but a migrated record inside a value fails only once it is stored. */
+  <T> Codec<T> versionedIfStored(Codec<T> codec) {
+    return codec.withMigrations(of(codec.type().getRawClass()), byType.keySet());
   }
 
-  private void visitParts(JavaType type, JavaType whole, Set<JavaType> seen, int depth) {
-    List<JavaType> parts = new ArrayList<>();
-    Class<?> raw = type.getRawClass();
-    if (type.getContentType() != null) {
-      parts.add(type.getContentType());
-    } else if (raw.isRecord()) {
-      RecordField.of(type).forEach(field -> parts.add(field.type()));
-    } else if (raw.isSealed()) {
-      for (Class<?> kind : raw.getPermittedSubclasses()) {
-        parts.add(Json.mapper().constructType(kind));
-      }
-    }
-    for (JavaType part : parts) {
-      if (byType.containsKey(part.getRawClass())) {
-        throw new IllegalArgumentException(
-            "%s has a migration, but is also stored inside %s, where it would not be applied. Migrate the whole value instead."
-                .formatted(part.getRawClass().getName(), whole.getRawClass().getName()));
-      }
-      if (depth < MAX_DEPTH && seen.add(part)) {
-        visitParts(part, whole, seen, depth + 1);
-      }
-    }
+  /** The codec for a collection's values. */
+  <T> Codec<T> forEntries(Class<T> type) {
+    Codec<T> codec = Codec.withoutDefaults(type);
+    StorableTypes.requireNoneInside(codec.type(), byType.keySet());
+    return codec.withMigrations(migrationsOf(type, true), byType.keySet());
   }
 
-  /** How many migrations each record has, by its name without the package. */
-  SortedMap<String, Integer> counts() {
-    SortedMap<String, Integer> counts = new TreeMap<>();
-    byType.forEach((type, migrations) -> counts.merge(nameOf(type), migrations.count(), Math::max));
-    return counts;
+  void describeIn(Schema schema, Function<Class<?>, String> storedName) {
+    byType.forEach(
+        (type, its) -> schema.addRecord(nameOf(type), storedName.apply(type), its.count()));
   }
 
+  /** Its name in Java, without the package. */
   private static String nameOf(Class<?> type) {
     return type.getName().substring(type.getName().lastIndexOf('.') + 1).replace('$', '.');
   }

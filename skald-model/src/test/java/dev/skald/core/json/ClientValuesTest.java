@@ -22,6 +22,8 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.TimeZone;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,10 @@ class ClientValuesTest {
       Optional<Map<String, Object>> bag,
       Optional<Map<Integer, String>> byNumber,
       Optional<Map<BigDecimal, String>> byPrice,
+      Optional<Map<UUID, Long>> byId,
+      Optional<Map<Instant, Long>> byTime,
+      Optional<List<OptionalDouble>> rates,
+      Optional<TimeZone> oldZone,
       Optional<JsonNode> tree,
       Optional<Booking> booking) {}
 
@@ -97,6 +103,15 @@ class ClientValuesTest {
           period   | 3                        | ISO 8601
           weekday  | 1                        | must be one of
           date     | 1799229600               | ISO 8601
+          date     | '2030-02-30T09:00:00Z'   | ISO 8601
+          date     | '2030-01-01T25:00:00Z'   | ISO 8601
+          date     | '2030-01-01T09:00:00.0001Z' | ISO 8601
+          oldZone  | 'Europe/Atlantis'        | not valid
+          rates    | ['NaN']                  | ``
+          rates    | [1e999]                  | out of range
+          byId     | {'aaaaaaaa-0000-0000-0000-000000000000':1,'AAAAAAAA-0000-0000-0000-000000000000':2} | same key twice
+          byTime   | {'2030-01-01T09:00:00Z':1,'2030-01-01T09:00:00.000Z':2} | same key twice
+          byPrice  | {'1.0':'a','1.00':'b'}   | same key twice
           small    | 200                      | out of range
           medium   | 40000                    | out of range
           bytes    | [200]                    | Base64

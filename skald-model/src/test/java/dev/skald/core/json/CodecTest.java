@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.core.type.TypeReference;
 
 class CodecTest {
   record Line(String sku, long quantity) {
@@ -266,6 +267,38 @@ class CodecTest {
     Codec<Object> codec = Codec.of(Json.typeArgument(Lines.class, Supplier.class, 0));
     assertThat(codec.fromStore(codec.write(List.of(new Line("a", 1)))))
         .isEqualTo(List.of(new Line("a", 1)));
+  }
+
+  sealed interface Verdict {}
+
+  record Paid(String receipt) implements Verdict {}
+
+  private static String answer(TypeReference<?> type, Object result) {
+    byte[] json = Codec.of(Json.mapper().constructType(type)).write(result);
+    return new String(json, UTF_8).replace('"', '\'');
+  }
+
+  @Test
+  void aResultIsAnsweredWithTheFieldsAndTagsOfItsOwnClass() {
+    Paid paid = new Paid("r");
+
+    assertThat(answer(new TypeReference<Verdict>() {}, paid)).isEqualTo("{'receipt':'r'}");
+    assertThat(answer(new TypeReference<Record>() {}, paid)).isEqualTo("{'receipt':'r'}");
+    assertThat(answer(new TypeReference<List<Optional<Verdict>>>() {}, List.of(Optional.of(paid))))
+        .isEqualTo("[{'receipt':'r'}]");
+    assertThat(answer(new TypeReference<Shape>() {}, new Dot())).isEqualTo("{'@type':'Dot'}");
+    assertThat(answer(new TypeReference<Box<Shape>>() {}, new Box<>(new Dot())))
+        .isEqualTo("{'content':{'@type':'Dot'}}");
+    assertThat(answer(new TypeReference<Object>() {}, List.of(new Dot())))
+        .isEqualTo("[{'@type':'Dot'}]");
+  }
+
+  @Test
+  void theItemsOfAListOrAMapKeepTheirTags() {
+    assertThat(Json.write(Map.of("lines", List.of(new Dot()))))
+        .isEqualTo(json("{'lines':[{'@type':'Dot'}]}"));
+    assertThat(Json.write(new Object[] {Optional.of(new Dot()), null}))
+        .isEqualTo(json("[{'@type':'Dot'},null]"));
   }
 
   @Test

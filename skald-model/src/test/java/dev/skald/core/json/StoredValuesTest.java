@@ -15,16 +15,22 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Date;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -150,13 +156,13 @@ class StoredValuesTest {
 
   @Test
   void aSetKeepsItsOrder() {
-    record Queue(Set<String> waiting, HashSet<BigDecimal> prices) {}
+    record Shop(Set<String> waiting, HashSet<BigDecimal> prices) {}
     HashSet<BigDecimal> prices = new HashSet<>(4096);
     for (int i = 0; i < 50; i++) {
       prices.add(BigDecimal.valueOf(i * 37L, 2));
     }
 
-    Queue back = roundTrip(new Queue(new LinkedHashSet<>(List.of("z", "a", "m")), prices));
+    Shop back = roundTrip(new Shop(new LinkedHashSet<>(List.of("z", "a", "m")), prices));
 
     assertThat(back.waiting()).containsExactly("z", "a", "m");
     assertThat(back.prices()).isEqualTo(prices);
@@ -266,7 +272,7 @@ class StoredValuesTest {
   }
 
   @Test
-  void aPlainRecordThatAltersItselfIsCaughtAndThenAlwaysChecked() {
+  void aRecordThatAltersItselfIsCaughtOnAnyWrite() {
     record Card(String number) {
       @Override
       public String number() {
@@ -275,12 +281,123 @@ class StoredValuesTest {
     }
     Codec<Card> codec = Codec.of(Card.class);
     assertThat(new Card("4242424242424242").number()).isEqualTo("****4242");
+    for (int i = 0; i < 1000; i++) {
+      codec.toStore(new Card(""));
+    }
 
     for (int round = 0; round < 300; round++) {
       assertThatThrownBy(() -> codec.toStore(new Card("4242424242424242")))
           .hasMessageContaining("\"number\"");
       codec.toStore(new Card(""));
     }
+  }
+
+  /** An entity in the usual style, equal by its id. */
+  static class Entity {
+    public String id = "o1";
+    private final List<String> lines = new ArrayList<>();
+    private int secret;
+
+    public List<String> getLines() {
+      return lines;
+    }
+
+    public int getSecret() {
+      return secret / 10;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Entity entity && entity.id.equals(id);
+    }
+
+    @Override
+    public int hashCode() {
+      return id.hashCode();
+    }
+  }
+
+  static final class SpecialEntity extends Entity {}
+
+  @Test
+  void aClassThatIsEqualByItsIdIsComparedByItsFields() {
+    record Orders(List<Entity> list, HashSet<Entity> set) {}
+    Entity order = new Entity();
+    order.getLines().add("lamp");
+    Orders orders = new Orders(List.of(order), new HashSet<>());
+    Codec<Orders> codec = Codec.of(Orders.class);
+
+    assertThat(roundTrip(orders).list().getFirst().getLines()).containsExactly("lamp");
+    assertThat(codec.fromClient(codec.write(orders)).list().getFirst().getLines()).hasSize(1);
+    assertRefused(new Orders(List.of(new SpecialEntity()), new HashSet<>()), "SpecialEntity");
+    order.secret = 42;
+    assertRefused(orders, "\"list[0].secret\"");
+    assertRefused(new Orders(List.of(), new HashSet<>(Set.of(order))), "\"set[0].secret\"");
+  }
+
+  @Test
+  void textThatLooksTheSameDoesNotHideAChange() {
+    record Rule(Pattern pattern) {}
+    record Stamp(@JsonFormat(pattern = "yyyy-MM-dd HH:mm:ss") Date at) {}
+
+    assertThat(roundTrip(new Rule(Pattern.compile("a+"))).pattern().pattern()).isEqualTo("a+");
+    assertRefused(new Rule(Pattern.compile("a+", Pattern.CASE_INSENSITIVE)), "\"pattern\"");
+    assertRefused(new Stamp(Date.from(Instant.ofEpochMilli(1500))), "\"at\"");
+  }
+
+  static final class Ladder {
+    public Map<Long, Long> levels = new TreeMap<>();
+  }
+
+  @Test
+  void aCollectionThatIsThereToSortMustComeBackSorting() {
+    record Book(Queue<Long> queue, Map<Long, Long> levels) {}
+    record Declared(PriorityQueue<Long> queue, SortedMap<Long, Long> levels) {}
+    Book sorted = new Book(new ArrayDeque<>(), new TreeMap<>(Map.of(2L, 1L, 1L, 1L)));
+    Declared declared = new Declared(new PriorityQueue<>(List.of(3L, 1L, 2L)), new TreeMap<>());
+
+    assertRefused(new Book(new PriorityQueue<>(), Map.of()), "\"queue\"", "PriorityQueue");
+    assertRefused(new Ladder(), "\"levels\"", "TreeMap");
+    assertThatThrownBy(() -> Codec.of(Book.class).requireStaysSorted(sorted))
+        .hasMessageContainingAll("\"levels\"", "TreeMap");
+    assertThat(roundTrip(sorted).levels().keySet()).containsExactly(1L, 2L);
+    Codec.of(Declared.class).requireStaysSorted(declared);
+  }
+
+  @Test
+  void jsonIncludeDoesNotHideAnAddedField() {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Before(long cents) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record After(
+        long cents,
+        @Added("\"EUR\"") String currency,
+        String tier,
+        @Nullable String nickName,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long limit) {}
+    Codec<After> codec = Codec.withDefaults(new After(0, "USD", "basic", "new", 500));
+    After blank = new After(5, null, null, null, 0);
+
+    assertThat(codec.fromStore(Codec.withDefaults(new Before(0)).toStore(new Before(5))))
+        .isEqualTo(new After(5, "EUR", "basic", "new", 500));
+    assertThat(codec.fromStore(codec.toStore(blank))).isEqualTo(blank);
+    assertThat(codec.write(blank)).isEqualTo(json("{'cents':5}"));
+    assertThat(codec.fromStore(json("{'cents':5}")))
+        .as("as format 2 stored it, with nulls and zeros left out")
+        .isEqualTo(new After(5, "EUR", "basic", null, 0));
+  }
+
+  @Test
+  void aMessageKeepsTheNullThatItOmitsAndCannotMistakeItForAnAddedField() {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Note(String text, List<String> tags) {}
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    record Order(@Added("1") int quantity) {}
+
+    assertThat(Codec.of(Note.class).toStore(new Note(null, null))).isEqualTo(json("{}"));
+    assertThat(roundTrip(new Note(null, null))).isEqualTo(new Note(null, null));
+    assertThatThrownBy(() -> Codec.of(Order.class).storable())
+        .hasMessageContainingAll("Order.quantity", "@JsonInclude(ALWAYS)");
   }
 
   @Test

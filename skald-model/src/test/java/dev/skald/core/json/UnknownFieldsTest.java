@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** An older build changes a value to which a newer one has added the field {@code x}. */
@@ -19,25 +23,54 @@ class UnknownFieldsTest {
     Cart with(Line... others) {
       return new Cart(List.of(others), saved, last);
     }
+
+    Line line(int index) {
+      return lines.get(index);
+    }
   }
 
-  private static final Line A = new Line("a", 1);
-  private static final Line B = new Line("b", 1);
+  record Pocket(long cents) {}
+
+  record Purse(Pocket a, Pocket b, List<Pocket> due) {}
+
+  private static final Line C = new Line("c", 1);
   private static final String TWO_LINES =
       "{'lines':[{'sku':'a','count':1,'x':1},{'sku':'b','count':1,'x':2}],'saved':{},'last':null}";
+  private static final String PURSE =
+      "{'a':{'cents':100,'x':'ada'},'b':{'cents':0,'x':'bob'},"
+          + "'due':[{'cents':5,'x':'gas'},{'cents':5,'x':'rent'}]}";
+
+  private static byte[] json(String text) {
+    return text.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  private static String text(byte[] json) {
+    return new String(json, UTF_8).replace('"', '\'').strip();
+  }
+
+  private static <T> String turn(Class<T> type, String stored, UnaryOperator<T> handler) {
+    Codec<T> codec = Codec.withoutDefaults(type);
+    UnknownFields unknown = new UnknownFields();
+    T value = codec.fromStore(json(stored), unknown.at("state"));
+    byte[] written = codec.toStore(handler.apply(value), unknown.at("state"));
+    unknown.requireAllKept();
+    return text(written);
+  }
 
   private static String turn(String stored, UnaryOperator<Cart> handler) {
-    Codec<Cart> codec = Codec.of(Cart.class);
-    List<UnknownFields> unknown = new ArrayList<>();
-    Cart cart = codec.fromStore(stored.replace('\'', '"').getBytes(UTF_8), unknown::add);
-    byte[] written = unknown.getFirst().carryInto(codec.toStore(handler.apply(cart)));
-    return new String(written, UTF_8).replace('"', '\'');
+    return turn(Cart.class, stored, handler);
+  }
+
+  private static void assertWaits(ThrowingCallable turn) {
+    assertThatThrownBy(turn)
+        .isInstanceOf(UnreadableException.class)
+        .hasMessageContaining("fields that this build lacks");
   }
 
   @Test
   void theyStayUnderTheSameFieldOrKeyWithEveryDigit() {
     String stored =
-        "{'lines':[],'saved':{'a/b':{'sku':'a','count':1,'x':[1.10]}},'last':{'sku':'b','count':1,'x':{}},'x':'top'}";
+        "{'lines':[],'saved':{'a/b':{'sku':'a','count':1,'x':[1.10,-0.0,1.0E10]}},'last':{'sku':'b','count':1,'x':{}},'x':'top'}";
     assertThat(
             turn(
                 stored,
@@ -48,37 +81,131 @@ class UnknownFieldsTest {
   }
 
   @Test
+  void aChangedRecordIsNotTakenForAnotherThatLookedSo() {
+    assertThat(turn(Purse.class, PURSE, p -> new Purse(new Pocket(0), new Pocket(100), p.due)))
+        .startsWith("{'a':{'cents':0,'x':'ada'},'b':{'cents':100,'x':'bob'}");
+    assertThat(turn(Purse.class, PURSE, p -> new Purse(p.b, p.a, p.due.subList(1, 2))))
+        .isEqualTo(
+            "{'a':{'cents':0,'x':'bob'},'b':{'cents':100,'x':'ada'},'due':[{'cents':5,'x':'rent'}]}");
+  }
+
+  @Test
   void theyFollowAnItemThatMovesOrChanges() {
-    assertThat(turn(TWO_LINES, cart -> cart.with(new Line("c", 1), B, new Line("a", 9))))
+    assertThat(turn(TWO_LINES, cart -> cart.with(cart.line(1), new Line("a", 9), C)))
         .contains(
-            "[{'sku':'c','count':1},{'sku':'b','count':1,'x':2},{'sku':'a','count':9,'x':1}]");
-    assertThat(turn(TWO_LINES, cart -> new Cart(List.of(B), Map.of("k", A), Optional.empty())))
+            "[{'sku':'b','count':1,'x':2},{'sku':'a','count':9,'x':1},{'sku':'c','count':1}]");
+    assertThat(
+            turn(
+                TWO_LINES,
+                cart ->
+                    new Cart(List.of(cart.line(1)), Map.of("k", cart.line(0)), Optional.empty())))
         .contains("[{'sku':'b','count':1,'x':2}]", "{'k':{'sku':'a','count':1,'x':1}}");
   }
 
   @Test
   void theyGoWithAnItemThatIsRemovedAndNoOtherItemGetsThem() {
-    assertThat(turn(TWO_LINES, cart -> cart.with(B, new Line("c", 1))))
-        .contains("[{'sku':'b','count':1,'x':2},{'sku':'c','count':1}]");
-    assertThat(turn(TWO_LINES, cart -> cart.with(A, B, A)))
+    assertThat(turn(TWO_LINES, cart -> cart.with(cart.line(1))))
+        .contains("[{'sku':'b','count':1,'x':2}]");
+    assertThat(turn(TWO_LINES, cart -> cart.with(cart.line(0), cart.line(1), new Line("a", 1))))
         .contains("'x':1},{'sku':'b','count':1,'x':2},{'sku':'a','count':1}]");
   }
 
   @Test
-  void aTurnFailsRatherThanGuessWhetherAnItemWasChangedOrReplaced() {
-    assertThatThrownBy(() -> turn(TWO_LINES, cart -> cart.with(new Line("c", 1), B)))
-        .isInstanceOf(UnreadableException.class)
-        .hasMessageContaining("/lines/0");
+  void aTurnFailsRatherThanGuessWhatBecameOfARecord() {
+    assertWaits(() -> turn(TWO_LINES, cart -> cart.with(C, cart.line(1))));
+    assertWaits(() -> turn(TWO_LINES, cart -> cart.with(cart.line(1), C)));
+    assertWaits(() -> turn(TWO_LINES, cart -> cart.with(new Line("b", 2), new Line("a", 2))));
+    assertWaits(
+        () ->
+            turn(
+                TWO_LINES,
+                cart -> new Cart(List.of(cart.line(1)), Map.of("k", new Line("a", 2)), cart.last)));
+    assertWaits(
+        () ->
+            turn(
+                Purse.class,
+                PURSE,
+                p -> new Purse(p.a, p.b, List.of(new Pocket(5), p.due.get(1)))));
+    assertWaits(() -> turn(Purse.class, PURSE, p -> new Purse(new Pocket(0), p.a, p.due)));
+    Pocket empty = new Pocket(0);
+    assertWaits(() -> turn(Purse.class, PURSE, p -> new Purse(empty, empty, p.due)));
   }
 
   @Test
-  void aMigratedRecordIsNotReadByABuildWithoutTheMigration() {
-    Codec<Line> newer = Codec.of(Line.class).withMigrations(new Migrations(List.of(json -> json)));
-    byte[] stored = newer.toStore(A);
-    assertThat(newer.fromStore(stored)).isEqualTo(A);
-    assertThat(Migrations.untagged(stored)).isEqualTo(newer.write(A));
-    assertThatThrownBy(() -> Codec.of(Line.class).fromStore(stored))
-        .isInstanceOf(UnreadableException.class)
-        .hasMessageContaining("1 migrations");
+  void aTurnFailsIfASetHasLostAnItemThatDiffersOnlyInThem() {
+    record Booked(Set<Pocket> seats) {}
+    for (String seats :
+        List.of("{'cents':1,'x':1},{'cents':1,'x':2}", "{'cents':1,'x':1},{'cents':1}")) {
+      assertWaits(() -> turn(Booked.class, "{'seats':[" + seats + "]}", same -> same));
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+  sealed interface Method {}
+
+  record Card(String number) implements Method {}
+
+  @Test
+  void aTypeTagDoesNotIdentifyAnItem() {
+    record Methods(List<Method> all) {}
+    String stored = "{'all':[{'kind':'Card','number':'1111','x':'ada'}]}";
+
+    assertThat(turn(Methods.class, stored, same -> same)).isEqualTo(stored);
+    assertWaits(() -> turn(Methods.class, stored, old -> new Methods(List.of(new Card("2222")))));
+  }
+
+  @Test
+  void theyFollowAnEntryToAnotherKey() {
+    Codec<Line> codec = Codec.withoutDefaults(Line.class);
+    byte[] stored = json("{'sku':'a','count':1,'x':1}");
+    UnknownFields moving = new UnknownFields();
+    Line line = codec.fromStore(stored, moving.at("old"));
+    moving.at("old").remove();
+    assertThat(text(codec.toStore(line, moving.at("new")))).isEqualTo(text(stored));
+    moving.requireAllKept();
+
+    UnknownFields changing = new UnknownFields();
+    codec.fromStore(stored, changing.at("old"));
+    codec.toStore(new Line("a", 2), changing.at("new"));
+    changing.at("old").remove();
+    assertWaits(changing::requireAllKept);
+  }
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Lenient(long cents, @JsonIgnoreProperties(ignoreUnknown = true) Pocket spare) {}
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  static final class LenientClass {
+    public long cents;
+  }
+
+  static final class OrdinaryClass {
+    public long cents;
+  }
+
+  @Test
+  void ignoreUnknownDoesNotEraseThem() {
+    assertThat(
+            turn(
+                Lenient.class,
+                "{'w':0,'cents':1,'spare':{'cents':2,'x':3},'x':700}",
+                old -> new Lenient(5, new Pocket(6))))
+        .isEqualTo("{'cents':5,'spare':{'cents':6,'x':3},'w':0,'x':700}");
+    assertThat(turn(LenientClass.class, "{'cents':1,'x':2}", same -> same))
+        .isEqualTo("{'cents':1,'x':2}");
+    assertThatThrownBy(() -> turn(OrdinaryClass.class, "{'cents':1,'x':2}", same -> same))
+        .isInstanceOf(UnreadableException.class);
+  }
+
+  @Test
+  void ignoreUnknownHidesNeitherARenameNorAFieldThatAMigrationWouldDrop() {
+    Codec<Lenient> codec = Codec.of(Lenient.class);
+
+    assertThatThrownBy(() -> codec.fromStore(json("{'euros':1}")))
+        .hasMessageContaining("a renamed field needs a migration");
+    assertThatThrownBy(() -> codec.fromStoreExactly(json("{'cents':1,'x':1}")))
+        .hasMessageContaining("\"x\" is unknown");
+    assertThat(codec.fromClient(json("{'cents':1,'spare':{'cents':2},'x':1}")).cents()).isOne();
   }
 }

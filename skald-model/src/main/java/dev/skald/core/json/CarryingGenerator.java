@@ -1,0 +1,39 @@
+package dev.skald.core.json;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.util.JsonGeneratorDelegate;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.util.TokenBuffer;
+
+/** Writes each record's {@link UnknownFields} after its own. */
+final class CarryingGenerator extends JsonGeneratorDelegate {
+  private final Lineage.Bequest bequest;
+
+  private CarryingGenerator(JsonGenerator json, Lineage.Bequest bequest) {
+    super(json, false);
+    this.bequest = bequest;
+  }
+
+  static byte[] write(ObjectWriter writer, @Nullable Object value, Lineage.Bequest bequest) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JsonGenerator json = new CarryingGenerator(writer.createGenerator(bytes), bequest)) {
+      writer.writeValue(json, value);
+    } catch (JacksonException e) {
+      throw Problems.writing(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  @Override
+  public JsonGenerator writeEndObject() {
+    Map<String, TokenBuffer> fields = bequest.fields().get(currentValue());
+    if (fields != null) {
+      fields.forEach((name, value) -> value.serialize(delegate.writeName(name)));
+    }
+    return super.writeEndObject();
+  }
+}
