@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -117,6 +119,7 @@ class ConsoleTest {
   @AfterEach
   void noScriptFailedAndNoTextBecameMarkup() {
     assertThat(page.locator("main img")).hasCount(0);
+    page.unrouteAll();
     page.close();
     assertThat(problems).isEmpty();
   }
@@ -290,6 +293,153 @@ class ConsoleTest {
   }
 
   @Test
+  void aSearchTellsSpacesFromPlusSignsAndShowsThem() throws Refusal {
+    for (String key : List.of("a b", "a  b", "a b ", "a+plus")) {
+      shop.client().send(new Wallet.Deposit(1), key);
+    }
+    signIn("adminToken");
+    part("nav a", "Find").click();
+    page.locator("select[name=type]").selectOption("wallet");
+    page.getByLabel("Key starts with").fill("a ");
+    page.keyboard().press("Enter");
+    assertThat(page.locator("tbody tr").first()).isVisible();
+    assertThat(page.locator("tbody a").allInnerTexts())
+        .containsExactlyInAnyOrder("wallet/a b", "wallet/\"a  b\"", "wallet/\"a b \"");
+  }
+
+  /** Has the console see five stalled calls, whose reason is given, and nothing after them. */
+  private void pretendStalled(Supplier<String> reason) {
+    page.route(
+        "**/v1/admin/stalled*",
+        route -> {
+          var rows =
+              IntStream.range(0, route.request().url().contains("cursor") ? 0 : 5)
+                  .mapToObj(
+                      i ->
+                          Map.of(
+                              "type",
+                              "checkout",
+                              "key",
+                              "s" + i,
+                              "what",
+                              "call c",
+                              "call",
+                              "c",
+                              "reason",
+                              reason.get(),
+                              "since",
+                              0,
+                              "failures",
+                              1));
+          byte[] body = Json.write(Map.of("stalled", rows.toList()));
+          route.fulfill(new Route.FulfillOptions().setBodyBytes(body));
+        });
+    signIn("adminToken");
+    part("nav a", "Stalled").click();
+    assertThat(part("tr", "checkout/s4")).isVisible();
+  }
+
+  /**
+   * Rests the pointer on a row's Retry during {@code change}, clicks, and gives what was retried.
+   */
+  private List<String> retriedAfter(Runnable change) {
+    List<String> retried = new ArrayList<>();
+    page.route(
+        "**/v1/admin/retry/**",
+        route -> {
+          retried.add(route.request().url().replaceAll(".*/", ""));
+          route.fulfill(new Route.FulfillOptions().setBody("{\"retried\": 1}"));
+        });
+    part("tr", "checkout/s1").getByText("Retry").hover();
+    change.run();
+    page.mouse().down();
+    page.mouse().up();
+    assertThat(page.locator("#toast")).isVisible();
+    return retried;
+  }
+
+  private void awaitRefreshes() {
+    for (int i = 0; i < 3; i++) {
+      page.waitForResponse("**/v1/admin/cluster", () -> {});
+    }
+  }
+
+  @Test
+  void retryStaysUnderThePointerWhenReasonsChangeTheirLength() {
+    AtomicReference<String> reason = new AtomicReference<>("it could not connect ".repeat(12));
+    pretendStalled(reason::get);
+    Locator aimedAt = part("tr", "checkout/s1").getByText("Retry");
+    Runnable shorten =
+        () -> {
+          double before = aimedAt.boundingBox().y;
+          reason.set("500");
+          awaitRefreshes();
+          assertThat(aimedAt.boundingBox().y).isEqualTo(before);
+        };
+    assertThat(retriedAfter(shorten)).containsExactly("s1");
+  }
+
+  @Test
+  void aClickIsIgnoredIfAnotherRowsButtonHasSlidUnderThePointer() {
+    pretendStalled(() -> "500");
+    Locator row = part("tr", "checkout/s1");
+    String shift = "row => document.body.style.paddingTop = `${row.offsetHeight}px`";
+    assertThat(retriedAfter(() -> row.evaluate(shift))).isEmpty();
+    assertThat(page.locator("#toast")).containsText("moved");
+  }
+
+  private void recordRefusalOf(String saga) {
+    part("tr", saga).getByText("Resolve").click();
+    page.getByLabel("It did not, and never will. Treat").check();
+    page.locator("dialog button.primary").click();
+  }
+
+  @Test
+  void aResolveWhoseAnswerIsLostIsNotCalledAFailure() {
+    pretendStalled(() -> "500");
+    page.route("**/v1/admin/resolve/**", Route::abort);
+    recordRefusalOf("checkout/s0");
+    assertThat(page.locator("dialog .problem")).containsText("may have been recorded");
+  }
+
+  @Test
+  void aSlowResolveReportsItsOwnOutcomeAndLeavesTheNextDialogAlone() {
+    pretendStalled(() -> "500");
+    List<Route> held = new ArrayList<>();
+    page.route("**/v1/admin/resolve/**", held::add);
+    recordRefusalOf("checkout/s0");
+    page.waitForCondition(() -> !held.isEmpty());
+    page.getByText("Close", new Page.GetByTextOptions().setExact(true)).click();
+    part("tr", "checkout/s1").getByText("Resolve").click();
+
+    held.getFirst().fulfill(new Route.FulfillOptions().setBody("{}"));
+    assertThat(page.locator("#toast")).containsText("checkout/s0");
+    assertThat(page.locator("dialog")).isVisible();
+    assertThat(page.locator("dialog button.primary")).isEnabled();
+  }
+
+  @Test
+  void anEmptiedLaterPageAndAnAddressWithoutAKeySayWhatTheyAre() {
+    pretendStalled(() -> "500");
+    page.evaluate("location.hash = '#/stalled/AAAAAAA'");
+    assertThat(part(".card", "Stalled work")).containsText("Nothing more is stalled");
+    page.evaluate("location.hash = '#/open/wallet'");
+    assertThat(page.locator("main")).containsText("needs a type and a key");
+  }
+
+  @Test
+  void aPausedHandlerShowsOnTheOverview() {
+    Cli.succeed("pause", "customer", "track", "--dir", dir);
+    try {
+      signIn("adminToken");
+      assertThat(page.locator("main")).containsText("skald resume customer track");
+    } finally {
+      Cli.succeed("resume", "customer", "track", "--dir", dir);
+    }
+    assertThat(page.locator("main")).not().containsText("skald resume");
+  }
+
+  @Test
   void aReadOnlyTokenIsOfferedNoActions() throws Exception {
     String token =
         Cli.succeed("token", "add", "help", "read:*", "inspect", "--dir", dir).out().strip();
@@ -343,6 +493,7 @@ class ConsoleTest {
       part("nav a", "Overview").click();
       assertThat(part(".tile", "Healthy nodes")).containsText("1 of 2 shards led");
       assertThat(part(".tile", "Stalled").locator("strong")).hasText("0+");
+      assertThat(part(".card", "Stalled work")).containsText("1 of the shards did not answer");
       page.unrouteAll();
     }
   }

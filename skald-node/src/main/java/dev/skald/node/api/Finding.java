@@ -115,7 +115,7 @@ final class Finding {
   }
 
   private static long time(Incoming in, String name, long ifAbsent) throws Rejection {
-    String text = in.parameter(name);
+    String text = in.parameter(name).replace(' ', '+'); // An offset's sign, if it was not escaped.
     try {
       if (text.isEmpty()) {
         return ifAbsent;

@@ -75,7 +75,9 @@ final class Incoming {
   String parameter(String name) throws Rejection {
     for (String pair : query.split("&", -1)) {
       if (pair.startsWith(name + "=")) {
-        return decode(pair.substring(name.length() + 1), true, "The parameter " + name);
+        // Browsers and most libraries write a space in a query as a plus sign.
+        String value = pair.substring(name.length() + 1).replace('+', ' ');
+        return decode(value, true, "The parameter " + name);
       }
     }
     return "";

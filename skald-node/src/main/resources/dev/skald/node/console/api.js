@@ -23,7 +23,16 @@ function exactly(key, value, context) {
   return rounded && !key.endsWith("Millis") ? JSON.rawJSON(context.source) : value;
 }
 
-/** Gives the body of a 2xx answer, or throws an Error whose `status` is 0 if none came. */
+function failure(method, status, detail) {
+  const unknown = method !== "GET" && (status === 0 || status > 500);
+  const doubt = unknown ? " The outcome is unknown: it may have been recorded all the same." : "";
+  return Object.assign(new Error(detail + doubt), { status, unknown });
+}
+
+/**
+ * Gives the body of a 2xx answer, or throws an Error whose `status` is 0 if none came, and whose
+ * `unknown` says whether the request may have taken effect.
+ */
 export async function request(method, segments, query = {}, sent = undefined) {
   const path = segments.map(encodeURIComponent).join("/");
   const search = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
@@ -38,13 +47,13 @@ export async function request(method, segments, query = {}, sent = undefined) {
     });
     body = JSON.parse(await response.text(), exactly);
   } catch {
-    throw Object.assign(new Error("This node does not answer."), { status: 0 });
+    throw failure(method, 0, "This node does not answer.");
   }
-  if (!response.ok) {
-    const detail = body?.detail ?? `The node answered ${response.status}.`;
-    throw Object.assign(new Error(detail), { status: response.status });
-  }
-  return body;
+  if (response.ok) return body;
+  // An error in another form is a proxy's, which can't know what became of the request.
+  throw body?.status === response.status && body.title && body.detail
+    ? failure(method, response.status, body.detail)
+    : failure(method, 502, `Something other than a node answered ${response.status}.`);
 }
 
 /** Joins pages, which may be short or empty before the end, until there are `limit` rows. */

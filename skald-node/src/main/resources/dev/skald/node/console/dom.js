@@ -41,9 +41,17 @@ function mergeInPlace(body, wanted) {
     const row = fresh.get(old.dataset.key);
     fresh.delete(old.dataset.key);
     old.inert = !row;
-    if (row) merge(old, [...row.childNodes]);
+    if (row) mergeCells(old, row);
   }
   body.append(...[...fresh.values()].slice(0, Math.max(0, 2 * wanted.length - body.children.length)));
+}
+
+/** Text that wraps sets a row's height, so it keeps both its words and its width. */
+function mergeCells(old, fresh) {
+  [...old.cells].forEach((cell, i) => {
+    if (!cell.classList.contains("text")) return merge(cell, [...fresh.cells[i].childNodes]);
+    cell.style.minWidth = cell.style.maxWidth ||= `${cell.getBoundingClientRect().width}px`;
+  });
 }
 
 export const badge = (tone, text) => el(`span.badge.${tone}`, text);
@@ -77,6 +85,14 @@ export function meter(to, from = 0, tone = "") {
   return el(`div.meter.${tone}`, bar);
 }
 
+const aimOf = (node) => (node ? `${node.textContent} ${node.dataset.subject}` : null);
+
+/** The button that the operator last moved the pointer to, null for none, or undefined if not known. */
+let aimedAt;
+addEventListener("pointermove", ({ target }) => (aimedAt = aimOf(target.closest?.("button"))));
+addEventListener("pointerdown", ({ pointerType }) => pointerType === "mouse" || (aimedAt = undefined));
+addEventListener("wheel", () => (aimedAt = undefined), { passive: true });
+
 /**
  * A button that runs `action` and reports its outcome. `subject` names all that the action
  * depends on, so that `show` never keeps one row's button for another row.
@@ -84,7 +100,11 @@ export function meter(to, from = 0, tone = "") {
 export function button(label, subject, action, kind = "") {
   const node = el(`button.${kind}`, label);
   node.dataset.subject = subject;
-  node.onclick = async () => {
+  node.onclick = async (click) => {
+    if (click.detail > 0 && aimedAt !== undefined && aimedAt !== aimOf(node)) {
+      aimedAt = undefined;
+      return toast("The page moved under the pointer, so nothing was done. Check the row, and click again.");
+    }
     node.disabled = true;
     try {
       const outcome = await action();
@@ -100,7 +120,7 @@ export function button(label, subject, action, kind = "") {
 
 let toastTimer;
 
-function toast(text) {
+export function toast(text) {
   const node = document.getElementById("toast");
   node.textContent = text;
   node.hidden = false;
@@ -108,8 +128,16 @@ function toast(text) {
   toastTimer = setTimeout(() => (node.hidden = true), 6000);
 }
 
+/** A key with spaces or other characters that a reader would not see is quoted, with escapes. */
+export function nameOf(type, key) {
+  const unseen = /[^\S ]|[\p{Cc}\p{Cf}]/gu;
+  if (!/^[ "]| $| {2}/.test(key) && key.search(unseen) < 0) return `${type}/${key}`;
+  const escape = (text) => text.split("").map((unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`).join("");
+  return `${type}/${JSON.stringify(key).replace(unseen, escape)}`;
+}
+
 /** A link to an object's or a saga's page. */
-export const link = (type, key) => el("a", { href: pageOf(type, key) }, `${type}/${key}`);
+export const link = (type, key) => el("a", { href: pageOf(type, key) }, nameOf(type, key));
 
 export const pageOf = (type, key) => `#/open/${encodeURIComponent(type)}/${encodeURIComponent(key)}`;
 

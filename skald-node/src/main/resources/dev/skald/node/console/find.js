@@ -27,7 +27,7 @@ export async function findPage({ cluster }, type = "", prefix = "", status = "",
   last.found ??= list([field, type], field, PAGE, cursor, query, MOST_REQUESTS).catch((problem) => ({ problem }));
   const found = await last.found;
   if (found.problem) return card("Find", "", form, el("p.banner.bad", found.problem.message));
-  const nothing = found.next ? "Nothing matches so far." : found.unavailable.size ? "" : "Nothing matches.";
+  const nothing = found.next ? "Nothing matches so far." : found.unavailable.size ? "" : `Nothing ${cursor ? "more " : ""}matches.`;
   return card("Find", muted("In no useful order. Search again to refresh."), form, incomplete(found),
     table(isSaga ? SAGA_COLUMNS : objectColumns(type), found.rows, nothing),
     pager(addressOf(type, prefix, status, from, to), cursor, found.next, "First page", "Keep looking"));

@@ -18,8 +18,10 @@ const PAGES = new Map(Object.entries({
   running: runningPage,
   stalled: stalledPage,
   find: findPage,
-  open: (state, type, ...rest) =>
-    (state.cluster.sagas.includes(type) ? sagaPage : objectPage)(type, ...rest),
+  open: (state, type, key, cursor) =>
+    type && key
+      ? (state.cluster.sagas.includes(type) ? sagaPage : objectPage)(type, key, cursor)
+      : empty("This address needs a type and a key. Open one at the top right."),
 }));
 
 const state = { cluster: null, stalled: null, directory: null, history: new History() };

@@ -1,7 +1,7 @@
 // An object's state and journal.
 
 import { list, request } from "./api.js";
-import { badge, card, el, inline, json, link, muted, pageOf, table } from "./dom.js";
+import { badge, card, el, inline, json, link, muted, nameOf, pageOf, table } from "./dom.js";
 import { count, duration, instant } from "./format.js";
 import { pager } from "./work.js";
 
@@ -22,7 +22,7 @@ export async function objectPage(type, key, cursor) {
     list(["objects", type, key, "journal"], "entries", 25, cursor),
   ]);
   return [
-    el("h1", `${type}/${key}`),
+    el("h1", nameOf(type, key)),
     !written && el("p.banner.warn", el("strong", "Never written, or deleted. "),
       "No object has the key ", el("code.exact", JSON.stringify(key)),
       key === key.trim() ? "." : ", which starts or ends with a space.", " Below is the type's initial state."),

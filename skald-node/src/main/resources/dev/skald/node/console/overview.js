@@ -5,7 +5,7 @@ import { card, el, legend, link, meter, muted, table } from "./dom.js";
 import { compact, count, duration } from "./format.js";
 import { sum } from "./rates.js";
 import { nodesCard, shardsOf } from "./shards.js";
-import { stalledCauses, stalledTable } from "./work.js";
+import { pausedNotices, stalledCauses, stalledTable } from "./work.js";
 
 const tile = (label, value, note, tone = "") =>
   el("div.card.tile", muted(label), el(`strong.${tone}`, value), muted(note));
@@ -21,6 +21,7 @@ export function overviewPage(state) {
   const graph = (title, format, ...series) =>
     card(title, series.map(([, tone, name]) => legend(tone, name)), chart(title, history.samples, series, format));
   return [
+    pausedNotices(cluster),
     el("div.tiles",
       tile("Healthy nodes", `${healthy} of ${cluster.nodes.length}`, `${led.length} of ${shards.length} shards led`, health),
       tile("Sagas ended/s", count(now.completed + now.compensated), `${count(now.compensated)} of them undone`),
@@ -36,7 +37,7 @@ export function overviewPage(state) {
       el("div.stack",
         nodesCard(state),
         card("Stalled work", counted.total > 3 && el("a", { href: "#/stalled" }, "See all"),
-          stalledTable(stalled, 3))),
+          stalledTable(cluster, stalled, "", 3))),
       hotCard(led)),
   ];
 }

@@ -1,7 +1,7 @@
 // A saga's status, and its timeline of steps and undos.
 
 import { list, request } from "./api.js";
-import { badge, card, el, empty, inline, json, meter, muted } from "./dom.js";
+import { badge, card, el, empty, inline, json, meter, muted, nameOf } from "./dom.js";
 import { count, duration, instant } from "./format.js";
 import { party } from "./object.js";
 import { cancelButton, retryButton, statusBadge } from "./work.js";
@@ -31,7 +31,7 @@ export async function sagaPage(type, id) {
   const start = entries.find((entry) => entry.outcome === "started");
   return [
     el("div.row.wrap",
-      el("h1", `${type}/${id}`),
+      el("h1", nameOf(type, id)),
       statusBadge(saga.status),
       el("div.row.end",
         saga.stalled && retryButton(type, id),

@@ -1,7 +1,7 @@
 // Running sagas and stalled work, and what an operator can do about them.
 
 import { list, may, request } from "./api.js";
-import { badge, button, card, el, empty, inline, link, muted, table } from "./dom.js";
+import { badge, button, card, el, empty, inline, link, muted, nameOf, table } from "./dom.js";
 import { age, count } from "./format.js";
 import { sum } from "./rates.js";
 import { resolveButton } from "./resolve.js";
@@ -33,20 +33,20 @@ export function stalledCauses(cluster) {
 export const retryButton = (type, key) =>
   may("admin") && button("Retry", `${type}/${key}`, async () => {
     await request("POST", ["admin", "retry", type, key]);
-    return `Trying ${type}/${key} again.`;
+    return `Trying ${nameOf(type, key)} again.`;
   });
 
 /** Only for a saga that has not yet decided, either way. */
 export const cancelButton = (type, id, { status, decided }) =>
   status === "running" && !decided && may("cancel", type) && button("Cancel", `${type}/${id}`, async () => {
-    if (!confirm(`Cancel ${type}/${id}? Every step that it has applied will be undone.`)) return "";
+    if (!confirm(`Cancel ${nameOf(type, id)}? Every step that it has applied will be undone.`)) return "";
     const now = await request("POST", ["sagas", type, id, "cancel"]);
-    return `${type}/${id} is ${now.status}.`;
+    return `${nameOf(type, id)} is ${now.status}.`;
   }, "danger");
 
 const dismissButton = ({ type, key, refused }) =>
   button("Dismiss", `${type}/${key}/${refused}`, async () => {
-    if (!confirm(`Discard this message to ${type}/${key}? It will never be delivered.`)) return "";
+    if (!confirm(`Discard this message to ${nameOf(type, key)}? It will never be delivered.`)) return "";
     await request("POST", ["admin", "dismiss", type, key, refused]);
     return "The message is discarded.";
   }, "danger");
@@ -62,8 +62,20 @@ export const pager = (base, cursor, next, first, more) =>
     cursor && el("a", { href: base }, `← ${first}`),
     next && el("a.end", { href: `${base}/${encodeURIComponent(next)}` }, `${more} →`));
 
-export function stalledTable(stalled, limit = PAGE) {
+/** A paused handler may leave no stalled work behind, since its sagas are simply undone. */
+export function pausedNotices(cluster) {
+  const restrained = shardsOf(cluster).flatMap(({ leader }) => Object.entries(leader?.shard.restrained ?? {}));
+  const paused = new Set(restrained.filter(([, how]) => how === "paused").map(([code]) => code));
+  return paused.size > 0 && el("div.stack", [...paused].sort().map((code) =>
+    el("p.banner.warn", el("strong", `${code} is paused. `), "Nothing that needs it can run until ",
+      el("code", `skald resume ${code.replace("/", " ")}`), ".")));
+}
+
+export function stalledTable(cluster, stalled, cursor, limit = PAGE) {
   if (!stalled) return empty("Asking the shards…");
+  // A list that is full has not asked the later shards.
+  const leaderless = shardsOf(cluster).filter(({ leader }) => !leader).map(({ id }) => id);
+  const unavailable = new Set([...stalled.unavailable, ...leaderless]);
   // The buttons that come and go are on the left, where they move no other.
   const actions = (row) =>
     el("div.row", el("span.end"),
@@ -78,9 +90,9 @@ export function stalledTable(stalled, limit = PAGE) {
       ["For", (row) => age(row.since), "number"],
       ["Failures", (row) => count(row.failures), "number"],
       ["", actions],
-    ], stalled.rows.slice(0, limit), stalled.unavailable.size ? "" : "Nothing is stalled.",
+    ], stalled.rows.slice(0, limit), unavailable.size ? "" : `Nothing ${cursor ? "more " : ""}is stalled.`,
     (row) => JSON.stringify([row.type, row.key, row.what])),
-    incomplete(stalled),
+    incomplete({ unavailable }),
   ];
 }
 
@@ -89,14 +101,14 @@ export async function stalledPage({ cluster }, cursor) {
   const { causes, text } = stalledCauses(cluster);
   const describe = ({ type, kind, service, reason }) =>
     [el("div", reason || "Other causes"), el("div.muted", `${type}, ${service ? `calls to ${service}` : kind}`)];
-  return el("div.columns.wide-first.top",
+  return [pausedNotices(cluster), el("div.columns.wide-first.top",
     card("Stalled work", muted("Nothing here is ever skipped. Retry tries it again now."),
-      stalledTable(stalled), pager("#/stalled", cursor, stalled.next, "First page", "More")),
+      stalledTable(cluster, stalled, cursor), pager("#/stalled", cursor, stalled.next, "First page", "More")),
     card("By cause", muted(`${text} in all`), table([
       ["Cause", describe, "text"],
       ["Oldest", (cause) => age(cause.since), "number"],
       ["Count", (cause) => count(cause.count), "number"],
-    ], causes, "None has been counted.")));
+    ], causes, "None has been counted.")))];
 }
 
 export async function runningPage(state, cursor) {
@@ -108,6 +120,6 @@ export async function runningPage(state, cursor) {
     ["Stalled by", (saga) => saga.stalled, "text"],
     ["Age", (saga) => age(saga.startedAt), "number"],
     ["", (saga) => el("div.row", el("span.end"), cancelButton(saga.type, saga.id, saga))],
-  ], running.rows, running.unavailable.size ? "" : "No saga is running.", (saga) => `${saga.type}/${saga.id}`),
+  ], running.rows, running.unavailable.size ? "" : `No ${cursor ? "other " : ""}saga is running.`, (saga) => `${saga.type}/${saga.id}`),
   incomplete(running), pager("#/running", cursor, running.next, "First page", "More"));
 }
