@@ -16,9 +16,9 @@ import dev.skald.cli.local.TrainCommand;
 import dev.skald.cli.local.UpCommand;
 import dev.skald.cli.local.UpgradeCommand;
 import dev.skald.cli.ops.Ops;
+import dev.skald.cli.ops.StandardOutput;
 import dev.skald.cli.project.NewCommand;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -57,8 +57,7 @@ public final class Main {
             .addSubcommand(new TokenCommand());
     Ops.COMMANDS.forEach(root::addSubcommand);
     more.forEach(root::addSubcommand);
-    // This writer, unlike picocli's own, reports when the output can't be written.
-    return root.setOut(new PrintWriter(System.out, true, System.out.charset()))
+    return root.setOut(new StandardOutput())
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(Main::badUsage)
         .setExecutionExceptionHandler(Main::failed);

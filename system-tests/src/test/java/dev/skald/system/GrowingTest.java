@@ -31,6 +31,9 @@ class GrowingTest {
       RealCluster grown = new RealCluster(dir);
       assertThat(grown.description().path("nodes").findValuesAsString("name"))
           .containsExactly("n2", "n3", "n4");
+      assertThat(Cli.succeed("renew", "--dir", dir).out())
+          .contains("n2/node.crt", "n3/node.crt", "n4/node.crt")
+          .doesNotContain("n1/node.");
       Cli.succeed("down", "--dir", dir);
       Cli.succeed("up", "--dir", dir);
 

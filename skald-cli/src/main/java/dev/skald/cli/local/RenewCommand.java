@@ -3,6 +3,7 @@ package dev.skald.cli.local;
 import dev.skald.node.setup.ClusterSetup;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 
 /** {@code skald renew}. */
@@ -12,7 +13,10 @@ import picocli.CommandLine.Command;
 public final class RenewCommand extends FolderCommand {
   @Override
   void run() throws IOException {
-    Path folder = Path.of(ClusterFile.read(dir).dir());
-    ClusterSetup.renewCertificates(folder).forEach(file -> say("Renewed " + file));
+    ClusterFile cluster = ClusterFile.read(dir);
+    // A removed node leaves its folder behind, so the folders don't say who is a member.
+    List<String> members = cluster.nodes().stream().map(ClusterFile.Node::name).toList();
+    ClusterSetup.renewCertificates(Path.of(cluster.dir()), members)
+        .forEach(file -> say("Renewed " + file));
   }
 }

@@ -2,6 +2,7 @@ package dev.skald.cli.ops;
 
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
+import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,11 +27,12 @@ final class ExportCommand extends RemoteCommand {
   private String cursor = "";
 
   @Override
-  int run(Transport cluster) {
+  int run(Transport cluster) throws IOException {
     HttpCall objects =
         HttpCall.of("GET", "v1", "objects", type).query("prefix", prefix).query("state", "true");
     long unreadable = 0;
     boolean finished = false;
+    out().endTornLine();
     try {
       do {
         JsonNode page = wholePage(cluster, objects.page(cursor, Paging.LARGEST_PAGE));
@@ -45,6 +47,7 @@ final class ExportCommand extends RemoteCommand {
       } while (!cursor.isEmpty());
       finished = true;
     } finally {
+      out().sync();
       if (!finished && !cursor.isEmpty()) {
         err().line("skald: the export is incomplete. To go on, add --cursor=" + cursor);
       }

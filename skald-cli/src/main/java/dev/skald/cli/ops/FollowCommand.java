@@ -44,6 +44,7 @@ final class FollowCommand extends RemoteCommand {
       throw new IllegalArgumentException(file + " does not hold cursors for the type " + type);
     }
     List<String> cursors = new ArrayList<>(lines.subList(1, lines.size()));
+    out().endTornLine();
     for (int i = 0; i < cursors.size(); ) {
       JsonNode page = cluster.send(changes.page(cursors.get(i), Paging.LARGEST_PAGE)).join();
       // The entries go first, so a crash can repeat them but never lose them.
@@ -67,6 +68,7 @@ final class FollowCommand extends RemoteCommand {
   }
 
   private void save(List<String> cursors) throws IOException {
+    out().sync();
     Secrets.write(file, type + "\n" + String.join("\n", cursors) + "\n");
   }
 }

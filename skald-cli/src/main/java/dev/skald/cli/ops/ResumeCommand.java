@@ -16,6 +16,14 @@ final class ResumeCommand extends PauseCommand {
         handler.isEmpty()
             ? HttpCall.of("POST", "v1", "admin", "resume", type)
             : HttpCall.of("POST", "v1", "admin", "resume", type, handler);
-    return cluster.send(resume).join();
+    JsonNode answer = cluster.send(resume).join();
+    for (JsonNode paused : answer.path("paused")) {
+      if (handler.isEmpty() && Text.of(paused.path("type")).equals(type)) {
+        String name = Text.of(paused.path("handler"));
+        throw new IllegalArgumentException(
+            "Its handler %s is still paused. Run: skald resume %s %s".formatted(name, type, name));
+      }
+    }
+    return answer;
   }
 }

@@ -34,11 +34,17 @@ final class SagaCommand extends ClusterCommand {
       return;
     }
     JsonNode start = timeline.getFirst().path("time");
-    screen.line("  started: " + Text.time(start));
+    // The start's entry is gone after a purge, or once the journal has begun to expire.
+    boolean whole = Text.of(timeline.getFirst().path("outcome")).equals("started");
+    if (whole) {
+      screen.line("  started: " + Text.time(start));
+    }
     screen.line("");
     screen.table(
         timeline,
-        new Column("AFTER", entry -> entry.path("time").asLong() - start.asLong() + " ms"),
+        whole
+            ? new Column("AFTER", entry -> entry.path("time").asLong() - start.asLong() + " ms")
+            : new Column("TIME", entry -> Text.time(entry.path("time"))),
         Column.field("WHAT", "message"),
         Column.field("WHERE", "sender"),
         Column.field("OUTCOME", "outcome"),
@@ -57,6 +63,9 @@ final class SagaCommand extends ClusterCommand {
 
   static void showStatus(Subject saga, JsonNode status, Screen screen) {
     screen.line(saga + " is " + Text.of(status.path("status")));
+    if (status.path("purged").asBoolean(false)) {
+      screen.line("  It has been purged, so its input, results and steps are gone.");
+    }
     for (String field : List.of("step", "reason", "stalled", "result")) {
       String value = Text.of(status.path(field));
       if (!value.isEmpty()) {

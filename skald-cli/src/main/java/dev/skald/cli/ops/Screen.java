@@ -1,13 +1,16 @@
 package dev.skald.cli.ops;
 
-import dev.skald.core.json.Json;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import tools.jackson.core.StreamWriteConstraints;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.json.JsonMapper;
 
 /** All that the commands print goes through here, so that no data acts as a control code. */
 final class Screen {
@@ -16,6 +19,23 @@ final class Screen {
     static Column field(String heading, String name) {
       return new Column(heading, row -> Text.of(row.path(name)));
     }
+  }
+
+  /** What could be read can be printed, however deep it is. */
+  private static final ObjectWriter ASCII =
+      new JsonMapper(
+              JsonFactory.builder()
+                  .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
+                  .streamWriteConstraints(
+                      StreamWriteConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).build())
+                  .build())
+          .writer();
+
+  /** Output that may be a file, which earlier runs have written to and later ones will. */
+  interface Lasting {
+    void sync() throws IOException;
+
+    boolean endsMidLine() throws IOException;
   }
 
   private final PrintWriter out;
@@ -31,14 +51,27 @@ final class Screen {
 
   /** One line of ASCII, which reads the same whatever the terminal's encoding. */
   void json(JsonNode value) {
-    line(Json.mapper().writer().with(JsonWriteFeature.ESCAPE_NON_ASCII).writeValueAsString(value));
+    line(ASCII.writeValueAsString(value));
   }
 
   /** A line for each of an array's values. Returns whether all that was ever printed got out. */
   boolean jsonLines(JsonNode values) {
-    ObjectWriter ascii = Json.mapper().writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
-    values.forEach(value -> out.println(Text.inert(ascii.writeValueAsString(value))));
+    values.forEach(value -> out.println(Text.inert(ASCII.writeValueAsString(value))));
     return !out.checkError();
+  }
+
+  /** Waits until all that was printed is on the disk, if it went to a file. */
+  void sync() throws IOException {
+    if (out instanceof Lasting file) {
+      file.sync();
+    }
+  }
+
+  /** Ends a line that a crash cut short, which would spoil the next one too. */
+  void endTornLine() throws IOException {
+    if (out instanceof Lasting file && file.endsMidLine()) {
+      out.println();
+    }
   }
 
   void indented(JsonNode value) {

@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import tools.jackson.dataformat.toml.TomlMapper;
 
 /**
@@ -227,15 +226,18 @@ public final class ClusterSetup {
   }
 
   /**
-   * Gives each node in {@code dir} a new key and certificate, which it takes up when it restarts.
-   * Old and new work together. Returns the files that changed.
+   * Gives each of these nodes whose folder is in {@code dir} a new key and certificate, which it
+   * takes up when it restarts. Old and new work together. Returns the files that changed.
    */
-  public static List<Path> renewCertificates(Path dir) {
-    try (Stream<Path> folders = Files.list(dir)) {
+  public static List<Path> renewCertificates(Path dir, List<String> names) {
+    try {
       Authority authority = Authority.load(dir.resolve(AUTHORITY));
       List<Path> changed = new ArrayList<>();
       for (Path file :
-          folders.map(f -> f.resolve(CONFIG)).filter(Files::exists).sorted().toList()) {
+          names.stream()
+              .map(name -> dir.resolve(name).resolve(CONFIG))
+              .filter(Files::exists)
+              .toList()) {
         NodeConfig config = NodeConfig.load(file);
         NodeConfig.Identity files = config.peer().identity();
         if (!NodeName.of(Tls.certificate(files.certificate())).equals(NodeName.of(config))) {

@@ -78,7 +78,7 @@ class ClusterSetupTest {
     users.put("n1/admin.tokens", () -> TokenFile.ofClients(config.http().adminTokens()));
     users.put("n1/node.key", () -> Tls.peers(config));
     users.put("n1/../n1/node.key", () -> Tls.clients(config.http().tls()));
-    users.put("authority/authority.key", () -> ClusterSetup.renewCertificates(dir));
+    users.put("authority/authority.key", () -> ClusterSetup.renewCertificates(dir, List.of("n1")));
     // Whether others can get as far as the temporary folder is up to the machine.
     for (Path above = dir.toRealPath().getParent(); above != null; above = above.getParent()) {
       assumeThat(Files.getPosixFilePermissions(above)).contains(PosixFilePermission.OTHERS_EXECUTE);
@@ -131,7 +131,7 @@ class ClusterSetupTest {
     NodeConfig config = NodeConfig.load(file);
     var before = Tls.certificate(config.peer().identity().certificate());
 
-    assertThat(ClusterSetup.renewCertificates(dir)).hasSize(6);
+    assertThat(ClusterSetup.renewCertificates(dir, List.of("n1", "n2", "n3"))).hasSize(6);
     assertThat(Tls.certificate(config.peer().identity().certificate()).getPublicKey())
         .isNotEqualTo(before.getPublicKey());
     assertThat(Tls.peers(config).self().name()).isEqualTo("n3");
