@@ -7,15 +7,23 @@ import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.ObjectType;
 import dev.skald.api.Turn;
+import dev.skald.core.journal.Head;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
+import dev.skald.core.request.Cursors;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Pace;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -67,6 +75,50 @@ class JournalTest {
 
     assertThat(page("", 10).path("entries")).isEmpty();
     assertThat(page(cursor, 10).path("entries")).isEmpty();
+  }
+
+  @Test
+  void aCursorFromBeforeADeletionLeadsNowhereOnceTheKeyIsUsedAgain() {
+    String cursor = page("", 1).path("next").asString();
+    call("burn");
+    for (int i = 0; i < 5; i++) {
+      call("write");
+    }
+
+    assertThat(page(cursor, 10).path("entries")).isEmpty();
+  }
+
+  @Test
+  void aMadeUpCursorShowsNothingOfAnObjectWithTheSameChecksum() {
+    Map<Integer, String> keys = new HashMap<>();
+    String mine = "";
+    String theirs = null;
+    for (int i = 0; theirs == null; i++) {
+      mine = "k" + i;
+      theirs = keys.put(new Address("diary", mine).checksum(), mine);
+    }
+    for (String key : List.of(theirs, theirs, mine, mine)) {
+      ask(Request.call("diary", key, "write", Bytes.EMPTY, ""));
+    }
+    String genuine = ask(Request.journal("diary", theirs, "", 1)).path("next").asString();
+
+    for (String cursor : List.of(genuine, unsigned(genuine))) {
+      Request stolen = Request.journal("diary", mine, cursor, 10);
+      assertThat(cluster.ask(cluster.node(0), stolen).status()).isEqualTo(400);
+    }
+  }
+
+  @Test
+  void aCursorOfTheReleaseBeforeStillLeadsOn() {
+    String cursor = unsigned(page("", 1).path("next").asString());
+    call("write");
+
+    assertThat(page(cursor, 10).path("entries")).hasSize(2);
+  }
+
+  private static String unsigned(String cursor) {
+    Head place = Head.read(new Input(Cursors.decode(cursor)));
+    return Cursors.encode(place.writeTo(new Output(32)).toBytes());
   }
 
   @Test

@@ -1,14 +1,19 @@
 package dev.skald.core.channel;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.json.Migrations;
 import dev.skald.core.model.Address;
+import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.HexFormat;
@@ -19,28 +24,52 @@ import org.jspecify.annotations.Nullable;
  * A shard's dead letters: messages from handlers that were refused with no callback to hear of it.
  * The sender's turn has committed, and may have given up money on the strength of the message. So
  * each is kept, and listed as stalled, until an operator has it delivered or dismisses it.
+ *
+ * <p>When a receiver is deleted or purged, the messages that it had refused are erased with it.
+ * Their entries stay in the list, with nothing but the sender, the handler and the time.
  */
 public final class RefusedMessages {
   /** A larger body is left out of the list, whose pages must stay small. */
   private static final int LARGEST_LISTED_BODY = 2048;
 
+  /** An id is a batch's number, followed by this many bits that count within the batch. */
+  private static final int COUNT_BITS = 20;
+
+  /** Keys sort by length first, so this puts an id after the random ones of release 0.2.0. */
+  private static final String ORDERED = "r";
+
+  private static final int ERASED_AT_ONCE = 64;
+
   private final BatchContext context;
+
+  /** Each key ends in a receiver, and the first id that came after its deletion. */
+  private final DueQueue erasures;
+
+  /** The erasure that is being worked on, and the first of its rows that is left. */
+  private @Nullable Key erasing;
+
+  private @Nullable Key erasingFrom;
+  private long lastId;
 
   /** The entry whose message is being delivered again, so that another refusal keeps its id. */
   private StalledWork.@Nullable Item retrying;
 
   public RefusedMessages(BatchContext context) {
     this.context = context;
+    erasures = context.newQueue(Table.REFUSAL_ERASURE.key());
+  }
+
+  /** Ids sort in the order in which they were given, under any leader. */
+  private String nextId() {
+    lastId = Math.max(lastId + 1, context.rows.batch() << COUNT_BITS);
+    return ORDERED + HexFormat.of().toHexDigits(lastId);
   }
 
   /** {@code what} names the message and its sender. */
   public void keep(Address receiver, Envelope message, String what, byte[] body, String reason) {
     StalledWork.Item earlier = retrying;
     retrying = null;
-    String id =
-        earlier != null
-            ? earlier.name()
-            : HexFormat.of().toHexDigits(context.loop.random().nextLong());
+    String id = earlier != null ? earlier.name() : nextId();
     Output stored = new Output(body.length + 128);
     message.writeTo(stored);
     context.rows.put(key(receiver, id), new Row.Raw(stored.toBytes()));
@@ -53,18 +82,25 @@ public final class RefusedMessages {
         body.length <= LARGEST_LISTED_BODY ? Migrations.untagged(body) : Bytes.EMPTY);
   }
 
-  /** Hands the message to {@code deliver}, and forgets it unless it is refused again. */
-  public void retry(StalledWork.Item item, Consumer<Envelope> deliver) {
-    byte[] stored = context.rows.require(key(item.owner(), item.name()), Row.Raw::read).bytes();
+  /**
+   * Hands the message to {@code deliver}, and forgets it unless it is refused again. Gives the
+   * reason if it can't be delivered.
+   */
+  public @Nullable String retry(StalledWork.Item item, Consumer<Envelope> deliver) {
+    Row.Raw stored = context.rows.get(key(item.owner(), item.name()), Row.Raw::read);
+    if (stored == null) {
+      return "it was erased with its receiver: settle the matter with its sender, and dismiss it";
+    }
     retrying = item;
     try {
-      deliver.accept(Envelope.read(new Input(stored)));
+      deliver.accept(Envelope.read(new Input(stored.bytes())));
       if (retrying != null) {
         dismiss(item.owner(), item.name());
       }
     } finally {
       retrying = null;
     }
+    return null;
   }
 
   /** Returns whether there was such a message. */
@@ -75,6 +111,55 @@ public final class RefusedMessages {
     context.stalledWork.clear(receiver, StalledWork.Kind.REFUSED, id);
     context.rows.delete(key(receiver, id));
     return true;
+  }
+
+  /** Has the messages that {@code receiver} has refused so far erased, but none that come later. */
+  public void erase(Address receiver) {
+    // Release 0.2.0 takes it for granted that each entry has its message.
+    if (context.rows.format() >= Format.V3
+        && !context.rows.keys(Table.REFUSED_MESSAGE.key(receiver), 1).isEmpty()) {
+      erasures.add(Key.of(receiver.writeTo(erasures.key(0)).string(nextId())), Row.Raw.EMPTY);
+    }
+  }
+
+  public boolean anyToErase() {
+    return erasures.firstDue(0) != null;
+  }
+
+  public long nextErasureDue() {
+    return erasures.nextDue();
+  }
+
+  /** Erases messages while there is room. */
+  public void eraseSome() {
+    for (Key next; (next = erasures.firstDue(0)) != null && context.hasRoom(); ) {
+      Input in = erasures.rest(next);
+      Address receiver = Address.read(in);
+      Key first = Key.of(Table.REFUSED_MESSAGE.key(receiver));
+      Key from = next.equals(erasing) && erasingFrom != null ? erasingFrom : first;
+      KeyPage page = context.rows.page(from, key(receiver, in.string()), ERASED_AT_ONCE);
+      page.keys().forEach(row -> eraseOne(receiver, row.from(first.bytes().length).string()));
+      erasing = next;
+      erasingFrom = page.next();
+      if (erasingFrom == null) {
+        erasures.remove(next);
+      }
+    }
+  }
+
+  /** The reason goes too, since the handler may have quoted the message or the state in it. */
+  private void eraseOne(Address receiver, String id) {
+    StalledWork.Item item =
+        requireNonNull(context.stalledWork.find(receiver, StalledWork.Kind.REFUSED, id));
+    String what = item.reason().substring(0, item.reason().indexOf(": "));
+    context.rows.delete(key(receiver, id));
+    context.stalledWork.report(
+        receiver,
+        StalledWork.Kind.REFUSED,
+        id,
+        what + ": it was refused, and has been erased with its receiver",
+        item.failures(),
+        Bytes.EMPTY);
   }
 
   private static Key key(Address receiver, String id) {

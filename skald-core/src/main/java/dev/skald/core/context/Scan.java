@@ -10,6 +10,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +40,27 @@ public final class Scan {
       Function<Key, @Nullable JsonObject> describe)
       throws Failure {
     Key end = Key.of(table.key()).endOfPrefix();
-    KeyPage keys = context.rows.page(after(table.key(), cursor), end, ROWS_EXAMINED);
+    Key from = after(table.key(), cursor);
+    KeyPage keys = endingBetweenHashes(context.rows.page(from, end, ROWS_EXAMINED), from);
     return page(keys, 1, limit, field, describe, Cursors.before(context.shard.end()));
+  }
+
+  /**
+   * All types share the table, so a cursor must not spell out the row at which the page happened to
+   * stop. It gives the start of that row's hash, and no more of it than it needs to make progress.
+   */
+  private static KeyPage endingBetweenHashes(KeyPage page, Key from) {
+    Key stop = page.next();
+    for (int kept = Table.OWNER_AT - 1; stop != null && kept <= Table.OWNER_AT; kept++) {
+      // A cursor that has only a hash would be taken for the start of a shard.
+      byte[] place = Arrays.copyOf(Arrays.copyOf(stop.bytes(), kept), Table.OWNER_AT + 1);
+      Key next = Key.of(new Output(place.length).raw(place));
+      if (next.compareTo(from) > 0 && next.compareTo(stop) <= 0) {
+        return new KeyPage(
+            page.keys().stream().filter(key -> key.compareTo(next) < 0).toList(), next);
+      }
+    }
+    return page;
   }
 
   /** Goes through the rows whose keys start with {@code prefix}. */
@@ -75,7 +95,8 @@ public final class Scan {
         bytes += row.size();
       }
     }
-    Key rest = at < keys.size() ? keys.get(at) : page.next();
+    // A full page ends with a row that the reader may see, which the next one may not be.
+    Key rest = at < keys.size() ? keys.get(at - 1).next() : page.next();
     byte[] next = rest != null ? rest.from(prefixLength).copyRest().toBytes() : afterLast;
     return Response.ok(Cursors.page(field, rows, next));
   }

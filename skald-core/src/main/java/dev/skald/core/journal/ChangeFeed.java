@@ -18,7 +18,7 @@ import java.util.List;
 
 /**
  * Reads a shard's journal in the order in which it was written, and picks out the entries of one
- * type of object. It stores nothing: the reader keeps its own place, in a {@link FeedCursor}.
+ * type of object. It stores nothing for a reader, who keeps its own place, in a {@link FeedCursor}.
  */
 public final class ChangeFeed {
   /** A page stops at the end of the batch in which it reaches one of these, or its limit. */
@@ -40,7 +40,14 @@ public final class ChangeFeed {
   /** {@code retention} is how long the type's entries are kept. */
   public Response page(String type, Duration retention, String cursorText, int limit)
       throws Failure {
-    FeedCursor cursor = check(cursorText, retention);
+    journal.provenance.begin();
+    FeedCursor cursor = decode(cursorText);
+    // The entries still unread may have been written under any retention since the cursor's.
+    long kept =
+        Math.min(
+            Math.min(retention.toMillis(), cursor.retentionMillis()),
+            journal.provenance.shortestRetentionMillis(type, cursor.batch()));
+    check(cursor, kept);
     int end = Math.min(cursor.to(), context.shard.end());
     long open = context.rows.batch();
     boolean starting = cursor.batch() == FeedCursor.NOW;
@@ -72,12 +79,10 @@ public final class ChangeFeed {
       time = context.passed();
     }
 
-    long kept = retention.toMillis();
-    if (batch < open) { // The entries still unread may have been written under the old retention.
-      kept = Math.min(kept, cursor.retentionMillis());
-    }
+    long unreadKept = batch < open ? kept : retention.toMillis();
+    long mark = journal.provenance.markBefore(batch);
     List<String> next = new ArrayList<>();
-    next.add(new FeedCursor(cursor.from(), end, batch, time, kept, history).encode());
+    next.add(new FeedCursor(cursor.from(), end, batch, time, unreadKept, history, mark).encode());
     if (end < cursor.to()) { // The shard has split, and the upper half needs a cursor of its own.
       next.add(cursor.startingAt(end).encode());
     }
@@ -89,26 +94,33 @@ public final class ChangeFeed {
             .toBytes());
   }
 
-  /** A reader must be told if it may have missed anything. */
-  private FeedCursor check(String text, Duration retention) throws Failure {
-    FeedCursor cursor;
+  private static FeedCursor decode(String text) throws Failure {
     try {
-      cursor = FeedCursor.decode(text);
+      return FeedCursor.decode(text);
     } catch (MalformedException notOurs) {
       throw new Failure(ResultCode.INVALID, "the cursor is not one of this feed's");
     }
-    if (cursor.batch() != FeedCursor.NOW && cursor.history() != history) {
+  }
+
+  /** A reader must be told if it may have missed anything, or holds what the shard has lost. */
+  private void check(FeedCursor cursor, long keptMillis) throws Failure {
+    if (cursor.batch() == FeedCursor.NOW) {
+      return;
+    }
+    if (cursor.history() != history) {
       throw new Failure(ResultCode.GONE, "the cursor is from before a restore; export again");
     }
-    long kept = Math.min(cursor.retentionMillis(), retention.toMillis());
-    if (cursor.batch() != FeedCursor.NOW && context.passed() - cursor.time() >= kept) {
+    if (context.passed() - cursor.time() >= keptMillis) {
       throw new Failure(
           ResultCode.GONE, "the entries after this cursor may have expired; export again");
     }
-    if (cursor.batch() > context.rows.batch()) {
-      throw new Failure(ResultCode.GONE, "the cursor is ahead of this cluster; export again");
+    if (cursor.batch() > context.rows.batch()
+        || cursor.mark() != journal.provenance.markBefore(cursor.batch())) {
+      throw new Failure(
+          ResultCode.GONE,
+          "the cursor has read changes that this cluster does not have, as after a copy was put back;"
+              + " export again");
     }
-    return cursor;
   }
 
   /** Blocks sort by their retention first, and there are few different ones. */

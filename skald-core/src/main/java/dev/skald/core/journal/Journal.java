@@ -1,6 +1,7 @@
 package dev.skald.core.journal;
 
 import dev.skald.core.context.BatchContext;
+import dev.skald.core.context.Failure;
 import dev.skald.core.model.Address;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
@@ -22,15 +23,25 @@ import org.jspecify.annotations.Nullable;
 public final class Journal {
   private static final int MAX_PAGE_BYTES = 4 << 20;
 
+  /** How much is read in search of a cursor that has no valid signature. */
+  private static final int MAX_SEARCHED_BYTES = 8 << 20;
+
+  /** What reading a block costs at the least, in bytes. */
+  private static final int BLOCK_COST = 2048;
+
   /** One batch's entries of one retention, after eight bytes of expiry. */
   private record Block(Key key, int retentionSeconds, long batch, Output bytes)
       implements Row.Growing {}
 
   private final BatchContext context;
   private final List<Block> open = new ArrayList<>();
+  private final PageCursors cursors;
+  final Provenance provenance;
 
   public Journal(BatchContext context) {
     this.context = context;
+    cursors = new PageCursors(context);
+    provenance = new Provenance(context);
   }
 
   /** Adds a saga's entry after {@code head}, and returns the new head for the saga's row. */
@@ -45,6 +56,9 @@ public final class Journal {
 
   private Head append(Address owner, boolean isObject, Head head, Duration retention, Entry entry) {
     Block block = openBlock((int) Math.min(Integer.MAX_VALUE, retention.toSeconds() + 1));
+    if (isObject) {
+      provenance.writing(owner.type(), block.retentionSeconds());
+    }
     Output out = block.bytes();
     Head appended =
         new Head(head.number() + 1, block.retentionSeconds(), block.batch(), out.size());
@@ -77,44 +91,93 @@ public final class Journal {
     return Key.of(Table.JOURNAL.key().i32(retentionSeconds).i64(batch));
   }
 
-  /** Answers a request for up to {@code limit} entries, newest first, from a cursor or the head. */
-  public Response page(Address owner, Head head, String cursor, int limit) {
+  /**
+   * Answers a request for up to {@code limit} entries, newest first, from a cursor or the head.
+   *
+   * @param began tells this journal from those that a deleted owner of the same address had
+   */
+  public Response page(Address owner, Head head, long began, String cursor, int limit)
+      throws Failure {
     try {
-      Head from = cursor.isEmpty() ? head : Head.read(new Input(Cursors.decode(cursor)));
-      // A cursor beyond the head is from before its owner was deleted.
-      return page(owner, from.number() > head.number() ? Head.NONE : from, limit);
+      Reader reader = new Reader(owner);
+      Head at = cursor.isEmpty() ? head : placeOf(cursor, owner, head, began);
+      List<JsonObject> entries = new ArrayList<>();
+      while (at.number() > 0 && entries.size() < limit && reader.entryBytes < MAX_PAGE_BYTES) {
+        StoredEntry stored = reader.read(at);
+        if (stored != null) {
+          entries.add(stored.describe(new JsonObject()));
+        }
+        at = stored == null ? Head.NONE : stored.previous();
+      }
+      byte[] next = at.number() == 0 ? null : cursors.write(owner, at, began);
+      return Response.ok(Cursors.page("entries", entries, next));
     } catch (MalformedException notOurs) {
-      return Response.problem(ResultCode.INVALID, "the cursor is not one of this journal's");
+      throw new Failure(ResultCode.INVALID, "the cursor is not one of this journal's");
     }
   }
 
-  private Response page(Address owner, Head from, int limit) {
-    List<JsonObject> entries = new ArrayList<>();
-    Head at = from;
-    Block block = null;
-    for (int bytes = 0; at.number() > 0 && entries.size() < limit && bytes < MAX_PAGE_BYTES; ) {
+  /** A cursor from before its owner was deleted leads nowhere. */
+  private Head placeOf(String text, Address owner, Head head, long began) throws Failure {
+    PageCursors.Cursor cursor = cursors.read(owner, Cursors.decode(text));
+    if (cursor.place().number() > head.number() || (cursor.signed() && cursor.began() != began)) {
+      return Head.NONE;
+    }
+    return cursor.signed() ? cursor.place() : search(owner, head, cursor.place());
+  }
+
+  /** Release 0.2.0 signed nothing, and nor can a leader check another's signature in format 2. */
+  private Head search(Address owner, Head head, Head wanted) throws Failure {
+    Reader reader = new Reader(owner);
+    Head at = head;
+    while (at.number() > wanted.number()) {
+      if (reader.blockBytes > MAX_SEARCHED_BYTES) {
+        throw new Failure(
+            ResultCode.GONE, "the cursor is no longer valid; begin again without one");
+      }
+      StoredEntry stored = reader.read(at);
+      if (stored == null) {
+        return Head.NONE;
+      }
+      at = stored.previous();
+    }
+    if (!at.equals(wanted)) {
+      throw new MalformedException("no entry of this journal is there");
+    }
+    return at;
+  }
+
+  /** Reads one owner's entries, which often share a block. */
+  private final class Reader {
+    private final Address owner;
+    private @Nullable Block block;
+    long entryBytes;
+    long blockBytes;
+
+    Reader(Address owner) {
+      this.owner = owner;
+    }
+
+    /** Null if the entry has expired. */
+    @Nullable StoredEntry read(Head at) {
       if (block == null
           || block.batch() != at.batch()
           || block.retentionSeconds() != at.retentionSeconds()) {
         block = load(at.retentionSeconds(), at.batch());
+        blockBytes += BLOCK_COST + (block == null ? 0 : block.bytes().size());
       }
       if (block == null || Bytes.getLong(block.bytes().array(), 0) <= context.passed()) {
-        at = Head.NONE;
-        break;
+        return null;
       }
       Input in = new Input(block.bytes().array(), 0, block.bytes().size());
       in.skip(at.offset());
       StoredEntry stored = StoredEntry.read(in);
-      if (stored.checksum() != owner.checksum()) {
-        throw new MalformedException("another's entry");
+      // After a restore, a place that was rightly signed may hold something else.
+      if (!stored.isOf(owner) || stored.previous().number() + 1 != at.number()) {
+        throw new MalformedException("another entry");
       }
-      entries.add(stored.describe(new JsonObject()));
-      bytes += in.position() - at.offset();
-      at = stored.previous();
+      entryBytes += in.position() - at.offset();
+      return stored;
     }
-    return Response.ok(
-        Cursors.page(
-            "entries", entries, at.number() == 0 ? null : at.writeTo(new Output(32)).toBytes()));
   }
 
   /** Overwrites an entry's body and detail, and gives the entry before it, if any is left. */

@@ -79,6 +79,10 @@ record StoredEntry(int checksum, Head previous, long time, Entry entry, @Nullabl
     return Bytes.EMPTY;
   }
 
+  boolean isOf(Address owner) {
+    return object == null ? checksum == owner.checksum() : object.equals(owner);
+  }
+
   /** Adds the fields that clients see. */
   JsonObject describe(JsonObject json) {
     json.number("number", previous.number() + 1)

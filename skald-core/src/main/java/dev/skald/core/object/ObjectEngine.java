@@ -43,7 +43,7 @@ public final class ObjectEngine {
     this.journal = journal;
     schedules = new ScheduleBook(context);
     reader = new ObjectReader(context, journal, schedules);
-    purger = new Purger(context, schedules);
+    purger = new Purger(context, schedules, refused);
     slow = new SlowTurns(context);
     Spacing spacing = new Spacing();
     Parking parking = new Parking(context);
@@ -104,7 +104,8 @@ public final class ObjectEngine {
 
   public Response journal(Address address, String cursor, int limit) throws Failure {
     model(address);
-    return journal.page(address, ObjectRow.load(context.rows, address).journal, cursor, limit);
+    ObjectRow object = ObjectRow.load(context.rows, address);
+    return journal.page(address, object.journal, object.journalBegan, cursor, limit);
   }
 
   public void deliver(Envelope.Event event) {

@@ -7,6 +7,7 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;
@@ -21,6 +22,12 @@ final class ObjectRow implements Row {
   byte[] state = Bytes.EMPTY;
 
   Head journal = Head.NONE;
+
+  /**
+   * The batch of its journal's first entry, which tells that journal from a deleted object's of the
+   * same key. It is 0 if that entry was written before format 3.
+   */
+  long journalBegan;
 
   /**
    * A random number in the keys of its collections and schedules. Deleting the object resets it,
@@ -57,10 +64,14 @@ final class ObjectRow implements Row {
     journal = Head.read(in);
     life = in.varlong();
     parkedEvents = in.varlong();
+    journalBegan = in.remaining() > 0 ? in.varlong() : 0;
     return this;
   }
 
   void save(Rows rows) {
+    if (journal.number() <= 1) {
+      journalBegan = rows.format() >= Format.V3 ? journal.batch() : 0;
+    }
     if (state.length == 0 && journal.number() == 0 && life == 0 && parkedEvents == 0) {
       rows.delete(key);
     } else {
@@ -76,5 +87,8 @@ final class ObjectRow implements Row {
   @Override
   public void writeTo(Output out) {
     journal.writeTo(out.varint(version).bytes(state)).varint(life).varint(parkedEvents);
+    if (journalBegan != 0) {
+      out.varint(journalBegan);
+    }
   }
 }

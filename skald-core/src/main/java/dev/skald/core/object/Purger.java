@@ -2,6 +2,7 @@ package dev.skald.core.object;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.DueQueue;
@@ -15,12 +16,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Removes deleted objects' collections and schedules, a few at a time. */
+/** Removes deleted objects' collections, schedules and refused messages, a few at a time. */
 final class Purger {
   private static final int ROWS_AT_ONCE = 256;
 
   private final TurnContext context;
   private final ScheduleBook schedules;
+  private final RefusedMessages refused;
   private final DueQueue queue;
 
   /** The deletion that is being worked on. */
@@ -29,27 +31,30 @@ final class Purger {
   /** Where its next scans begin. Beginning at the top would pass over all that has been removed. */
   private final Map<Table, Key> cursors = new EnumMap<>(Table.class);
 
-  Purger(TurnContext context, ScheduleBook schedules) {
+  Purger(TurnContext context, ScheduleBook schedules, RefusedMessages refused) {
+    this.refused = refused;
     this.context = context;
     this.schedules = schedules;
     queue = context.newQueue(Table.PURGE.key());
   }
 
   void add(ObjectRow object) {
+    refused.erase(object.address);
     if (object.life != 0) {
       queue.add(Key.of(object.address.writeTo(queue.key(0)).i64(object.life)), Row.Raw.EMPTY);
     }
   }
 
   long nextDue() {
-    return queue.nextDue();
+    return Math.min(queue.nextDue(), refused.nextErasureDue());
   }
 
   boolean hasWork() {
-    return queue.firstDue(0) != null;
+    return queue.firstDue(0) != null || refused.anyToErase();
   }
 
   void run() {
+    refused.eraseSome();
     for (Key next; (next = queue.firstDue(0)) != null && context.hasRoom(); ) {
       if (!next.equals(current)) {
         current = next;

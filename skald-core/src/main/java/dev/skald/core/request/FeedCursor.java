@@ -15,14 +15,15 @@ import dev.skald.core.wire.Output;
  * @param time no unread entry is older than this
  * @param retentionMillis how long entries were being kept when the cursor was made
  * @param history whose batches these are, since a restored cluster uses the numbers again
+ * @param mark that of the leadership which wrote the last batch read, or 0 if it recorded none
  */
 public record FeedCursor(
-    int from, int to, long batch, long time, long retentionMillis, long history) {
+    int from, int to, long batch, long time, long retentionMillis, long history, long mark) {
   /** Stands for whichever batch is being filled. */
   public static final long NOW = 0;
 
   public static FeedCursor atNow(ShardSpec shard) {
-    return new FeedCursor(shard.id(), shard.end(), NOW, 0, 0, 0);
+    return new FeedCursor(shard.id(), shard.end(), NOW, 0, 0, 0, 0);
   }
 
   /** Throws MalformedException unless {@link #encode} could have given this. */
@@ -30,7 +31,13 @@ public record FeedCursor(
     Input in = new Input(Cursors.decode(text));
     FeedCursor cursor =
         new FeedCursor(
-            in.varint(), in.varint(), in.varlong(), in.varlong(), in.varlong(), in.i64());
+            in.varint(),
+            in.varint(),
+            in.varlong(),
+            in.varlong(),
+            in.varlong(),
+            in.i64(),
+            in.remaining() > 0 ? in.i64() : 0);
     if (in.remaining() > 0
         || cursor.from >= cursor.to
         || cursor.to > Topology.HASHES
@@ -42,11 +49,13 @@ public record FeedCursor(
 
   public String encode() {
     Output out = new Output(32).varint(from).varint(to).varint(batch).varint(time);
-    return Cursors.encode(out.varint(retentionMillis).i64(history).toBytes());
+    out.varint(retentionMillis).i64(history);
+    // Release 0.2.0 takes nothing more, and there are no marks while it runs.
+    return Cursors.encode((mark == 0 ? out : out.i64(mark)).toBytes());
   }
 
   /** The same place, for the hashes from {@code hash} on. */
   public FeedCursor startingAt(int hash) {
-    return new FeedCursor(hash, to, batch, time, retentionMillis, history);
+    return new FeedCursor(hash, to, batch, time, retentionMillis, history, mark);
   }
 }

@@ -44,6 +44,7 @@ public final class SagaEngine {
   private final TurnContext context;
   private final Journal journal;
   private final Redactor redactor;
+  private final RefusedMessages refused;
   private final SagaStore store;
   private final Planner planner;
   private final Waiters waiters;
@@ -60,6 +61,7 @@ public final class SagaEngine {
       RefusedMessages refused) {
     this.context = context;
     this.journal = journal;
+    this.refused = refused;
     redactor = new Redactor(context, journal);
     store = new SagaStore(context, journal);
     planner = new Planner(context, store);
@@ -228,7 +230,8 @@ public final class SagaEngine {
   }
 
   public Response journal(Address address, String cursor, int limit) throws Failure {
-    return journal.page(address, interventions.existing(address).journal, cursor, limit);
+    SagaRow saga = interventions.existing(address);
+    return journal.page(address, saga.journal, saga.purged ? 0 : saga.startedAt, cursor, limit);
   }
 
   public Response signal(Request.Signal request) throws Failure {
@@ -253,6 +256,7 @@ public final class SagaEngine {
     if (!saga.ended()) {
       throw new Failure(ResultCode.CONFLICT, "only a saga that has ended can be purged");
     }
+    refused.erase(saga.address);
     if (!saga.purged) {
       redactor.add(saga.address, saga.journal);
       saga.purged = true;

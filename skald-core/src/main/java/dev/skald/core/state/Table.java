@@ -64,12 +64,19 @@ public enum Table {
   BUILDS(30),
   /** The build that last went through the shard's stalled work and running sagas. */
   LAST_BUILD(31),
-  /** The latest cut, the secret behind idempotency keys, and whether the shard was restored. */
+  /**
+   * What tells this history from others: the latest cut, whether the shard was restored, the
+   * secrets behind idempotency keys and cursors, and who wrote the journal.
+   */
   BACKUP(32),
   /** A handler that the shard does not run for any key. */
   PAUSE(35),
   /** A journal whose entries are still to be blanked. */
-  REDACTION(37);
+  REDACTION(37),
+  /**
+   * A deleted object or a purged saga whose refused messages are still to be erased. From format 3.
+   */
+  REFUSAL_ERASURE(38);
 
   /** Where the address starts in a key made by {@link #key(Address)}. */
   public static final int OWNER_AT = 5;

@@ -1,5 +1,6 @@
 package dev.skald.node.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import dev.skald.core.context.Workload;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
+import dev.skald.core.request.Cursors;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.wire.Bytes;
@@ -108,15 +110,18 @@ class FindingTest {
     }
   }
 
-  private static final App APP =
-      App.named("tills")
-          .object(ObjectType.of("till", new Till(0)).withJournalRetention(Duration.ofHours(1)))
-          .object("note", new Note())
-          .saga(
-              Saga.of(
-                  "wait",
-                  String.class,
-                  plan -> plan.awaitSignal("go", Boolean.class, Duration.ofDays(9))));
+  private static final App APP = app(Duration.ofHours(1));
+
+  private static App app(Duration journalRetention) {
+    return App.named("tills")
+        .object(ObjectType.of("till", new Till(0)).withJournalRetention(journalRetention))
+        .object("note", new Note())
+        .saga(
+            Saga.of(
+                "wait",
+                String.class,
+                plan -> plan.awaitSignal("go", Boolean.class, Duration.ofDays(9))));
+  }
 
   /** Checkpoints are frequent, so that rows are found both in the store and above it. */
   private static final Settings SETTINGS = new Settings(Duration.ofHours(24), 32 << 10, 8192);
@@ -287,6 +292,85 @@ class FindingTest {
 
       assertThat(get(finding::changes, "changes/till?cursor=" + old).status()).isEqualTo(410);
       assertThat(changes(fresh).path("entries")).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aCursorFromBeforeACopyWasPutBackIsRefusedEvenOnceTheNewJournalIsLonger() {
+    String beforeTheCopy = firstCursors().getFirst();
+    cluster.nodes().forEach(Node::crash);
+    var copies = cluster.nodes().stream().map(node -> node.disk().copy()).toList();
+    restart(APP);
+    addOneByOne("lost", 20);
+    String later = firstCursors().getFirst();
+
+    cluster.nodes().forEach(Node::crash);
+    cluster.nodes().forEach(node -> node.disk().restore(copies.get(node.index())));
+    restart(APP);
+    addOneByOne("new", 100);
+
+    assertThat(get(finding::changes, "changes/till?cursor=" + later).status()).isEqualTo(410);
+    assertThat(changes(beforeTheCopy).at("/entries/0/object").asString()).startsWith("new");
+  }
+
+  @Test
+  void aFollowerIsToldOfEntriesThatExpiredUnderARetentionThatCameAndWent() {
+    String before = firstCursors().getFirst();
+    restart(app(Duration.ofMinutes(10)));
+    addOneByOne("brief", 20);
+    restart(APP);
+    addOneByOne("long", 20);
+    String after = firstCursors().getFirst();
+    assertThat(changes(before).at("/entries/0/object").asString()).startsWith("brief");
+    String partWay = changes(before).at("/next/0").asString();
+
+    new Pace(cluster).advance(Duration.ofMinutes(20));
+    cluster.time().runFor(2000);
+
+    for (String cursor : List.of(before, partWay)) {
+      assertThat(get(finding::changes, "changes/till?cursor=" + cursor).status()).isEqualTo(410);
+    }
+    assertThat(changes(after).path("caughtUp").asBoolean()).isTrue();
+  }
+
+  private void addOneByOne(String prefix, int count) {
+    IntStream.range(0, count).forEach(i -> submit(List.of(add(prefix + i, 1))));
+  }
+
+  private void restart(App build) {
+    cluster.nodes().stream().filter(Node::up).forEach(Node::crash);
+    cluster.nodes().forEach(node -> node.install(build));
+    cluster.nodes().forEach(Node::start);
+    assertThat(cluster.time().runUntil(cluster::healthy, 60_000)).isTrue();
+  }
+
+  @Test
+  void aPlusSignInAQueryIsASpaceExceptInATime() {
+    submit(List.of(add("a b", 1), add("a+b", 1)));
+    assertThat(succeed(finding::objects, "objects/till?prefix=a+").findValuesAsString("key"))
+        .containsExactly("a b");
+    assertThat(succeed(finding::objects, "objects/till?prefix=a%2B").findValuesAsString("key"))
+        .containsExactly("a+b");
+    succeed(finding::sagas, "sagas/wait?from=2030-01-31T09:00:00+01:00");
+  }
+
+  @Test
+  void aListingsCursorsHoldNoKeyOfAnotherType() {
+    submit(
+        IntStream.range(0, 3000).mapToObj(i -> call("note", "secret" + i, "touch", "")).toList());
+    submit(IntStream.range(0, 20).mapToObj(i -> add("t" + i, 1)).toList());
+    for (String prefix : List.of("t", "none")) {
+      List<String> found = new ArrayList<>();
+      String cursor = "";
+      do {
+        JsonNode page =
+            succeed(
+                finding::objects, "objects/till?limit=1&prefix=" + prefix + "&cursor=" + cursor);
+        found.addAll(page.path("objects").findValuesAsString("key"));
+        cursor = page.path("next").stringValue("");
+        assertThat(new String(Cursors.decode(cursor), ISO_8859_1)).doesNotContain("secret");
+      } while (!cursor.isEmpty());
+      assertThat(found).doesNotHaveDuplicates().hasSize(prefix.equals("t") ? 20 : 0);
     }
   }
 

@@ -1,0 +1,78 @@
+package dev.skald.core.journal;
+
+import dev.skald.core.context.BatchContext;
+import dev.skald.core.model.Address;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Format;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import dev.skald.core.wire.Sha256;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Signs the cursors of journals' pages. A cursor is a place among the entries of all the shard's
+ * owners, so one that a client could make up would show it the others'.
+ */
+final class PageCursors {
+  private static final Key SECRET = Key.of(Table.BACKUP.key().u8(16));
+  private static final int SIGNATURE_BYTES = 12;
+
+  /**
+   * @param began tells the journal from others that its address has had
+   * @param signed whether this shard made it, for the owner that it was presented for
+   */
+  record Cursor(Head place, long began, boolean signed) {}
+
+  private final BatchContext context;
+
+  /** In format 2 it can't be stored, and so lasts only as long as the leadership. */
+  private Row.@Nullable Raw secret;
+
+  PageCursors(BatchContext context) {
+    this.context = context;
+  }
+
+  /** It starts with the bare place, which is all that release 0.2.0 reads or writes. */
+  byte[] write(Address owner, Head place, long began) {
+    return place.writeTo(new Output(48)).varint(began).raw(sign(owner, place, began)).toBytes();
+  }
+
+  Cursor read(Address owner, byte[] cursor) {
+    Input in = new Input(cursor);
+    Head place = Head.read(in);
+    if (in.remaining() == 0) {
+      return new Cursor(place, 0, false);
+    }
+    long began = in.varlong();
+    byte[] signature = in.raw(in.remaining());
+    return new Cursor(place, began, MessageDigest.isEqual(signature, sign(owner, place, began)));
+  }
+
+  private byte[] sign(Address owner, Head place, long began) {
+    Output signed = place.writeTo(owner.writeTo(new Output(128).raw(secret()))).varint(began);
+    return Arrays.copyOf(Sha256.of(signed.toBytes()), SIGNATURE_BYTES);
+  }
+
+  private byte[] secret() {
+    Row.Raw stored = context.rows.get(SECRET, Row.Raw::read);
+    if (stored != null) {
+      return stored.bytes();
+    }
+    if (secret == null) {
+      secret =
+          new Row.Raw(
+              new Output(16)
+                  .i64(context.loop.random().nextLong())
+                  .i64(context.loop.random().nextLong())
+                  .toBytes());
+    }
+    if (context.rows.format() >= Format.V3) {
+      context.rows.put(SECRET, secret);
+    }
+    return secret.bytes();
+  }
+}
