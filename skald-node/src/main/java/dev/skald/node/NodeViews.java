@@ -114,6 +114,7 @@ final class NodeViews implements Views {
         shards -> {
           var latency = node.metrics.requests().latency();
           ObjectNode view = heading(self, true).put("healthy", healthy()).put("steady", steady());
+          view.put("cluster", node.config.cluster());
           view.put("slow", node.host.health().slow()).put("safeToStop", safeToStop());
           Runtime runtime = Runtime.getRuntime();
           Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.json.Json;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +72,69 @@ class FoldersTest {
       assertThat(restore(backups, temp.resolve("again"), "--set=data=" + disk).err())
           .contains("in use");
       assertThat(restored.state("account/ann").path("balance").asInt()).isEqualTo(1000);
+    }
+  }
+
+  @Test
+  void aBackupIsOfTheFoldersOwnClusterOrFails() throws Exception {
+    Path backups = temp.resolve("backups");
+    Path dir = temp.resolve("restored");
+    try (RealCluster old = bank(BankBuild.original())) {
+      Cli.succeed("backup", "--dir", old.dir(), "--to", backups);
+      old.kill("n1");
+      int port = URI.create(old.description().at("/nodes/0/http").asString()).getPort() - 10;
+      Cli.succeed("restore", "--from", backups, "--dir", dir, "--port", port);
+      Files.write(
+          dir.resolve("n1/admin.tokens"),
+          Files.readAllBytes(old.dir().resolve("n1/admin.tokens")),
+          StandardOpenOption.APPEND);
+      List<Path> before = filesIn(backups);
+      try (RealCluster restored = new RealCluster(dir)) {
+        Cli.succeed("up", "--dir", restored.dir());
+
+        Cli job = Cli.run("backup", "--dir", old.dir(), "--to", backups, "--keep=1");
+
+        assertThat(job.err()).contains("Another cluster");
+        assertThat(filesIn(backups)).containsExactlyInAnyOrderElementsOf(before);
+      }
+    }
+  }
+
+  @Test
+  void aClusterIsBackedUpAtTheAddressesThatItHasNow() throws Exception {
+    try (RealCluster cluster = RealCluster.up(temp.resolve("three"), "--shards=3")) {
+      Path dir = cluster.dir();
+      Cli.succeed("backup", "--dir", dir, "--to", temp.resolve("backups"));
+      Cli.succeed("down", "--dir", dir);
+      for (String name : List.of("cluster.json", "n1/node.toml", "n2/node.toml", "n3/node.toml")) {
+        String text = Files.readString(dir.resolve(name));
+        for (JsonNode node : cluster.description().path("nodes")) {
+          int port = URI.create(node.path("http").asString()).getPort();
+          text = text.replace(":" + port + "\"", ":" + (port + 5) + "\"");
+        }
+        Files.writeString(dir.resolve(name), text);
+      }
+      Cli.succeed("up", "--dir", dir);
+
+      Cli.succeed("backup", "--dir", dir, "--to", temp.resolve("backups"));
+    }
+  }
+
+  @Test
+  void anUpgradeNamesTheNewCodeBeforeANodeRunsIt() throws Exception {
+    Path next = BankBuild.original().withAddedField().compileIn(temp);
+    try (RealCluster cluster = bank(BankBuild.original())) {
+      ProcessHandle old = cluster.process("n1");
+      CompletableFuture<Cli> upgrade =
+          CompletableFuture.supplyAsync(
+              () -> Cli.run("upgrade", "--dir", cluster.dir(), "--classpath", next),
+              task -> Thread.ofPlatform().start(task));
+      CompletableFuture.anyOf(old.onExit(), upgrade).join();
+
+      String named = Files.readString(cluster.dir().resolve("cluster.json"));
+
+      assertThat(upgrade.join().exit()).as(upgrade.join().err()).isZero();
+      assertThat(named).contains("lib/2/");
     }
   }
 

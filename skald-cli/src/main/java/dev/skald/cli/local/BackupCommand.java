@@ -3,9 +3,9 @@ package dev.skald.cli.local;
 import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
+import dev.skald.core.directory.Overview;
 import dev.skald.core.wire.Format;
 import dev.skald.node.config.ConfigException;
-import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.StoreCheck;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -64,6 +64,7 @@ public final class BackupCommand extends FolderCommand {
       throw new ConfigException("--rate and --keep must be at least 1");
     }
     ClusterFile cluster = ClusterFile.read(dir);
+    Probe.requireNoCopy(cluster);
     try (BackupFolder folder = BackupFolder.forWriting(to);
         DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
       requireSameCluster(folder, cluster);
@@ -96,7 +97,7 @@ public final class BackupCommand extends FolderCommand {
   }
 
   private void requireSameCluster(BackupFolder folder, ClusterFile cluster) throws IOException {
-    String own = NodeConfig.load(Path.of(cluster.nodes().getFirst().config())).cluster();
+    String own = cluster.id();
     if (!folder.cluster().orElse(own).equals(own)) {
       throw new ConfigException(
           to + " holds the backups of another cluster; choose another folder");
@@ -109,7 +110,14 @@ public final class BackupCommand extends FolderCommand {
     if (cluster.nodes().size() == 1) {
       nodes.put(0, cluster.nodes().getFirst().http());
     } else {
-      directory.list().nodes().forEach(node -> nodes.put(node.id(), URI.create(node.http())));
+      // The directory has each address as it first was, so it is asked only for nodes that the file
+      // lacks.
+      Map<String, URI> known =
+          cluster.nodes().stream()
+              .collect(Collectors.toMap(ClusterFile.Node::name, ClusterFile.Node::http));
+      for (Overview.Node node : directory.list().nodes()) {
+        nodes.put(node.id(), known.getOrDefault(node.name(), URI.create(node.http())));
+      }
     }
     return nodes;
   }
@@ -121,7 +129,11 @@ public final class BackupCommand extends FolderCommand {
     for (int attempt = 1; ; attempt++) {
       try {
         List<ShardCut> cuts = backup.cut();
-        BackupFolder.Origin origin = Origins.save(ClusterFile.read(dir), folder);
+        ClusterFile cluster = ClusterFile.read(dir);
+        for (int node : cuts.stream().map(ShardCut::node).distinct().toList()) {
+          cluster.requireOwn(client.viewOf(node));
+        }
+        BackupFolder.Origin origin = Origins.save(cluster, folder);
         return new BackupFolder.Contents(Format.newest(), origin, copy(cuts, client, folder));
       } catch (IOException failure) {
         if (attempt == ATTEMPTS || failure instanceof InterruptedIOException) {

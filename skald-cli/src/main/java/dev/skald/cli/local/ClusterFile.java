@@ -6,6 +6,7 @@ import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.NodeConfig;
 import dev.skald.node.config.TextFiles;
 import dev.skald.node.security.Secrets;
 import java.io.File;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * {@code cluster.json}: what tools need to start a cluster's nodes and to call them.
@@ -94,6 +96,25 @@ record ClusterFile(
   void write() throws IOException {
     String json = Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsString(this);
     Secrets.write(in(Path.of(dir)), json + "\n");
+  }
+
+  /** The cluster's identity, which a copy of its folder shares and a restored cluster does not. */
+  String id() {
+    return NodeConfig.load(Path.of(nodes.getFirst().config())).cluster();
+  }
+
+  /**
+   * Fails if a node's view names another cluster. That may have taken over these addresses and
+   * tokens, as after a restore.
+   */
+  void requireOwn(JsonNode view) {
+    String own = id();
+    String other = view.path("cluster").asString(own);
+    if (!other.equals(own)) {
+      throw new ConfigException(
+          "Another cluster (%s, not %s) answers at the addresses in %s; use that cluster's own folder"
+              .formatted(other, own, in(Path.of(dir))));
+    }
   }
 
   /** The provider first, since the nodes call it. */

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import tools.jackson.databind.JsonNode;
 
 /** Has shards take a cut, and reads its files straight from the nodes that keep them. */
 final class CutClient implements Backup.Cluster, AutoCloseable {
@@ -54,6 +55,11 @@ final class CutClient implements Backup.Cluster, AutoCloseable {
         : Optional.empty();
   }
 
+  /** What a node says of itself. */
+  JsonNode viewOf(int node) throws IOException {
+    return Json.tree(sendTo("GET", node, "/v1/admin/node").body());
+  }
+
   /** Exactly {@code length} bytes of one of a cut's files. */
   byte[] read(ShardCut cut, int part, long offset, int length) throws IOException {
     String path = pathOf(cut) + "/" + part + "?offset=" + offset + "&length=" + length;
@@ -83,12 +89,16 @@ final class CutClient implements Backup.Cluster, AutoCloseable {
   }
 
   private HttpResponse<byte[]> send(String method, int node, String path) throws IOException {
+    return sendTo(method, node, "/v1/admin/cuts/" + path);
+  }
+
+  private HttpResponse<byte[]> sendTo(String method, int node, String path) throws IOException {
     URI base = nodes.get(node);
     if (base == null) {
       throw new IOException("A node has joined the cluster meanwhile");
     }
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(base + "/v1/admin/cuts/" + path))
+        HttpRequest.newBuilder(URI.create(base + path))
             .method(method, HttpRequest.BodyPublishers.noBody())
             .header("Authorization", "Bearer " + token)
             .build();

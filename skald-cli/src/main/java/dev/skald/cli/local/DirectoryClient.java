@@ -24,8 +24,11 @@ final class DirectoryClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private final Transport transport;
+  private final ClusterFile cluster;
+  private boolean recognised;
 
   DirectoryClient(ClusterFile cluster, PlainHttp plainHttp) {
+    this.cluster = cluster;
     List<URI> nodes = cluster.nodes().stream().map(ClusterFile.Node::http).toList();
     transport = new Transport(options(cluster, nodes, plainHttp));
   }
@@ -89,7 +92,16 @@ final class DirectoryClient implements AutoCloseable {
     return Json.mapper().treeToValue(send(call), Overview.class);
   }
 
+  /** The first call makes sure that it is the folder's own cluster which answers. */
   private JsonNode send(HttpCall call) throws IOException {
+    if (!recognised) {
+      cluster.requireOwn(join(HttpCall.of("GET", "v1", "admin", "cluster")));
+      recognised = true;
+    }
+    return join(call);
+  }
+
+  private JsonNode join(HttpCall call) throws IOException {
     try {
       return transport.send(call).join();
     } catch (CompletionException e) {

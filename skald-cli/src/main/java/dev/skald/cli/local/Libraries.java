@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * is a copy in a new folder under {@code DIR/lib}, so that no rebuild can change a running node.
  */
 final class Libraries {
+  /**
+   * Starts the name of an application's entry. Earlier releases wrote it in the locale's digits.
+   */
+  private static final String NUMBER = "\\p{Nd}{3,}-";
+
   private final List<Path> application;
   private final List<Path> skald;
   private final @Nullable SpringBootJar springBoot;
@@ -109,13 +115,17 @@ final class Libraries {
   static List<Path> applicationIn(String installed) {
     return Stream.of(installed.split(File.pathSeparator, -1))
         .map(Path::of)
-        .filter(entry -> entry.getFileName().toString().matches("[0-9]{3,}-.*"))
+        .filter(entry -> isApplications(entry.getFileName().toString()))
         .toList();
   }
 
+  static boolean isApplications(String entryName) {
+    return entryName.matches(NUMBER + ".*");
+  }
+
   private static String copyNumbered(Path entry, Path home, int position) throws IOException {
-    String name = entry.getFileName().toString().replaceFirst("^[0-9]{3,}-", ""); // From a backup.
-    return copy(entry, home, "%03d-%s".formatted(position, name));
+    String name = entry.getFileName().toString().replaceFirst("^" + NUMBER, ""); // From a backup.
+    return copy(entry, home, String.format(Locale.ROOT, "%03d-%s", position, name));
   }
 
   private static String copy(Path entry, Path home, String name) throws IOException {

@@ -3,6 +3,7 @@ package dev.skald.cli.local;
 import dev.skald.cli.local.ClusterFile.Program;
 import dev.skald.node.config.Endpoint;
 import dev.skald.node.config.NodeConfig;
+import dev.skald.node.storage.Folders;
 import dev.skald.node.storage.NodeStorage;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -55,7 +56,7 @@ final class Probe {
     if (status != 200 && status != 503) {
       throw portHeld(program, "answers " + status);
     }
-    if (program instanceof ClusterFile.Node node && !usesItsData(node)) {
+    if (program instanceof ClusterFile.Node node && !NodeStorage.isInUse(dataOf(node))) {
       throw copyRuns(node);
     }
     return true;
@@ -68,7 +69,10 @@ final class Probe {
   static void requireNoCopy(ClusterFile cluster) throws IOException {
     if (!cluster.separateHosts()) {
       for (ClusterFile.Node node : cluster.nodes()) {
-        if (isOnLoopback(node) && takesToken(node, cluster.token()) && !usesItsData(node)) {
+        if (isOnLoopback(node)
+            && Folders.exists(dataOf(node))
+            && takesToken(node, cluster.token())
+            && !NodeStorage.isInUse(dataOf(node))) {
           throw copyRuns(node);
         }
       }
@@ -87,8 +91,8 @@ final class Probe {
     }
   }
 
-  private static boolean usesItsData(ClusterFile.Node node) throws IOException {
-    return NodeStorage.isInUse(NodeConfig.load(Path.of(node.config())).data());
+  private static Path dataOf(ClusterFile.Node node) {
+    return NodeConfig.load(Path.of(node.config())).data();
   }
 
   private static IOException portHeld(Program program, String trouble) {

@@ -1,0 +1,80 @@
+package dev.skald.node.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Fails real stores' and logs' file operations, in a JVM of its own that runs {@link FileFaults}.
+ * It needs gcc. Give {@code -Dfaults.every=1} to fail every operation in turn, and {@code
+ * -Dfaults.seed=N} for other errors and bursts.
+ */
+class FileFaultsTest {
+  @TempDir static Path tools;
+  @TempDir Path temp;
+
+  @BeforeAll
+  static void compile() throws InterruptedException {
+    try {
+      Process gcc =
+          new ProcessBuilder(
+                  "gcc",
+                  "-O1",
+                  "-shared",
+                  "-fPIC",
+                  "-o",
+                  tools + "/faults.so",
+                  "src/test/c/faults.c",
+                  "-ldl")
+              .redirectErrorStream(true)
+              .start();
+      String said = new String(gcc.getInputStream().readAllBytes(), UTF_8);
+      assertThat(gcc.waitFor()).as(said).isZero();
+    } catch (IOException notInstalled) {
+      assumeTrue(false, "gcc is not installed");
+    }
+  }
+
+  @Test
+  void noPassingFailureLosesAnythingOrCountsAsDamage() throws Exception {
+    int every = Integer.getInteger("faults.every", 150);
+    run(600 / every + 3, "sweep", Integer.getInteger("faults.seed", 1), every);
+  }
+
+  @Test
+  void aStoreGoesOnAfterTwoCompactionsHaveRunOutOfRoom() throws Exception {
+    run(2, "full");
+  }
+
+  private void run(int minutes, Object... args) throws Exception {
+    Path root = temp.toRealPath();
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xmx256m", "-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(FileFaults.class.getName(), root.toString()));
+    List.of(args).forEach(arg -> command.add(arg.toString()));
+    Path log = root.resolve("output");
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
+    builder.environment().put("LD_PRELOAD", tools + "/faults.so");
+    builder.environment().put("FAULT_ROOT", root.resolve("data").toString());
+    Process process = builder.start();
+    try {
+      boolean well = process.waitFor(minutes, TimeUnit.MINUTES) && process.exitValue() == 0;
+      String output = Files.readString(log);
+      assertThat(well).as(output.substring(Math.max(0, output.lastIndexOf("Trial ")))).isTrue();
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+}
