@@ -65,9 +65,15 @@ public final class AddNodeCommand extends FolderCommand {
           new NodeSetup(Path.of(cluster.dir()), Path.of(cluster.nodes().getFirst().config()));
       List<ClusterFile.Node> added = new ArrayList<>();
       for (int i = 0; i < count; i++) {
-        added.add(add(cluster, directory, setup));
-        cluster = cluster.plus(added.getLast());
-        cluster.write();
+        ClusterFile before = cluster;
+        // A revocation either comes before the tokens are copied, or finds the new node listed.
+        TokenLock.holding(
+            dir,
+            () -> {
+              added.add(add(before, directory, setup));
+              before.plus(added.getLast()).write();
+            });
+        cluster = before.plus(added.getLast());
         say("%-9s%s".formatted(added.getLast().name() + " ", added.getLast().http()));
       }
       if (cluster.separateHosts()) {

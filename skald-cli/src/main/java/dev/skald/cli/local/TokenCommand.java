@@ -48,6 +48,12 @@ public final class TokenCommand {
               Secrets.randomHex(TOKEN_BYTES),
               new Caller(name, scopes.stream().map(Scope::parse).toList()));
       Credential added = Credential.parse(draft + " " + draft.token(), Caller.ADMIN);
+      TokenLock.holding(dir, () -> add(added));
+      say(added.token());
+      remind(this);
+    }
+
+    private void add(Credential added) throws IOException {
       boolean admin = added.caller().may(Scope.Verb.ADMIN);
       List<Path> files =
           files(dir, admin ? NodeConfig.Http::adminTokens : NodeConfig.Http::clientTokens);
@@ -57,8 +63,6 @@ public final class TokenCommand {
         Secrets.write(
             file, TextFiles.readSecret(file).stripTrailing() + "\n" + added.line() + "\n");
       }
-      say(added.token());
-      remind(this);
     }
   }
 
@@ -83,6 +87,12 @@ public final class TokenCommand {
 
     @Override
     void run() throws IOException {
+      TokenLock.holding(dir, this::revoke);
+      say("Revoked " + name + ".");
+      remind(this);
+    }
+
+    private void revoke() throws IOException {
       List<Path> files = new ArrayList<>(files(dir, NodeConfig.Http::clientTokens));
       files.addAll(files(dir, NodeConfig.Http::adminTokens));
       boolean found = false;
@@ -92,14 +102,20 @@ public final class TokenCommand {
             lines.stream().filter(line -> !line.strip().startsWith("[" + name + "]")).toList();
         if (kept.size() < lines.size()) {
           found = true;
-          Secrets.write(file, kept.stream().map(line -> line + "\n").collect(Collectors.joining()));
+          Secrets.write(file, textOf(kept));
         }
       }
       if (!found) {
         throw new ConfigException("No token has the name " + name);
       }
-      say("Revoked " + name + ".");
-      remind(this);
+    }
+
+    /** A file must hold a token, so the last one gives way to one that nobody has been told. */
+    private static String textOf(List<String> lines) {
+      String text = lines.stream().map(line -> line + "\n").collect(Collectors.joining());
+      return lines.stream().allMatch(line -> line.isBlank() || line.strip().startsWith("#"))
+          ? text + "[placeholder] metrics " + Secrets.randomHex(TOKEN_BYTES) + "\n"
+          : text;
     }
   }
 

@@ -1,14 +1,19 @@
 package dev.skald.node.security;
 
-import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.skald.node.storage.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.Set;
 
 /** Makes secrets, and keeps their files private. */
 public final class Secrets {
@@ -20,10 +25,32 @@ public final class Secrets {
     return HexFormat.of().formatHex(random);
   }
 
-  /** Replaces a file, atomically and durably, with one that only its owner can read. */
+  /**
+   * Writes a file atomically and durably. A new one can be read only by its owner. One that exists
+   * keeps its owner, its group and their permissions, and a symbolic link stays one.
+   */
   public static void write(Path file, String text) throws IOException {
-    Path fresh = Files.createTempFile(file.toAbsolutePath().getParent(), "new", null);
-    Files.writeString(fresh, text, WRITE, SYNC);
-    Folders.move(fresh, file);
+    boolean replacing = Files.exists(file);
+    Path target = replacing ? file.toRealPath() : file.toAbsolutePath();
+    Path fresh = Files.createTempFile(target.getParent(), "new", null);
+    try {
+      Files.writeString(fresh, text, WRITE);
+      if (replacing) {
+        giveAccess(fresh, Files.readAttributes(target, PosixFileAttributes.class));
+      }
+      Folders.sync(fresh);
+      Folders.move(fresh, target);
+    } finally {
+      Files.deleteIfExists(fresh);
+    }
+  }
+
+  private static void giveAccess(Path file, PosixFileAttributes like) throws IOException {
+    Set<PosixFilePermission> permissions = new HashSet<>(like.permissions());
+    permissions.removeAll(PosixFilePermissions.fromString("------rwx"));
+    PosixFileAttributeView view = Files.getFileAttributeView(file, PosixFileAttributeView.class);
+    view.setGroup(like.group());
+    view.setPermissions(permissions);
+    view.setOwner(like.owner());
   }
 }

@@ -13,7 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.toml.TomlMapper;
 
@@ -26,6 +29,7 @@ public final class NodeSetup {
   private static final Set<String> OWN = Set.of("data", "peer", "http", "nodes", "app");
 
   private final Path root;
+  private final Path modelFolder;
   private final Authority authority;
   private final NodeConfig model;
   private final ObjectNode settings;
@@ -33,6 +37,7 @@ public final class NodeSetup {
   /** {@code root} is the cluster's folder, and {@code modelFile} a node's configuration. */
   public NodeSetup(Path root, Path modelFile) throws IOException {
     this.root = root;
+    modelFolder = modelFile.resolveSibling(".").toRealPath();
     authority = Authority.load(root.resolve(ClusterSetup.AUTHORITY));
     model = NodeConfig.load(modelFile);
     settings = (ObjectNode) TomlMapper.shared().readTree(TextFiles.read(modelFile));
@@ -59,27 +64,70 @@ public final class NodeSetup {
       } catch (GeneralSecurityException e) {
         throw new ConfigException("Can't make a certificate for " + added.name() + ": " + e, e);
       }
-      Secrets.write(config.http().clientTokens(), TextFiles.read(model.http().clientTokens()));
-      Secrets.write(config.http().adminTokens(), TextFiles.read(model.http().adminTokens()));
+      copyUnlessShared(model.http().clientTokens(), config.http().clientTokens());
+      copyUnlessShared(model.http().adminTokens(), config.http().adminTokens());
       Secrets.write(file, text); // Last, so that a folder with this file is whole.
     }
     return new ClusterSetup.Node(added.name(), URI.create(added.http()), file, config.data());
+  }
+
+  private void copyUnlessShared(Path tokens, Path to) throws IOException {
+    if (sharedAs(tokens) == null) {
+      Secrets.write(to, TextFiles.read(tokens));
+    }
+  }
+
+  /** Where a file of the model's lies, if that is outside its folder, as in a secret store. */
+  private @Nullable Path sharedAs(Path file) throws IOException {
+    if (file.toRealPath().startsWith(modelFolder)) {
+      return null;
+    }
+    // Only the model's own link is followed, since a store may turn its links at any time.
+    boolean ownLink =
+        Files.isSymbolicLink(file) && file.resolveSibling(".").toRealPath().startsWith(modelFolder);
+    return (ownLink ? file.resolveSibling(Files.readSymbolicLink(file)) : file)
+        .toAbsolutePath()
+        .normalize();
+  }
+
+  private ObjectNode httpSettings(Overview.Node added) throws IOException {
+    ObjectNode http = settings.objectNode();
+    settings.path("http").optional("maxConnections").ifPresent(n -> http.set("maxConnections", n));
+    Map<String, Path> files = new TreeMap<>();
+    files.put("clientTokens", model.http().clientTokens());
+    files.put("adminTokens", model.http().adminTokens());
+    NodeConfig.Identity tls = model.http().tls();
+    if (added.http().startsWith("https:")) {
+      http.put("tls", true);
+      if (tls != null && sharedAs(tls.certificate()) != null && sharedAs(tls.key()) != null) {
+        files.put("certificate", tls.certificate());
+        files.put("key", tls.key());
+      }
+    } else if (byProxy()) {
+      http.put("tlsByProxy", true);
+    }
+    for (Map.Entry<String, Path> file : files.entrySet()) {
+      Path shared = sharedAs(file.getValue());
+      if (shared != null) {
+        http.put(file.getKey(), shared.toString());
+      }
+    }
+    return http;
   }
 
   private boolean byProxy() {
     return settings.path("http").path("tlsByProxy").asBoolean(false);
   }
 
-  private String text(List<Overview.Node> nodes) {
+  private String text(List<Overview.Node> nodes) throws IOException {
     Overview.Node added = nodes.getLast();
     ObjectNode top = settings.deepCopy().remove(OWN);
     top.put("node", added.name()).put("founders", model.founders());
     StringBuilder text = new StringBuilder(ClusterSetup.HEADING);
     text.append(TomlMapper.shared().writeValueAsString(top));
-    if (added.http().startsWith("https:")) {
-      text.append("\n[http]\ntls = true\n");
-    } else if (byProxy()) {
-      text.append("\n[http]\ntlsByProxy = true\n");
+    ObjectNode http = httpSettings(added);
+    if (!http.isEmpty()) {
+      text.append("\n[http]\n").append(TomlMapper.shared().writeValueAsString(http));
     }
     for (Overview.Node node : nodes) {
       text.append(
