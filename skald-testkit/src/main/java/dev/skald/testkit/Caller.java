@@ -1,12 +1,16 @@
 package dev.skald.testkit;
 
 import dev.skald.core.json.Json;
+import dev.skald.core.request.Cursors;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.core.wire.Input;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Nemesis;
 import dev.skald.testkit.cluster.Trace;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 
@@ -51,6 +55,19 @@ final class Caller {
       throw failure(request, response);
     }
     return Json.tree(response.body());
+  }
+
+  /** All the stalled work of all shards. */
+  List<JsonNode> stalled() {
+    List<JsonNode> rows = new ArrayList<>();
+    String cursor = "";
+    do {
+      int hash = cursor.isEmpty() ? 0 : new Input(Cursors.decode(cursor)).i32();
+      JsonNode page = expectSuccess(new Request.ListStalled(hash, cursor, 1000));
+      page.path("stalled").forEach(rows::add);
+      cursor = page.path("next").stringValue("");
+    } while (!cursor.isEmpty());
+    return rows;
   }
 
   static String detail(Response response) {

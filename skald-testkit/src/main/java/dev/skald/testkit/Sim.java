@@ -8,7 +8,6 @@ import dev.skald.api.Query;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
-import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
@@ -51,6 +50,7 @@ public final class Sim {
 
   private static final Duration PATIENCE = Duration.ofDays(366);
   private static final long MEAN_FAULT_GAP_MILLIS = 1000;
+  private static final int STALLED_SHOWN = 10;
 
   /** Small, so that a short scenario also meets checkpoints and snapshots. */
   private static final Settings CRAMPED = new Settings(Settings.DEFAULT.retention(), 8 << 10, 64);
@@ -254,20 +254,16 @@ public final class Sim {
 
   /** What {@code skald stalled} would list, a line each: the type and key, the work, and why. */
   public List<String> stalled() {
-    List<String> lines = new ArrayList<>();
-    for (ShardSpec shard : cluster.topology().shards()) {
-      for (JsonNode row :
-          caller.expectSuccess(new Request.ListStalled(shard.id(), "", 1000)).path("stalled")) {
-        lines.add(
-            "%s/%s: %s: %s"
-                .formatted(
-                    row.path("type").asString(),
-                    row.path("key").asString(),
-                    row.path("what").asString(),
-                    row.path("reason").asString()));
-      }
+    return caller.stalled().stream().map(row -> line(row, "what", "reason")).toList();
+  }
+
+  private static String line(JsonNode stalled, String... fields) {
+    StringBuilder line = new StringBuilder(stalled.path("type").asString());
+    line.append('/').append(stalled.path("key").asString());
+    for (String field : fields) {
+      line.append(": ").append(stalled.path(field).asString());
     }
-    return lines;
+    return line.toString();
   }
 
   /** A saga that was started elsewhere, such as by a handler. */
@@ -280,21 +276,10 @@ public final class Sim {
    * hear of it, such as {@code "account/bob: deposit from account/ann: it is closed"}.
    */
   public List<String> refusedMessages() {
-    List<String> found = new ArrayList<>();
-    for (ShardSpec shard : cluster.topology().shards()) {
-      Request list = new Request.ListStalled(shard.id(), "", 1000);
-      for (JsonNode row : caller.expectSuccess(list).path("stalled")) {
-        if (row.has("refused")) {
-          found.add(
-              "%s/%s: %s"
-                  .formatted(
-                      row.path("type").asString(),
-                      row.path("key").asString(),
-                      row.path("reason").asString()));
-        }
-      }
-    }
-    return found;
+    return caller.stalled().stream()
+        .filter(row -> row.has("refused"))
+        .map(row -> line(row, "reason"))
+        .toList();
   }
 
   /** The virtual time, which starts at 2030-01-01T00:00:00Z. */
@@ -350,11 +335,7 @@ public final class Sim {
   }
 
   private AssertionError stuck(String what) {
-    List<JsonNode> stalled = new ArrayList<>();
-    for (ShardSpec shard : cluster.topology().shards()) {
-      Request list = new Request.ListStalled(shard.id(), "", 10);
-      caller.expectSuccess(list).path("stalled").forEach(stalled::add);
-    }
+    List<JsonNode> stalled = caller.stalled().stream().limit(STALLED_SHOWN).toList();
     return new AssertionError("Gave up waiting for " + what + ". Stalled: " + stalled);
   }
 
