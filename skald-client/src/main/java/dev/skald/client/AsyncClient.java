@@ -13,9 +13,11 @@ import dev.skald.core.model.Handler;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 
@@ -28,11 +30,14 @@ import tools.jackson.databind.JsonNode;
  * Continuations run on the client's threads, and hold up other answers if they block.
  */
 public final class AsyncClient {
+  private static final Pattern FRESH_KEY = Pattern.compile("[\\w-]{20}\\.[0-9a-z]{1,13}");
+
   private final Catalog catalog;
   private final Transport transport;
   private final Budget budget;
   private final Batcher batcher;
   private final Requests requests;
+  private final Doubts doubts = new Doubts();
   private final String keyPrefix;
   private final AtomicLong keys = new AtomicLong();
 
@@ -52,7 +57,7 @@ public final class AsyncClient {
   }
 
   public CompletableFuture<Void> send(Event<?> event, String key, String idempotencyKey) {
-    return submit(event, key, HttpCall.checkIdempotencyKey(idempotencyKey), false);
+    return underGivenKey(event, key, idempotencyKey);
   }
 
   public <R> CompletableFuture<R> call(Command<?, R> command, String key) {
@@ -60,7 +65,7 @@ public final class AsyncClient {
   }
 
   public <R> CompletableFuture<R> call(Command<?, R> command, String key, String idempotencyKey) {
-    return submit(command, key, HttpCall.checkIdempotencyKey(idempotencyKey), false);
+    return underGivenKey(command, key, idempotencyKey);
   }
 
   /** The query sees every call to its object that was passed here before it. */
@@ -91,7 +96,8 @@ public final class AsyncClient {
   }
 
   public <I> CompletableFuture<SagaStatus> run(Saga<I, ?> saga, String id, I input, Duration wait) {
-    return new SagaRun(transport, requests, budget, saga.name(), id, body(input), wait).begin();
+    SagaRun run = new SagaRun(transport, requests, budget, saga.name(), id, body(input), wait);
+    return doubts.write(List.of("start", saga.name(), id), run::begin);
   }
 
   public CompletableFuture<SagaStatus> await(Saga<?, ?> saga, String id, Duration wait) {
@@ -110,16 +116,29 @@ public final class AsyncClient {
 
   public CompletableFuture<SagaStatus> signal(
       Saga<?, ?> saga, String id, String name, Object value) {
-    return status(HttpCall.saga("POST", saga.name(), id, "signals", name).withBody(body(value)));
+    return intervene(HttpCall.saga("POST", saga.name(), id, "signals", name).withBody(body(value)));
   }
 
   public CompletableFuture<SagaStatus> cancel(Saga<?, ?> saga, String id) {
-    return status(HttpCall.saga("POST", saga.name(), id, "cancel"));
+    return intervene(HttpCall.saga("POST", saga.name(), id, "cancel"));
   }
 
   void close() {
     budget.close();
     transport.close();
+  }
+
+  private <R> CompletableFuture<R> underGivenKey(
+      Message<?> message, String key, String idempotencyKey) {
+    List<String> identity = List.of(key, HttpCall.checkIdempotencyKey(idempotencyKey));
+    if (FRESH_KEY.matcher(idempotencyKey).matches()) {
+      doubts.add(identity); // It can only have come from an exception, perhaps another process's.
+    }
+    return doubts.write(identity, () -> submit(message, key, idempotencyKey, false));
+  }
+
+  private CompletableFuture<SagaStatus> intervene(HttpCall call) {
+    return doubts.write(call.path(), () -> status(call));
   }
 
   @SuppressWarnings("NullAway") // An event has no result, which is null in a future of Void.

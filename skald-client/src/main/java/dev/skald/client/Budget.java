@@ -48,7 +48,11 @@ final class Budget {
   synchronized void close() {
     closed = true;
     notifyAll();
-    long deadline = System.nanoTime() + options.timeout().plus(options.attemptTimeout()).toNanos();
+    // A held answer puts off both a saga's deadline and the end of its last attempt.
+    long deadline =
+        System.nanoTime()
+            + options.timeout().plus(options.attemptTimeout()).toNanos()
+            + 2 * SagaRun.LONGEST_HOLD_NANOS;
     boolean timeLeft = true;
     while (unfinished > 0 && timeLeft) {
       timeLeft = await(deadline);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SagaRun implements SagaStream.Receiver {
   /** The longest that a node is asked to hold an answer. A longer wait takes several requests. */
-  private static final long LONGEST_HOLD_NANOS = Duration.ofSeconds(10).toNanos();
+  static final long LONGEST_HOLD_NANOS = Duration.ofSeconds(10).toNanos();
 
   final CompletableFuture<SagaStatus> result = new CompletableFuture<>();
 

@@ -129,6 +129,9 @@ public final class SkaldClient implements AutoCloseable {
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // The public methods tie R to the message.
   private <R> R underFreshKey(Message<?> message, String key) throws Refusal {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new SkaldException("Interrupted before anything was sent", 503, false, "");
+    }
     String idempotencyKey = async.freshKey();
     return refusable(() -> async.<R>submit(message, key, idempotencyKey, true), idempotencyKey);
   }
@@ -157,11 +160,14 @@ public final class SkaldClient implements AutoCloseable {
   private static <T> T join(
       Supplier<CompletableFuture<T>> request, boolean writes, String idempotencyKey) {
     if (Thread.currentThread().isInterrupted()) {
-      throw new SkaldException("Interrupted before anything was sent", 503, false, idempotencyKey);
+      // It may be the repeat of a write that was interrupted a moment ago.
+      throw new SkaldException("Interrupted before anything was sent", 503, writes, idempotencyKey);
     }
+    CompletableFuture<T> answer = request.get();
     try {
-      return request.get().get();
+      return answer.get();
     } catch (InterruptedException e) {
+      answer.cancel(false); // The request goes on, but its repeats must allow for it.
       Thread.currentThread().interrupt();
       throw new SkaldException(
           "Interrupted while waiting for an answer", 503, writes, idempotencyKey);

@@ -20,7 +20,11 @@ public final class SkaldException extends RuntimeException {
     return status;
   }
 
-  /** Whether the request may have taken effect, or may yet. If not, it certainly had none. */
+  /**
+   * Whether the request may have taken effect, or may yet. If not, it certainly had none, and nor
+   * did any try of it whose outcome this client had left unknown. The client can't know of another
+   * process's tries under a key or a saga id of your own.
+   */
   public boolean outcomeUnknown() {
     return outcomeUnknown;
   }
@@ -28,6 +32,12 @@ public final class SkaldException extends RuntimeException {
   /** The key under which a call can safely be repeated. Empty for reads and sagas. */
   public String idempotencyKey() {
     return idempotencyKey;
+  }
+
+  /** This failure of a repeat, which says nothing of the try before it. */
+  SkaldException afterUnknownTry() {
+    return new SkaldException(
+        getMessage() + "; an earlier try got no answer", status, true, idempotencyKey);
   }
 
   private static String advice(String key) {

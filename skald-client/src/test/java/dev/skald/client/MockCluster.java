@@ -57,6 +57,7 @@ final class MockCluster implements AutoCloseable {
   final Set<Integer> silent = ConcurrentHashMap.newKeySet();
 
   final Set<Integer> unhealthy = ConcurrentHashMap.newKeySet();
+  volatile Reply handshake = Reply.problem(404);
   volatile Handler handler = this::batch;
   volatile Supplier<Object> leaders = List::of;
 
@@ -140,7 +141,7 @@ final class MockCluster implements AutoCloseable {
       if (path.equals("/health")) {
         reply = unhealthy.contains(node) ? Reply.problem(503) : new Reply(200, Map.of());
       } else if (path.equals("/v1/stream")) {
-        reply = Reply.problem(404);
+        reply = handshake;
       } else if (path.equals("/v1/routes")) {
         reply = new Reply(200, Map.of("self", "http://n" + node, "shards", leaders.get()));
       } else {

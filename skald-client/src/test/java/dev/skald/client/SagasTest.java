@@ -175,6 +175,13 @@ class SagasTest {
   }
 
   @Test
+  void aProxyThatDropsTheStreamsHandshakeGetsPlainRequests() {
+    cluster.handshake = Reply.NONE;
+    cluster.handler = request -> RUNNING;
+    assertThat(client.start(FILING, "a", new Append(1)).phase()).isEqualTo(Phase.RUNNING);
+  }
+
+  @Test
   void aClosedClientTakesNothing() {
     client.close();
     assertThatThrownBy(() -> client.start(FILING, "a", new Append(1)))

@@ -147,6 +147,67 @@ class TruthfulAnswersTest {
     assertThat(cluster.seen).isEmpty();
   }
 
+  @Test
+  void aRepeatThatIsTurnedAwayLeavesTheFirstTryInDoubt() {
+    List<ThrowingCallable> writes =
+        List.of(
+            () -> client.call(new Append(1), "a", "mine"),
+            () -> client.start(Notebook.FILING, "a", new Append(1)),
+            () -> client.signal(Notebook.FILING, "a", "approval", new Append(1)),
+            () -> client.cancel(Notebook.FILING, "a"));
+    for (ThrowingCallable write : writes) {
+      cluster.handler = request -> Reply.problem(401);
+      assertThat(failureOf(write).outcomeUnknown()).isFalse();
+      cluster.handler = request -> new Reply(403, "<html>");
+      assertThat(failureOf(write).outcomeUnknown()).isTrue();
+      cluster.handler = request -> Reply.problem(401);
+      assertThat(failureOf(write).outcomeUnknown()).isTrue();
+      cluster.handler = request -> Reply.problem(409);
+      assertThat(failureOf(write).outcomeUnknown()).isFalse();
+    }
+  }
+
+  @Test
+  void aKeyThatAClientMadeIsInDoubtInAnyOtherClient() {
+    cluster.handler = request -> new Reply(403, "<html>");
+    String key = failureOf(() -> client.call(new Append(1), "a")).idempotencyKey();
+    cluster.handler = request -> Reply.problem(401);
+    try (SkaldClient other = SkaldClient.connect(Notebook.APP, cluster.urls(), "secret")) {
+      SkaldException repeat = failureOf(() -> other.call(new Append(1), "a", key));
+      assertThat(repeat.outcomeUnknown()).isTrue();
+      assertThat(repeat.idempotencyKey()).isEqualTo(key);
+    }
+  }
+
+  @Test
+  void anInterruptedCallStaysInDoubtThroughItsRepeats() {
+    interrupted(() -> client.call(new Append(6), "b", "mine"));
+    Thread.currentThread().interrupt();
+    SkaldException atOnce = failureOf(() -> client.call(new Append(6), "b", "mine"));
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(atOnce.outcomeUnknown()).isTrue();
+    cluster.handler = request -> Reply.problem(401);
+    assertThat(failureOf(() -> client.call(new Append(6), "b", "mine")).outcomeUnknown()).isTrue();
+  }
+
+  @Test
+  void closeWaitsForAnAnswerThatTheNodeWasAskedToHold() {
+    cluster.handler =
+        request -> {
+          Thread.sleep(3000);
+          return new Reply(200, Map.of("status", "completed"));
+        };
+    ClientOptions brief =
+        ClientOptions.of(cluster.urls(), "secret")
+            .withTimeout(Duration.ofSeconds(1))
+            .withAttemptTimeout(Duration.ofSeconds(1));
+    CompletableFuture<SagaStatus> run;
+    try (SkaldClient other = SkaldClient.connect(Notebook.APP, brief)) {
+      run = other.async().run(Notebook.FILING, "a", new Append(1), Duration.ofMinutes(1));
+    }
+    assertThat(run).isCompleted();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {400, 413})
   void aBatchThatIsRefusedForOneCallFailsOnlyThatCall(int status) {

@@ -1,0 +1,62 @@
+package dev.skald.client;
+
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
+/**
+ * Remembers the writes whose outcome a caller was not told. When the caller repeats one and the
+ * repeat fails without effect, the first try may still have had one.
+ *
+ * <p>It keeps a bit for each hash, so its memory is bounded and it forgets nothing. Another write
+ * with the same hash is at worst called unknown when it had no effect.
+ */
+final class Doubts {
+  private static final int BITS = 1 << 23;
+
+  private final BitSet hashes = new BitSet();
+
+  /** Makes a write that its caller can repeat. {@code identity} is equal for all its repeats. */
+  <T> CompletableFuture<T> write(Object identity, Supplier<CompletableFuture<T>> request) {
+    CompletableFuture<T> answer;
+    try {
+      answer = request.get();
+    } catch (SkaldException notSent) {
+      throw allowingForEarlierTries(identity, notSent);
+    }
+    CompletableFuture<T> told =
+        answer.exceptionally(
+            failure -> {
+              Throwable cause =
+                  failure instanceof CompletionException ? failure.getCause() : failure;
+              throw new CompletionException(
+                  cause instanceof SkaldException e ? allowingForEarlierTries(identity, e) : cause);
+            });
+    told.whenComplete(
+        (value, failure) -> {
+          // Any failure from the client is wrapped, so this is the caller's cancel or time-out.
+          if (failure != null && !(failure instanceof CompletionException)) {
+            add(identity);
+          }
+        });
+    return told;
+  }
+
+  private SkaldException allowingForEarlierTries(Object identity, SkaldException failure) {
+    if (failure.outcomeUnknown()) {
+      add(identity);
+      return failure;
+    }
+    // A conflict rests on what is stored, so it is true of every try.
+    return failure.status() != 409 && contains(identity) ? failure.afterUnknownTry() : failure;
+  }
+
+  synchronized void add(Object identity) {
+    hashes.set(Math.floorMod(identity.hashCode(), BITS));
+  }
+
+  private synchronized boolean contains(Object identity) {
+    return hashes.get(Math.floorMod(identity.hashCode(), BITS));
+  }
+}
