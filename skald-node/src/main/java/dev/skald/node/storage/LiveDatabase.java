@@ -339,10 +339,10 @@ final class LiveDatabase {
     stopCompacting();
     replacing.lock();
     try {
-      if (empty && !folder.isStaged()) {
-        folder.stageEmpty(settings);
-      }
       close();
+      if (empty) {
+        folder.makeEmpty(settings);
+      }
       openForReading(replaced);
       empty = false;
       becomeWritable();

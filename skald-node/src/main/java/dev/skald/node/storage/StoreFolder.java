@@ -41,11 +41,16 @@ final class StoreFolder {
     Folders.move(contents, next());
   }
 
-  void stageEmpty(RocksSettings settings) throws IOException, RocksDBException {
+  /**
+   * Puts an empty store in place of a closed one's contents, if any. It is never staged, since one
+   * that a failure left there would be taken for the next snapshot.
+   */
+  void makeEmpty(RocksSettings settings) throws IOException, RocksDBException {
     Path empty = newScratchPath();
     try {
       new Database(empty, settings, Database.Mode.CREATE).close();
-      stage(empty);
+      delete();
+      Folders.move(empty, path);
     } finally {
       Folders.deleteScratch(empty);
     }

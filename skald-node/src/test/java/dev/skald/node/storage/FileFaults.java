@@ -45,7 +45,10 @@ final class FileFaults {
     this.data = data;
   }
 
-  /** Takes a folder, and then "full", or "sweep" with a seed and the step between failed calls. */
+  /**
+   * Takes a folder, and then "full", "new", or "sweep" with a seed and the step between failed
+   * calls.
+   */
   public static void main(String[] args) throws IOException {
     Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> fail(failure));
     Path data = Path.of(args[0], "data");
@@ -57,6 +60,10 @@ final class FileFaults {
     }
     if (args[1].equals("full")) {
       first.runOutOfRoomTwice();
+      return;
+    }
+    if (args[1].equals("new")) {
+      first.failEachSyncOfANewStore();
       return;
     }
     first.storage.close();
@@ -91,7 +98,7 @@ final class FileFaults {
     run.index = index;
     arm(skip, count, error, "any");
     run.work();
-    boolean reached = new File("/skald-fault/seen/" + (skip + 1)).canRead();
+    boolean reached = reached(skip);
     arm(0, 0, 0, "any");
     run.storage.close();
     run.start();
@@ -138,6 +145,25 @@ final class FileFaults {
     assertThat(store.upkeep.erase()).isTrue();
     check(store);
     storage.close();
+  }
+
+  private void failEachSyncOfANewStore() {
+    for (int skip = 0; ; skip++) {
+      arm(skip, 1, EIO, "sync");
+      Store child = open(1 + skip);
+      boolean reached = reached(skip);
+      arm(0, 0, 0, "any");
+      assertThat(adopt(export(), child)).isTrue();
+      check(child);
+      if (!reached) {
+        storage.close();
+        return;
+      }
+    }
+  }
+
+  private static boolean reached(int skip) {
+    return new File("/skald-fault/seen/" + (skip + 1)).canRead();
   }
 
   /** A start may be refused, but not for damage, and the next must find everything. */

@@ -56,6 +56,11 @@ class FileFaultsTest {
     run(2, "full");
   }
 
+  @Test
+  void aStoreWhoseCreationFailedStillTakesASnapshot() throws Exception {
+    run(2, "new");
+  }
+
   private void run(int minutes, Object... args) throws Exception {
     Path root = temp.toRealPath();
     List<String> command = new ArrayList<>();

@@ -181,19 +181,6 @@ class StoreDamageTest {
     assertAllRows();
   }
 
-  @Test
-  void anEmptyStoreThatWasLeftStagedDoesNotPassForASnapshot() throws Exception {
-    Store child = storage.openStore(1, loop.loop);
-    try (RocksSettings settings = new RocksSettings(Rows.limits(0, 0))) {
-      new Database(data.resolve("stores/1.next"), settings, Database.Mode.CREATE).close();
-    }
-    Store.Export export = loop.await(store::export);
-
-    assertThat(loop.<Boolean>await(done -> child.adopt(export, done))).isTrue();
-
-    model.map.forEach((key, value) -> assertThat(child.get(key)).isEqualTo(value));
-  }
-
   private void inflict(Harm harm) throws Exception {
     Path manifest = ManifestCheck.in(folder);
     byte[] bytes = Files.readAllBytes(manifest);
