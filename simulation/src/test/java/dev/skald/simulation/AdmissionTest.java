@@ -33,6 +33,7 @@ class AdmissionTest {
   @Test
   void aPauseBelowCapacityGetsNothingRefused() {
     Shop shop = new Shop(3, 8, 500, 1);
+    shop.cluster.network().allowOvertaking();
     Shop.Stream checkouts = shop.checkouts().rate(3 * NODE_RATE / 8);
     long from = shop.run(1).from();
     for (Node node : shop.cluster.nodes()) {
@@ -48,6 +49,7 @@ class AdmissionTest {
   @Test
   void aFloodOfBatchesGetsNoSingleCallRefused() {
     Shop shop = new Shop(3, 4, 300, 1, app -> app.object("pest", new Pest(0, 0)));
+    shop.cluster.network().allowOvertaking();
     byte[] work = Json.write(new Pest.Work(500, 1));
     Shop.Stream singles =
         shop.stream(id -> Request.call("pest", shop.anyKey(), "work", work, id)).rate(100);
@@ -72,6 +74,7 @@ class AdmissionTest {
   @Test
   void undosAndCommandsPassAFloodOfStarts() {
     Shop shop = new Shop(3, 4, 300, 1);
+    shop.cluster.network().allowOvertaking();
     Shop.Stream flood = shop.checkouts(() -> "hot", shop::anyKey, 0).rate(6 * NODE_RATE / 4);
     Shop.Stream declined = shop.checkouts(() -> "hot", shop::anyKey, 1).rate(200);
     Shop.Stream cancels = shop.stream(id -> Request.cancel("checkout", id)).rate(50);
@@ -92,6 +95,7 @@ class AdmissionTest {
   @Test
   void onlySagasThatNeedACongestedShardAreRefusedAtWhateverStageTheyNeedIt() {
     Shop shop = new Shop(7, 4, 500, 1, app -> app.object("pest", new Pest(0, 0)).saga(Pest.POKE));
+    shop.cluster.network().allowOvertaking();
     byte[] heavy = Json.write(new Pest.Poke(shop.keyWhere("pest", shard -> shard == 0), 2000));
     shop.stream(id -> Request.start("poke", shop.keyWhere(id, shard -> shard != 0), heavy, 0))
         .rate(1500);
@@ -109,6 +113,7 @@ class AdmissionTest {
   @Test
   void aSagaIsNotStartedWhileAShardThatItsSecondStepNeedsIsOutOfReach() {
     Shop shop = new Shop(3, 1, 500, 1);
+    shop.cluster.network().allowOvertaking();
     Network.Trap trap =
         shop.cluster
             .network()

@@ -26,6 +26,7 @@ final class Overloads {
   static Outcome run(int nodes, double slowness, int roundTripMicros, long seed) {
     double scale = nodes / slowness;
     Shop shop = new Shop(nodes, slowness, roundTripMicros, seed);
+    shop.cluster.network().allowOvertaking();
     Shop.Stream checkouts = shop.checkouts();
     checkouts.flatOut((int) (NODE_RATE * scale * (0.15 + roundTripMicros * 20e-6)));
     shop.run(1.5);

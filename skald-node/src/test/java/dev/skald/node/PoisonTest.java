@@ -36,7 +36,8 @@ public class PoisonTest {
     IS_ALWAYS_SLOW,
     ASKS_FOR_TOO_MUCH,
     FILLS_THE_HEAP,
-    FILLS_THE_HEAP_GRADUALLY
+    FILLS_THE_HEAP_GRADUALLY,
+    EXITS
   }
 
   public record Taster(int tastes) {
@@ -63,10 +64,16 @@ public class PoisonTest {
           case IS_SLOW_ONCE -> sleep(SLOW_RUNS.getAndIncrement() == 0 ? 1_200_000_000 : 0);
           case IS_ALWAYS_SLOW -> sleep(1_200_000_000);
           case ASKS_FOR_TOO_MUCH -> held.add(new long[1 << 30]);
+          case EXITS -> exit();
           case FILLS_THE_HEAP -> fill(held, 0);
           case FILLS_THE_HEAP_GRADUALLY -> fill(held, 10_000_000);
         }
         return new Taster(taster.tastes + 1 + held.size());
+      }
+
+      @SuppressWarnings("SystemExitOutsideMain") // That is the mistake.
+      private static void exit() {
+        System.exit(1);
       }
 
       /** It pauses after each half megabyte. */
@@ -166,6 +173,15 @@ public class PoisonTest {
 
     assertThat(processes).allMatch(Process::isAlive);
     assertThat(printed("The turn has allocated a quarter of the heap")).isPositive();
+  }
+
+  @Test
+  void aHandlerThatCallsExitIsQuarantinedBeforeItsNodeStops() throws Exception {
+    serve(Poison.EXITS);
+    eventually(() -> assertThat(processes).anyMatch(process -> !process.isAlive()));
+
+    eventually(() -> assertThat(quarantined()).contains("EXITS"));
+    assertThat(runs(Poison.EXITS)).isOne();
   }
 
   /** The load makes other threads need memory too. */

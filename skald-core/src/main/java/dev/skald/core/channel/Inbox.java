@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,10 @@ public final class Inbox {
   /** Beyond this, a lane drops parcels, which their senders still hold. */
   private static final int QUEUE_BYTES = 8 << 20;
 
+  /** The most of a lane's parcels that wait for one which they have overtaken. */
+  private static final int OVERTAKING_BYTES = 4 << 20;
+
+  private static final int OVERTAKING_OVERHEAD = 128;
   private static final int WIDE_WINDOW = 1 << 20;
   private static final int NARROW_WINDOW = 32 << 10;
 
@@ -56,6 +61,9 @@ public final class Inbox {
 
     /** The highest parcel that has come too early since the last receipt, or -1. */
     long tooEarly = -1;
+
+    /** Those that came too early, by number. Sent again, they might overtake each other again. */
+    final TreeMap<Long, Input> overtaking = new TreeMap<>();
 
     int unconfirmedBytes;
     long owedSinceTick;
@@ -90,6 +98,7 @@ public final class Inbox {
     final Congestion congestion = new Congestion(context.loop.millis());
     final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
     long bytes;
+    long overtakingBytes;
 
     boolean ready() {
       return !arrivals.isEmpty() && arrivals.element().rows().done();
@@ -120,7 +129,7 @@ public final class Inbox {
     queues = new Queue[] {new Queue(), new Queue()};
   }
 
-  /** Queues a parcel if it is the next on its channel. */
+  /** Queues a parcel once it is the next on its channel. */
   public void receive(int node, Input frame) {
     int shard = frame.i32();
     Lane lane = Lane.read(frame);
@@ -141,6 +150,21 @@ public final class Inbox {
   }
 
   private void queue(Source source, long number, Predecessor first, Input frame) {
+    Queue queue = queues[source.lane.ordinal()];
+    if (number > source.expected
+        && queue.overtakingBytes < OVERTAKING_BYTES
+        && source.overtaking.putIfAbsent(number, frame) == null) {
+      queue.overtakingBytes += OVERTAKING_OVERHEAD + frame.remaining();
+    }
+    queueIfNext(source, number, first, frame);
+    while (!source.overtaking.isEmpty() && source.overtaking.firstKey() <= source.expected) {
+      Map.Entry<Long, Input> kept = source.overtaking.pollFirstEntry();
+      queue.overtakingBytes -= OVERTAKING_OVERHEAD + kept.getValue().remaining();
+      queueIfNext(source, kept.getKey(), Predecessor.NONE, kept.getValue());
+    }
+  }
+
+  private void queueIfNext(Source source, long number, Predecessor first, Input frame) {
     Lane lane = source.lane;
     boolean early = first.parcels() > 0 && source(first.source(), lane).expected < first.parcels();
     Queue queue = queues[lane.ordinal()];

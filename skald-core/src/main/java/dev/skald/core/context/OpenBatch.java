@@ -68,7 +68,8 @@ public final class OpenBatch {
   }
 
   public boolean hasRoomFor(WorkClass work) {
-    return rows.weight() < (work.addsWork() ? NEW_WORK_BYTES : MAX_BYTES) && hasRoomForAnswers();
+    return rows.weightBesideHeaviest() < (work.addsWork() ? NEW_WORK_BYTES : MAX_BYTES)
+        && hasRoomForAnswers();
   }
 
   public boolean isEmpty() {

@@ -8,25 +8,29 @@ import org.jspecify.annotations.Nullable;
  * handler may catch that exception, but must not then commit as if all were well.
  */
 final class TurnGuard {
-  private volatile @Nullable Thread handler;
+  /** The turn whose handler a thread is in. */
+  private static final ThreadLocal<@Nullable TurnGuard> RUNNING = new ThreadLocal<>();
+
+  private volatile boolean open;
   private volatile @Nullable Throwable failure;
 
   /** The turn belongs to the calling thread. */
   void open() {
-    handler = Thread.currentThread();
+    RUNNING.set(this);
+    open = true;
   }
 
   void close() {
-    handler = null;
+    open = false;
+    RUNNING.set(null);
   }
 
   void checkOpen() {
-    Thread owner = handler;
-    if (owner == null) {
+    if (!open) {
       throw new IllegalStateException(
           "The turn is over: it is valid only until its handler returns");
     }
-    if (!owner.equals(Thread.currentThread())) {
+    if (!equals(RUNNING.get())) {
       throw fail(
           new IllegalStateException(
               "Only the handler's own thread may use its turn. Use stream() in place of parallelStream()"));

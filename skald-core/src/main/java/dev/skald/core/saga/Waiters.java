@@ -93,7 +93,7 @@ final class Waiters {
         (saga, waiters) -> {
           for (Iterator<Waiter> each = waiters.iterator(); each.hasNext(); ) {
             Waiter waiter = each.next();
-            if (waiter.until() <= now) {
+            if (waiter.until() <= now && hasRoom()) {
               each.remove();
               answer(waiter, reporter.describe(running.apply(saga), waiter.ifRunning()));
             } else {

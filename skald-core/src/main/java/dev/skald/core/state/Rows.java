@@ -61,6 +61,7 @@ public final class Rows {
   private long seals = 1;
   private long committedBatch;
   private long weight;
+  private int heaviest;
   private long keptBytes;
   private @Nullable Ownership ownership;
   private @Nullable Predicate<Key> foreign;
@@ -100,6 +101,14 @@ public final class Rows {
   /** Roughly the bytes of the open batch, or 0 if it is empty. */
   public long weight() {
     return weight;
+  }
+
+  /**
+   * As {@link #weight}, without the heaviest row. A wide saga's row could fill a batch by itself,
+   * and yet each further change to it adds next to nothing.
+   */
+  public long weightBesideHeaviest() {
+    return weight - heaviest;
   }
 
   @SuppressWarnings("unchecked") // Each table holds one class of row.
@@ -177,6 +186,7 @@ public final class Rows {
         CHANGE_WEIGHT + key.bytes().length + (row == null ? 0 : row.encodedSize(rowBuffer));
     weight += rowWeight - slot.weight;
     slot.weight = rowWeight;
+    heaviest = row instanceof Row.Growing ? heaviest : Math.max(heaviest, rowWeight);
     slot.row = row;
     if (row != null) {
       emptyRanges.filled(key);
@@ -310,6 +320,7 @@ public final class Rows {
     sealed = open;
     open = spare;
     weight = 0;
+    heaviest = 0;
     return BatchFormat.pack(
         new BatchFormat.Header(format.getAsInt(), batch++, time), out, rowBuffer);
   }

@@ -48,13 +48,29 @@ class ChannelTest {
   @Test
   void parcelsThatAreRepeatedOrOutOfOrderAreHandledOnceInOrder() {
     List<byte[]> parcels = commitEach(1, 2, 3);
-    deliver(List.of(parcels.get(1), parcels.get(0), parcels.get(0), parcels.get(2)));
-    assertThat(handle()).containsExactly(1);
+    deliver(
+        List.of(parcels.get(1), parcels.get(1), parcels.get(0), parcels.get(0), parcels.get(2)));
+    assertThat(handle()).containsExactly(1, 2, 3);
+    deliver(parcels);
+    assertThat(handle()).isEmpty();
+  }
 
+  @Test
+  void aLostParcelIsAskedForAndThoseAfterItWaitForIt() {
+    List<byte[]> parcels = commitEach(1, 2, 3);
+    deliver(List.of(parcels.get(2), parcels.get(0)));
+    assertThat(handle()).containsExactly(1);
     to.commit(receiver);
     tick(100);
     deliver(from.sent);
     assertThat(handle()).containsExactly(2, 3);
+  }
+
+  @Test
+  void aBacklogGetsThroughALinkThatReversesEveryBurst() {
+    int[] numbers = IntStream.range(0, 500).toArray();
+    deliver(commitEach(numbers).reversed());
+    assertThat(handle()).isEqualTo(IntStream.of(numbers).boxed().toList());
   }
 
   @Test

@@ -2,13 +2,19 @@ package dev.skald.core.saga;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.context.BatchContext;
+import dev.skald.core.context.LoneShard;
 import dev.skald.core.model.Address;
+import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.MapStore;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Output;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,5 +40,22 @@ class SagaRowTest {
     saga.writeTo(encoded);
 
     assertThat(rows.weight()).isGreaterThan(encoded.size());
+  }
+
+  @Test
+  void aRowThatIsLargerThanABatchLeavesRoomForItsOtherReplies() {
+    BatchContext context =
+        new BatchContext(new LoneShard(Topology.even(1, 1).shards().getFirst()).replica());
+    for (String id : List.of("first", "second")) {
+      assertThat(context.batch.hasRoomFor(WorkClass.NEW)).isTrue();
+      Address address = new Address("crawl", id);
+      SagaRow saga = new SagaRow(address, Key.of(Table.SAGA.key(address)));
+      for (int i = 0; i < 5000; i++) {
+        saga.branches.add(
+            new Branch(0, 0, Branch.Kind.OBJECT, new Address("page", "p".repeat(500) + i)));
+      }
+      context.rows.put(saga.key, saga);
+    }
+    assertThat(context.batch.hasRoomFor(WorkClass.URGENT)).isFalse();
   }
 }

@@ -78,7 +78,7 @@ final class Finding {
         topology.get().shards().stream()
             .<Request>map(s -> new Request.Find(s.id(), search, FeedCursor.atNow(s).encode(), 1))
             .toList();
-    return (body, done) -> core.submit(requests, responses -> done.accept(firstCursors(responses)));
+    return (body, done) -> core.gather(requests, Finding::firstCursors, done);
   }
 
   static Answer firstCursors(List<Response> responses) {
@@ -105,8 +105,7 @@ final class Finding {
   Action list(Incoming in, Listing.Part part, String field) throws Rejection {
     Listing page = new Listing(topology.get(), part, field, in.parameter("cursor"), in.pageSize());
     return (body, done) ->
-        core.submit(
-            List.copyOf(page.requests), parts -> done.accept(page.answer(parts, in.caller)));
+        core.gather(List.copyOf(page.requests), parts -> page.answer(parts, in.caller), done);
   }
 
   private Action ask(Request request) {

@@ -1,9 +1,12 @@
 package dev.skald.node.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Cursors;
+import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.wire.Input;
@@ -14,9 +17,7 @@ import dev.skald.node.security.Caller;
 import dev.skald.node.security.Scope.Verb;
 import java.util.ArrayList;
 import java.util.List;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.Map;
 
 /**
  * One page of a list that spans all shards. Rows are in order of hash and a cursor is a place in
@@ -25,6 +26,9 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class Listing {
   private static final int SHARDS_A_PAGE = 32;
+
+  /** A page takes no further shard's rows once it has this much. */
+  private static final int FULL_BYTES = 4 << 20;
 
   /** Makes the request for one shard's part of a page. */
   interface Part {
@@ -54,19 +58,25 @@ final class Listing {
   }
 
   Answer answer(List<Response> responses, Caller caller) {
-    ObjectNode page = Json.mapper().createObjectNode();
-    ArrayNode rows = page.putArray(field);
-    ArrayNode unavailable = page.putArray("unavailable");
+    List<JsonObject> rows = new ArrayList<>();
+    List<Integer> unavailable = new ArrayList<>();
     String next = requests.getFirst().cursor();
-    for (int i = 0; i < responses.size() && requests.get(i).cursor().equals(next); i++) {
+    long bytes = 0;
+    for (int i = 0;
+        i < responses.size() && requests.get(i).cursor().equals(next) && bytes < FULL_BYTES;
+        i++) {
       Response response = responses.get(i);
       if (response.status() == 200) {
-        JsonNode part = Json.tree(response.body());
-        if (!rows.isEmpty() && rows.size() + part.path(field).size() > limit) {
+        ShardPage part = ShardPage.read(response.body(), field);
+        if (!rows.isEmpty() && rows.size() + part.rows().size() > limit) {
           break;
         }
-        part.path(field).forEach(row -> rows.add(visibleTo(caller, row)));
-        next = part.hasNonNull("next") ? part.get("next").asString() : "";
+        part.rows().forEach(row -> rows.add(visibleTo(caller, row)));
+        bytes += response.body().length;
+        next = part.next();
+      } else if (response.status() == 429 && i > 0) {
+        break; // There was no room for it, and the next page starts with it.
+
       } else if (response.status() == 400 || response.status() == 404) {
         return Answer.of(response);
       } else {
@@ -74,18 +84,29 @@ final class Listing {
         next = cursorBefore(shards.get(i).end());
       }
     }
-    return Answer.json(page.put("next", next.isEmpty() ? null : next));
+    JsonObject page =
+        new JsonObject()
+            .array(field, rows)
+            .json("unavailable", Json.write(unavailable))
+            .json("next", Json.write(next.isEmpty() ? null : next));
+    return Answer.of(Response.ok(page.toBytes()));
   }
 
   /** A refused message's body is its receiver's data, which the scope inspect does not open. */
-  private static JsonNode visibleTo(Caller caller, JsonNode row) {
-    if (row instanceof ObjectNode fields && fields.has("body")) {
-      String type = row.path("type").asString();
-      if (!caller.may(Verb.READ, type) && !caller.may(Verb.LIST, type)) {
-        fields.remove("body");
-      }
-    }
-    return row;
+  private static JsonObject visibleTo(Caller caller, Map<String, String> row) {
+    JsonObject visible = new JsonObject();
+    row.forEach(
+        (name, json) -> {
+          if (!name.equals("body") || mayRead(caller, row)) {
+            visible.json(name, json.getBytes(UTF_8));
+          }
+        });
+    return visible;
+  }
+
+  private static boolean mayRead(Caller caller, Map<String, String> row) {
+    String type = Json.tree(row.getOrDefault("type", "\"\"").getBytes(UTF_8)).asString();
+    return caller.may(Verb.READ, type) || caller.may(Verb.LIST, type);
   }
 
   /** Empty at the end of all hashes. */

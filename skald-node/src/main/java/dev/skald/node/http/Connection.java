@@ -23,6 +23,9 @@ final class Connection {
 
   int openRequests;
 
+  /** The bytes of the answers that have been made for it, and not yet written. */
+  long unwrittenBytes;
+
   /** When it was admitted, by {@link Connections#seconds}. */
   final long admittedAt;
 

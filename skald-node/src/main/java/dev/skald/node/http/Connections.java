@@ -28,6 +28,8 @@ final class Connections {
 
   private static final int ADMIT_AGAIN_MILLIS = 5;
 
+  private static final int SHORT_ANSWER = 1024;
+
   final Reactor loop;
   final Router router;
   final HttpServer.Limits limits;
@@ -144,9 +146,22 @@ final class Connections {
     return usedBytes + more <= limits.memory() || usedBytes - own <= limits.memory() / 2;
   }
 
+  /**
+   * Whether to keep an answer for a request that holds {@code own} bytes. A short one always fits,
+   * since its request has paid for it. A client that does not read can't take the others' memory.
+   */
+  boolean hasRoomForAnswer(Connection client, int bytes, long own) {
+    return bytes <= SHORT_ANSWER || (!isBehind(client) && !answersPiledUp(own));
+  }
+
   /** Whether answers that nobody reads have piled up. */
   boolean answersPiledUp(long own) {
     return usedBytes - own > 2 * limits.memory();
+  }
+
+  /** Whether it has so much left to read that it gets no more large answers. */
+  private boolean isBehind(Connection client) {
+    return client.unwrittenBytes > limits.memory() / 2;
   }
 
   void account(long bytes) {

@@ -44,8 +44,6 @@ final class Exchange implements Consumer<Answer>, Runnable {
   /** What a request costs besides its body. */
   private static final int OVERHEAD = 1024;
 
-  private static final int LARGE_ANSWER = 64 << 10;
-
   /** Closing with bytes unread would reset the connection, and could lose the answer. */
   private static final int LINGER_MILLIS = 1000;
 
@@ -254,14 +252,15 @@ final class Exchange implements Consumer<Answer>, Runnable {
   @Override
   public void accept(Answer given) {
     Answer answer =
-        given.body().length > LARGE_ANSWER && connections.answersPiledUp(held)
-            ? Answer.problem(503, "This node has no room for the answer")
-            : given;
+        connections.hasRoomForAnswer(client, given.body().length, held)
+            ? given
+            : Answer.problem(503, "This node has no room for the answer");
     running = false;
     answered = true;
     since = connections.seconds;
     account(answer.body().length - held);
     unwritten = answer;
+    client.unwrittenBytes += answer.body().length;
     connections.loop.atEndOfRound(this);
   }
 
@@ -298,6 +297,7 @@ final class Exchange implements Consumer<Answer>, Runnable {
 
   private void wrote(boolean succeeded) {
     written = true;
+    client.unwrittenBytes -= Objects.requireNonNull(unwritten).body().length;
     keepAlive &= succeeded;
     if (received || !keepAlive) {
       end();

@@ -45,7 +45,6 @@ public final class WebSocket implements Connection.Handler {
   /** What a request costs besides its body. */
   private static final int OVERHEAD = 512;
 
-  private static final int LARGE_ANSWER = 64 << 10;
   private static final String KEY_SUFFIX = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 
   /** Reads one connection's messages. */
@@ -147,7 +146,7 @@ public final class WebSocket implements Connection.Handler {
 
   /** Whether there is memory for an answer of this size. */
   public boolean hasRoomForAnswer(int bytes) {
-    return bytes <= LARGE_ANSWER || !connections.answersPiledUp(0);
+    return connections.hasRoomForAnswer(client, bytes, 0);
   }
 
   /** Counts a request as open, until its {@link #answer} has been written. */
@@ -163,6 +162,7 @@ public final class WebSocket implements Connection.Handler {
   public ByteBuf answer(int bodyBytes, int size) {
     connections.account(size - OVERHEAD - bodyBytes);
     answerBytes += size;
+    client.unwrittenBytes += size;
     running--;
     answered++;
     if (answers == null) {
@@ -185,6 +185,7 @@ public final class WebSocket implements Connection.Handler {
         .addListener(
             done -> {
               connections.account(-bytes);
+              client.unwrittenBytes -= bytes;
               connections.openRequests.addAndGet(-count);
               client.openRequests -= count;
               client.activeAt = writableAt = connections.seconds;

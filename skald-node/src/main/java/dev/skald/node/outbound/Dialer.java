@@ -48,7 +48,11 @@ final class Dialer extends ChannelInboundHandlerAdapter {
   static CompletableFuture<ServiceConnection> dial(
       Reactor loop, Pool pool, InetAddress address, @Nullable SslContext tls, boolean lastAddress) {
     Dialer dialer = new Dialer(pool, address);
-    dialer.connect(loop, tls, lastAddress);
+    try {
+      dialer.connect(loop, tls, lastAddress);
+    } catch (RuntimeException unusable) { // TLS and proxies have rules of their own for names.
+      dialer.opened.completeExceptionally(unusable);
+    }
     return dialer.opened;
   }
 

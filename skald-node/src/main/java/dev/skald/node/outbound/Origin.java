@@ -20,6 +20,12 @@ record Origin(boolean tls, String host, int port) {
   private static final Pattern AUTHORITY =
       Pattern.compile("(?:.*@)?(?:\\[([^]]+)]|([^:@\\[\\]]+))(?::(\\d{0,5}))?");
 
+  /**
+   * What DNS can hold. {@link IDN#toASCII} may give other characters, such as a space for an
+   * accent.
+   */
+  private static final Pattern NAME = Pattern.compile("[\\w.-]{1,253}\\.?");
+
   static Origin of(URI uri) {
     boolean tls = "https".equalsIgnoreCase(uri.getScheme());
     if (!tls && !"http".equalsIgnoreCase(uri.getScheme())) {
@@ -42,6 +48,10 @@ record Origin(boolean tls, String host, int port) {
           parts.group(3) == null || parts.group(3).isEmpty()
               ? -1
               : Integer.parseInt(parts.group(3));
+    }
+    if (host.indexOf(':') < 0 && !NAME.matcher(host).matches()) {
+      throw new IllegalArgumentException(
+          "A URI's host may have up to 253 letters, digits, dots, hyphens and underscores");
     }
     if (port > 65_535) {
       throw new IllegalArgumentException("A URI's port may be up to 65535");

@@ -86,6 +86,11 @@ public final class Network {
     lastArrivals = new HashMap<>();
   }
 
+  /** Ends {@link #keepOrder}. */
+  public void allowOvertaking() {
+    lastArrivals = null;
+  }
+
   public Trap trap(Predicate<Frame> matches) {
     Trap trap = new Trap(matches);
     traps.add(trap);
