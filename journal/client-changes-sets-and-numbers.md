@@ -24,3 +24,7 @@ A typed result is written and parsed once more.
 ## On the way
 
 The first fix still read values from the tree, on the belief that the `float` was the zero's fault. The test showed otherwise.
+
+The test kit lost a zero's sign in the same way, so `AnswerJson` moved to `skald-model` and serves both. The same tester could not send an empty
+`OptionalInt`, which is written as null and was refused as that. It now counts as optional, as `OptionalLong` and `OptionalDouble` do.
+`ExactAnswersTest` shows both.

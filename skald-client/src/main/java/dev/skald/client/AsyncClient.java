@@ -6,6 +6,7 @@ import dev.skald.api.Event;
 import dev.skald.api.Message;
 import dev.skald.api.Query;
 import dev.skald.api.Saga;
+import dev.skald.core.json.AnswerJson;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;

@@ -1,5 +1,6 @@
 package dev.skald.client;
 
+import dev.skald.core.json.AnswerJson;
 import java.util.Locale;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;

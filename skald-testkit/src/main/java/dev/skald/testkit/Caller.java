@@ -1,5 +1,8 @@
 package dev.skald.testkit;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.core.json.AnswerJson;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.Request;
@@ -54,7 +57,7 @@ final class Caller {
     if (response.status() >= 300) {
       throw failure(request, response);
     }
-    return Json.tree(response.body());
+    return requireNonNull(AnswerJson.tree(response.body()));
   }
 
   /** All the stalled work of all shards. */

@@ -7,6 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
@@ -17,6 +21,9 @@ import tools.jackson.databind.JavaType;
  * @param added the JSON in its {@link Added} annotation, if it has one
  */
 public record RecordField(String name, JavaType type, boolean nullable, @Nullable String added) {
+  private static final Set<Class<?>> OPTIONALS =
+      Set.of(Optional.class, OptionalInt.class, OptionalLong.class, OptionalDouble.class);
+
   private static final ClassValue<Map<String, String>> JSON_NAMES =
       new ClassValue<>() {
         @Override
@@ -60,6 +67,6 @@ public record RecordField(String name, JavaType type, boolean nullable, @Nullabl
 
   /** Whether a client may leave it out. */
   public boolean optional() {
-    return nullable || type.hasRawClass(Optional.class);
+    return nullable || OPTIONALS.contains(type.getRawClass());
   }
 }

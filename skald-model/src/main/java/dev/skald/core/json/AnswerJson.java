@@ -1,9 +1,7 @@
-package dev.skald.client;
+package dev.skald.core.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Json;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,7 @@ import tools.jackson.databind.util.RawValue;
  * Reads a node's answers. One answer carries the values of many objects, so no value may spoil it:
  * the limits on clients' bodies don't apply, and what a tree can't hold is kept as raw JSON.
  */
-final class AnswerJson {
+public final class AnswerJson {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
   /** Twice what a node writes, which leaves room for the page around a value. */
@@ -52,7 +50,7 @@ final class AnswerJson {
   }
 
   /** Null unless {@code body} is one JSON value. */
-  static @Nullable JsonNode tree(byte[] body) {
+  public static @Nullable JsonNode tree(byte[] body) {
     String text = new String(body, UTF_8);
     try (JsonParser parser = PARSERS.createParser(ObjectReadContext.empty(), text)) {
       if (parser.nextToken() == null) {
@@ -67,7 +65,7 @@ final class AnswerJson {
 
   /** Throws IllegalStateException for a value in another form, such as before a migration. */
   @SuppressWarnings("TypeParameterUnusedInFormals") // The caller's signature ties T to the type.
-  static <T> T value(JsonNode json, Type type) {
+  public static <T> T value(JsonNode json, Type type) {
     // From a tree, a float would be rounded twice, by way of a double.
     String text = Json.mapper().writeValueAsString(json);
     try (JsonParser parser = PARSERS.createParser(ObjectReadContext.empty(), text)) {
