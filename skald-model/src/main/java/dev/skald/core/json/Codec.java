@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Reads and writes one type. Make it once and share it between threads. {@code Void} reads and
@@ -64,10 +65,11 @@ public final class Codec<T> {
     this.migrations = migrations;
     this.migrated = migrated;
     client = Mappers.CLIENT.readerFor(type);
-    ObjectReader stored = ReusedParser.readerFor(type);
+    JsonMapper mapper = form == Form.MESSAGE ? Mappers.STORE : Mappers.STATE;
+    ObjectReader stored = ReusedParser.readerFor(mapper, type);
     store = initial == null ? stored : stored.withAttribute(MissingFields.INITIAL, initial);
     sealed = store.withAttribute(Seal.ATTRIBUTE, true);
-    writer = new RootWriter(form == Form.MESSAGE ? Mappers.STORE : Mappers.EVERY_FIELD, type);
+    writer = new RootWriter(mapper, type);
     shown = isUntyped(type) ? null : new RootWriter(Mappers.STORE, type);
   }
 

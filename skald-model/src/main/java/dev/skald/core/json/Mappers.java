@@ -1,7 +1,5 @@
 package dev.skald.core.json;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -26,12 +24,10 @@ import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.introspect.AccessorNamingStrategy;
-import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.DefaultAccessorNamingStrategy;
-import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.LogicalType;
@@ -63,15 +59,19 @@ final class Mappers {
   static final JsonMapper STORE =
       exact(builder(MAX_DEPTH, Json.MAX_NAME))
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .annotationIntrospector(new NoFieldIgnored())
+          .annotationIntrospector(new LosslessAnnotations())
           .addHandler(new SkippedFields.Collector())
           .addModule(records(false))
           .addModule(new SimpleModule("classes").setSerializerModifier(new WholeClasses()))
           .build();
 
-  /** Writes what {@link #STORE} does, and the fields that {@code @JsonInclude} would omit. */
-  static final JsonMapper EVERY_FIELD =
-      STORE.rebuild().annotationIntrospector(new NoFieldOmitted()).build();
+  /** As {@link #STORE}, for the values that have a {@link Seal}. */
+  static final JsonMapper STATE =
+      STORE
+          .rebuild()
+          .annotationIntrospector(new LosslessAnnotations.ForState())
+          .addHandler(new LosslessAnnotations.Untagged())
+          .build();
 
   /** For Skald's answers, which another build may have written. */
   static final JsonMapper ANSWERS =
@@ -157,26 +157,6 @@ final class Mappers {
                     : standard;
               }
             });
-  }
-
-  /** A stored field that is ignored as it is read would be erased by the next write. */
-  private static final class NoFieldIgnored extends JacksonAnnotationIntrospector {
-    private static final long serialVersionUID = 1;
-
-    @Override
-    public JsonIgnoreProperties.Value findPropertyIgnoralByName(
-        MapperConfig<?> config, Annotated annotated) {
-      return super.findPropertyIgnoralByName(config, annotated).withoutIgnoreUnknown();
-    }
-  }
-
-  private static final class NoFieldOmitted extends JacksonAnnotationIntrospector {
-    private static final long serialVersionUID = 1;
-
-    @Override
-    public JsonInclude.Value findPropertyInclusion(MapperConfig<?> config, Annotated annotated) {
-      return JsonInclude.Value.empty();
-    }
   }
 
   /** Keeps a record's helpers, such as {@code isEmpty()}, from becoming fields. */

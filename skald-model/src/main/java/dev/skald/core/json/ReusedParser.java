@@ -8,6 +8,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Reads one stored value after another through a thread's one parser, which sees them as a stream
@@ -29,8 +30,8 @@ final class ReusedParser extends InputStream {
   private ReusedParser() {}
 
   /** Jackson would look for trailing text by reading on, which would end the stream. */
-  static ObjectReader readerFor(JavaType type) {
-    return Mappers.STORE.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  static ObjectReader readerFor(JsonMapper mapper, JavaType type) {
+    return mapper.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
   }
 
   /** {@code reader} must come from {@link #readerFor}. */

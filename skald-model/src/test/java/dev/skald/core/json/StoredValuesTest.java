@@ -33,6 +33,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonNaming;
@@ -362,6 +363,23 @@ class StoredValuesTest {
         .hasMessageContainingAll("\"levels\"", "TreeMap");
     assertThat(roundTrip(sorted).levels().keySet()).containsExactly(1L, 2L);
     Codec.of(Declared.class).requireStaysSorted(declared);
+  }
+
+  @Test
+  @ExpectedToFail("It comes back in order, but as a map that adds new keys at its end")
+  void aTreeMapThatAHandlerPutsInAMapFieldGoesOnSortingOrIsRefused() {
+    record Book(Map<Long, Long> levels) {}
+    Codec<Book> codec = Codec.withDefaults(new Book(Map.of()));
+    byte[] stored;
+    try {
+      stored = codec.toStore(new Book(new TreeMap<>(Map.of(50L, 1L))));
+    } catch (BadJsonException refused) {
+      return;
+    }
+    Map<Long, Long> levels = codec.fromStore(stored).levels();
+    levels.put(10L, 1L);
+
+    assertThat(levels.keySet()).containsExactly(10L, 50L);
   }
 
   @Test

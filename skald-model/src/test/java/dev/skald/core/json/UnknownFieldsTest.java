@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -196,6 +198,35 @@ class UnknownFieldsTest {
         .isEqualTo("{'cents':1,'x':2}");
     assertThatThrownBy(() -> turn(OrdinaryClass.class, "{'cents':1,'x':2}", same -> same))
         .isInstanceOf(UnreadableException.class);
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, defaultImpl = Cash.class)
+  sealed interface Payment {}
+
+  record Cash(long cents) implements Payment {}
+
+  enum Status {
+    OPEN,
+    @JsonEnumDefaultValue
+    OTHER
+  }
+
+  @Test
+  void aFallbackDoesNotEraseANewerBuildsTagOrConstant() {
+    record Order(
+        Payment payment,
+        @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
+            Status status) {}
+
+    for (String stored :
+        List.of(
+            "{'payment':{'@type':'Voucher','cents':1},'status':'OPEN'}",
+            "{'payment':{'@type':'Cash','cents':1},'status':'PAID'}")) {
+      assertThatThrownBy(() -> turn(Order.class, stored, same -> same))
+          .isInstanceOf(UnreadableException.class);
+    }
+    assertThat(turn(Order.class, "{'payment':{'cents':1},'status':'OPEN'}", same -> same))
+        .isEqualTo("{'payment':{'@type':'Cash','cents':1},'status':'OPEN'}");
   }
 
   @Test
