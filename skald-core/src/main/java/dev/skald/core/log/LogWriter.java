@@ -33,12 +33,17 @@ final class LogWriter {
   private boolean sealDue;
   private boolean sealScheduled;
   private long frames;
+
+  /** It stays here until its frame is durable. */
+  private volatile @Nullable Relocation relocation;
+
   private volatile @Nullable String trouble;
 
   // These belong to the one step that runs at a time. A new process starts a new segment, so that
   // no offset is ever given two different frames under one salt.
   private final List<Write> batch = new ArrayList<>();
   private List<Write> frame = List.of();
+  private boolean relocating;
   private @Nullable Segment segment;
   private ByteBuffer buffer;
 
@@ -51,6 +56,7 @@ final class LogWriter {
     this.onSynced = onSynced;
     endMark = new EndMark(disk);
     this.buffer = disk.allocate(disk.blockSize());
+    pool.afterTrim(this::relocateStranded);
   }
 
   void submit(Write write) {
@@ -74,6 +80,26 @@ final class LogWriter {
       running = true;
     }
     threads.write(nextFrame);
+  }
+
+  /** Frees the oldest segment of entries that can't be checkpointed. It reads, so it may block. */
+  private void relocateStranded() {
+    try {
+      Relocation next = relocation == null ? Relocation.prepare(catalog) : null;
+      if (next == null) {
+        return;
+      }
+      synchronized (this) {
+        relocation = next;
+        if (running) {
+          return;
+        }
+        running = true;
+      }
+      threads.write(nextFrame);
+    } catch (IOException e) {
+      LOG.debug("The log's oldest segment stays for now", e);
+    }
   }
 
   @Nullable String trouble() {
@@ -131,7 +157,14 @@ final class LogWriter {
 
   /** Says whether there is a frame to write, which for a seal is an empty one. */
   private synchronized boolean takeBatch() {
-    for (int bytes = 0; bytes < FULL_FRAME && !waiting.isEmpty(); ) {
+    Relocation offered = relocation;
+    relocating = offered != null && offered.isCurrent();
+    if (offered != null && relocating) {
+      batch.addAll(offered.writes());
+    } else {
+      relocation = null;
+    }
+    for (int bytes = 0; !relocating && bytes < FULL_FRAME && !waiting.isEmpty(); ) {
       batch.add(waiting.removeFirst());
       bytes += batch.getLast().size();
     }
@@ -180,10 +213,15 @@ final class LogWriter {
     if (frame.isEmpty()) {
       markEnd();
     }
-    catalog.apply(target, frame, target.end + buffer.limit());
+    catalog.apply(target, frame, target.end + buffer.limit(), relocating);
     if (!frame.isEmpty() && frame.getFirst().kind() != Write.Kind.OPENING) {
       batch.clear();
-      onSynced.run();
+      if (relocating) {
+        relocation = null;
+        pool.wake();
+      } else {
+        onSynced.run();
+      }
     }
     nextFrame();
   }

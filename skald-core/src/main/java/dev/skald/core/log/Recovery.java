@@ -135,7 +135,7 @@ final class Recovery {
     for (List<Write> frame = scanner.next(); frame != null; frame = scanner.next()) {
       lastStart = lastEnd;
       lastEnd = scanner.offset();
-      catalog.apply(newest, frame, lastEnd);
+      catalog.apply(newest, frame, lastEnd, false);
     }
     if (scanner.findsLaterFrame() || newest.isCut()) {
       found(newest.name(), scanner.offset());

@@ -17,6 +17,9 @@ final class SegmentCatalog {
   /** Bounds what a restart must verify. */
   private static final long MOST_UNCHECKPOINTED_BYTES = 512 << 20;
 
+  /** Bounds the frame of a {@link Relocation}. */
+  private static final int MOST_RELOCATED_BYTES = 32 << 20;
+
   /**
    * A segment's first record. It carries every replica's state forward and indexes the segment
    * before, so that a restart need not read that one.
@@ -29,6 +32,10 @@ final class SegmentCatalog {
       return new Opening(in.i64(), in.i32(), in.i64(), in);
     }
   }
+
+  /** A replica's entries from {@code from} to its last, as they were after so many writes. */
+  record Stranded(
+      int id, ShardIndex shard, long syncedWrites, long from, List<ShardIndex.Place> places) {}
 
   private final long retained;
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
@@ -85,8 +92,12 @@ final class SegmentCatalog {
     segments.add(segment);
   }
 
-  /** Takes in a durable frame, which lies from the segment's end to {@code end}. */
-  synchronized void apply(Segment segment, List<Write> writes, int end) {
+  /**
+   * Takes in a durable frame, which lies from the segment's end to {@code end}.
+   *
+   * @param relocated whether it is the log's own work, which no replica is waiting for
+   */
+  synchronized void apply(Segment segment, List<Write> writes, int end, boolean relocated) {
     if (segments.peekLast() != segment) {
       segments.add(segment);
     }
@@ -95,7 +106,7 @@ final class SegmentCatalog {
       if (write.kind() != Write.Kind.OPENING) {
         ShardIndex shard = shard(write.shard());
         shard.apply(write, segment, offset);
-        shard.syncedWrites = shard.syncedWrites + 1;
+        shard.syncedWrites = shard.syncedWrites + (relocated ? 0 : 1);
       }
       offset += write.size();
     }
@@ -169,6 +180,30 @@ final class SegmentCatalog {
       shard.holdsBackTrimming = holdsBackTrimming(shard);
     }
     return trimmed;
+  }
+
+  /** Entries that keep the oldest segment from going, and are not known to be committed. */
+  synchronized @Nullable Stranded stranded() {
+    if (segments.size() < 2) {
+      return null;
+    }
+    Segment oldest = segments.getFirst();
+    long excess = mustGo(oldest) ? Long.MAX_VALUE : weight() - allowance;
+    for (Map.Entry<Integer, ShardIndex> each : shards.entrySet()) {
+      ShardIndex shard = each.getValue();
+      if (excess > 0
+          && shard.lastIn(oldest) > shard.checkpointed
+          && shard.committed <= shard.checkpointed) {
+        long from = Math.max(shard.checkpointed + 1, shard.first);
+        // It must free more than it writes, or it could go on for ever.
+        int most = (int) Math.min(excess / 2, MOST_RELOCATED_BYTES);
+        List<ShardIndex.Place> places = shard.places(from, shard.last, most);
+        if (places.stream().mapToLong(ShardIndex.Place::size).sum() <= most) {
+          return new Stranded(each.getKey(), shard, shard.syncedWrites, from, places);
+        }
+      }
+    }
+    return null;
   }
 
   synchronized long usedBytes() {

@@ -41,6 +41,7 @@ final class SegmentPool {
   private volatile long replacedUpTo;
   private long lastOffered;
   private @Nullable Runnable leaver;
+  private volatile Runnable afterTrim = () -> {};
 
   SegmentPool(
       Disk disk,
@@ -92,6 +93,13 @@ final class SegmentPool {
     String name = Segment.name(header.sequence());
     disk.rename(from, name);
     return new Segment(disk.open(name), header, disk.blockSize());
+  }
+
+  /**
+   * {@code task} runs in the background each time that the log has been trimmed as far as it can.
+   */
+  void afterTrim(Runnable task) {
+    afterTrim = task;
   }
 
   /** Gives the next segment, or null and runs {@code whenReady} later. */
@@ -155,6 +163,7 @@ final class SegmentPool {
           offer(prepare());
         }
         trouble = null;
+        afterTrim.run();
       }
     } catch (IOException e) {
       if (trouble == null) {

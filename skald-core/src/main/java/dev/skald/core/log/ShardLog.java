@@ -20,7 +20,18 @@ final class ShardLog implements Log {
 
   /** A read in progress, and the last entry it may give: later ones have been replaced. */
   private static final class Read {
+    final long from;
+    final long to;
+    final int maxBytes;
+    final Consumer<List<Entry>> done;
     long limit = Long.MAX_VALUE;
+
+    Read(long from, long to, int maxBytes, Consumer<List<Entry>> done) {
+      this.from = from;
+      this.to = to;
+      this.maxBytes = maxBytes;
+      this.done = done;
+    }
   }
 
   private final int shard;
@@ -135,24 +146,31 @@ final class ShardLog implements Log {
     for (long intact : unsynced) {
       to = Math.min(to, intact);
     }
-    List<ShardIndex.Place> places = shared.catalog().places(durable, from, to, maxBytes);
-    Read read = new Read();
+    Read read = new Read(from, to, maxBytes, done);
     reads.add(read);
-    Consumer<List<Entry>> finish = entries -> loop.execute(() -> finish(read, entries, done));
-    shared.threads().background(() -> readUntilItCan(from, places, true, finish));
+    List<ShardIndex.Place> places = placesOf(read);
+    shared.threads().background(() -> readUntilItCan(read, places, true));
   }
 
-  private void readUntilItCan(
-      long from, List<ShardIndex.Place> places, boolean report, Consumer<List<Entry>> done) {
+  private List<ShardIndex.Place> placesOf(Read read) {
+    return shared.catalog().places(durable, read.from, read.to, read.maxBytes);
+  }
+
+  private void readUntilItCan(Read read, List<ShardIndex.Place> places, boolean report) {
     try {
-      done.accept(EntryReader.read(shared.catalog(), durable, from, places));
+      List<Entry> entries = EntryReader.read(shared.catalog(), durable, read.from, places);
+      // The entries may have been relocated meanwhile, and their segment trimmed.
+      List<ShardIndex.Place> now = entries.isEmpty() ? placesOf(read) : places;
+      if (now.isEmpty() || places.isEmpty() || now.getFirst().equals(places.getFirst())) {
+        loop.execute(() -> finish(read, entries));
+      } else {
+        readUntilItCan(read, now, report);
+      }
     } catch (IOException e) {
       if (report) {
         LOG.error("Shard {} waits until its log can be read: {}", shard, e.getMessage());
       }
-      shared
-          .threads()
-          .later(LogWriter.RETRY_MILLIS, () -> readUntilItCan(from, places, false, done));
+      shared.threads().later(LogWriter.RETRY_MILLIS, () -> readUntilItCan(read, places, false));
     }
   }
 
@@ -189,10 +207,10 @@ final class ShardLog implements Log {
     }
   }
 
-  private void finish(Read read, List<Entry> entries, Consumer<List<Entry>> done) {
+  private void finish(Read read, List<Entry> entries) {
     reads.remove(read);
     entries.removeIf(entry -> entry.index() > read.limit);
-    done.accept(entries);
+    read.done.accept(entries);
   }
 
   private void restartAt(long index) {

@@ -33,6 +33,14 @@ class LogRecoveryTest {
     run.go();
   }
 
+  @Property(tries = 500)
+  void relocationLosesNothing(@ForAll long seed, @ForAll boolean damage, @ForAll boolean erasing) {
+    Run run = new Run(seed, damage);
+    run.erasing = erasing;
+    run.leaderless = true;
+    run.go();
+  }
+
   private static final class Struck extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -83,11 +91,17 @@ class LogRecoveryTest {
   }
 
   private static final class Run {
+    static final int READ = 75;
+
     final VirtualLoop time = new VirtualLoop();
     final Random random;
     final SimStorage disk;
     final boolean damage;
     boolean erasing;
+
+    /** Whether the first shard seldom does anything, and never hears of a commit. */
+    boolean leaderless;
+
     final List<Model> models = new ArrayList<>();
 
     Run(long seed, boolean damage) {
@@ -132,9 +146,13 @@ class LogRecoveryTest {
           };
     }
 
+    boolean waits(Model model) {
+      return leaderless && model.equals(models.getFirst());
+    }
+
     void step(Model model) {
       State now = model.now();
-      int choice = random.nextInt(100);
+      int choice = waits(model) && random.nextInt(10) > 0 ? READ : random.nextInt(100);
       if (choice < 50) {
         append(model, now.last() + 1);
       } else if (choice < 55) {
@@ -172,8 +190,9 @@ class LogRecoveryTest {
       byte[] payload = new byte[random.nextInt(20) == 0 ? 1500 : 8 + random.nextInt(100)];
       random.nextBytes(payload);
       Log.Entry entry = new Log.Entry(index, model.now().term(), random.nextInt(9), payload);
-      model.log.append(entry, index - 1);
-      model.history.add(model.now().with(entry, index - 1));
+      long committed = waits(model) ? 0 : index - 1;
+      model.log.append(entry, committed);
+      model.history.add(model.now().with(entry, committed));
     }
 
     /** A read never gives an entry that has been replaced, however the two cross. */

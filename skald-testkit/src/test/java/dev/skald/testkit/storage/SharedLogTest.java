@@ -56,19 +56,36 @@ class SharedLogTest {
   @Test
   void anIdleShardIsAskedToCheckpointAndKeepsItsVoteThroughTrimming() {
     idle.saveTerm(7, 2);
+    idle.append(new Log.Entry(2, 1, 1, new byte[0]), 2);
     appendAndRelease(200, Long.MAX_VALUE);
     assertThat(busy.firstIndex()).isOne();
     assertThat(idle.wantsCheckpoint()).isTrue();
     assertThat(busy.wantsCheckpoint()).isFalse();
 
-    idle.trim(1, 1);
+    idle.trim(2, 2);
     time.settle();
     assertThat(idle.wantsCheckpoint()).isFalse();
     assertThat(busy.firstIndex()).isGreaterThan(100);
     disk.powerLoss();
     start(true);
     assertThat(List.of(idle.term(), idle.vote())).containsExactly(7, 2);
-    assertThat(List.of(idle.firstIndex(), idle.lastIndex())).containsExactly(2L, 1L);
+    assertThat(List.of(idle.firstIndex(), idle.lastIndex())).containsExactly(3L, 2L);
+  }
+
+  @Test
+  void entriesThatCantBeCheckpointedAreKeptWithoutTheRestOfTheLog() throws IOException {
+    idle.trim(1, 1);
+    append(idle, 3);
+
+    for (int round = 0; round < 5; round++) {
+      appendAndRelease(200, Long.MAX_VALUE);
+      assertThat(bytesOnDisk()).isLessThan(2 * RETAINED);
+      assertThat(idle.synced()).isEqualTo(idle.written());
+      assertThat(read(idle, 2)).extracting(Log.Entry::index).containsExactly(2L, 3L, 4L);
+      disk.powerLoss();
+      start(true);
+      assertThat(read(idle, 2)).extracting(Log.Entry::index).containsExactly(2L, 3L, 4L);
+    }
   }
 
   @Test
