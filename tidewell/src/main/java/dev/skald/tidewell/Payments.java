@@ -9,6 +9,7 @@ import dev.skald.api.HttpAction;
 import dev.skald.api.Refusal;
 import java.net.URI;
 import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 
 /** The payment provider. An answer that is not handled here settles nothing, and is retried. */
 public record Payments(URI charges, URI refunds) {
@@ -42,8 +43,14 @@ public record Payments(URI charges, URI refunds) {
           Http.post(payments.refunds, new Refund(chargeId)),
           answer ->
               switch (answer.status()) {
-                // This provider answers 400 only for a charge that has been refunded already.
-                case 200, 400 -> chargeId;
+                case 200 -> chargeId;
+                // Anything on the way can answer 400, so only the provider's own code counts.
+                case 400 -> {
+                  if (!"already_refunded".equals(answer.json(Problem.class).code)) {
+                    throw answer.retryLater();
+                  }
+                  yield chargeId;
+                }
                 case 404 -> throw new Refusal("the provider has no charge " + chargeId);
                 default -> throw answer.retryLater();
               });
@@ -51,6 +58,8 @@ public record Payments(URI charges, URI refunds) {
   }
 
   record Refund(String charge) {}
+
+  record Problem(@Nullable String code) {}
 
   record Receipt(String id) {
     Receipt {

@@ -3,10 +3,12 @@ package dev.skald.tidewell;
 import static dev.skald.testkit.SagaRun.Status.COMPENSATED;
 import static dev.skald.testkit.SagaRun.Status.COMPENSATING;
 import static dev.skald.testkit.SagaRun.Status.COMPLETED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.Refusal;
+import dev.skald.core.json.Json;
 import dev.skald.testkit.FakeRequest;
 import dev.skald.testkit.FakeResponse;
 import dev.skald.testkit.SagaRun;
@@ -25,6 +27,7 @@ class TidewellTest {
   private final List<FakeRequest> calls = new ArrayList<>();
   private final ArrayDeque<Integer> nextStatuses = new ArrayDeque<>();
   private int refundStatus = 200;
+  private byte[] answerBody = Json.write(Map.of("id", "ch_1", "extra", true));
 
   @BeforeEach
   void stockUp() throws Refusal {
@@ -34,7 +37,7 @@ class TidewellTest {
           calls.add(request);
           int usual = request.path().equals("/v1/refunds") ? refundStatus : 200;
           int status = nextStatuses.isEmpty() ? usual : nextStatuses.remove();
-          return FakeResponse.json(status, Map.of("id", "ch_1", "extra", true));
+          return new FakeResponse(status, Map.of(), answerBody);
         });
     sim.send(new Stock.Restock(10), "s1");
     sim.send(new Wallet.Deposit(1000), "c1");
@@ -64,13 +67,19 @@ class TidewellTest {
   }
 
   @Test
-  void aFailingRefundHoldsNoStockAnd400MeansRefunded() {
+  void aFailingRefundHoldsNoStockAndOnlyTheProviderCanSayThatItIsDone() {
     refundStatus = 500;
     SagaRun<Void> run = checkout("ZZ");
     sim.advance(Duration.ofMinutes(1));
     assertThat(run.status()).isEqualTo(COMPENSATING);
     assertNothingIsHeld();
     refundStatus = 400;
+    for (String body : List.of("<html>Bad request</html>", "", "{\"detail\": \"No key\"}")) {
+      answerBody = body.getBytes(UTF_8);
+      sim.advance(Duration.ofMinutes(1));
+      assertThat(run.status()).isEqualTo(COMPENSATING);
+    }
+    answerBody = Json.write(Map.of("code", "already_refunded"));
     assertThat(run.await()).isEqualTo(COMPENSATED);
   }
 
