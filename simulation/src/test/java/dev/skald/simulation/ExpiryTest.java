@@ -7,11 +7,13 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.state.Table;
 import dev.skald.simulation.check.FinalState;
+import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.Provider;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.tidewell.Tidewell;
+import dev.skald.tidewell.Wallet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +60,29 @@ class ExpiryTest {
     cluster.network().isolate(List.of(0));
     cluster.time().runFor(10_000);
     assertThat(cluster.nodes()).allMatch(node -> expiringRows(node) == 2);
+  }
+
+  @Test
+  void norBeforeARaisedRetentionHasPassed() {
+    cluster.time().runFor(5000);
+    for (Node node : cluster.nodes()) {
+      node.crash();
+      node.configure(new Settings(Duration.ofMillis(3 * RETENTION_MILLIS), 1 << 20, 64));
+    }
+    cluster.time().runFor(RETENTION_MILLIS);
+    cluster.nodes().forEach(Node::start);
+    cluster.time().runFor(RETENTION_MILLIS);
+    assertThat(balanceAfterRepeat()).isEqualTo(1);
+
+    cluster.time().runFor(RETENTION_MILLIS);
+    assertThat(cluster.nodes()).allMatch(node -> expiringRows(node) == 0);
+    assertThat(balanceAfterRepeat()).isEqualTo(2);
+  }
+
+  private long balanceAfterRepeat() {
+    Client client = new Client(cluster);
+    client.askOk(deposit("first"));
+    return client.state("wallet", "w", Wallet.class).balance();
   }
 
   private static Request deposit(String key) {

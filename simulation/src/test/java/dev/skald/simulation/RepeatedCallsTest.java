@@ -2,7 +2,9 @@ package dev.skald.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
@@ -20,6 +22,7 @@ import dev.skald.api.Service;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
+import dev.skald.core.port.NotSentException;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -28,6 +31,8 @@ import dev.skald.simulation.load.Operator;
 import dev.skald.testkit.FakeRequest;
 import dev.skald.testkit.FakeResponse;
 import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Delay;
+import dev.skald.testkit.cluster.Hang;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import java.io.IOException;
@@ -39,11 +44,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -129,6 +136,26 @@ class RepeatedCallsTest {
       }
     }
 
+    @Exposed
+    record TellMany(int count) implements Event<Clerk> {
+      @Override
+      public Clerk apply(Clerk clerk, Turn<Clerk> turn) {
+        for (int i = 0; i < count; i++) {
+          turn.call(new Bank.Notify(1));
+        }
+        return clerk;
+      }
+    }
+
+    @Exposed
+    record Dawdle() implements Event<Clerk> {
+      @Override
+      public Clerk apply(Clerk clerk, Turn<Clerk> turn) {
+        Hang.returnLate();
+        return clerk;
+      }
+    }
+
     record Told() implements Callback<Clerk, String> {
       @Override
       public Clerk apply(Clerk clerk, Outcome<String> outcome, Turn<Clerk> turn) {
@@ -175,10 +202,7 @@ class RepeatedCallsTest {
   private final Bank bank = new Bank();
   private final Cluster cluster =
       new Cluster(
-          App.named("shop")
-              .object("clerk", new Clerk(List.of()))
-              .saga(SALE)
-              .service(Service.of("bank", Bank.class, bank)),
+          shop().service(Service.of("bank", Bank.class, bank)),
           new Layout(3, 1, 1, Settings.DEFAULT),
           1,
           null);
@@ -189,6 +213,19 @@ class RepeatedCallsTest {
   private final List<Integer> script = new ArrayList<>();
 
   private Duration timeout = Retry.DEFAULT.timeout();
+
+  private static App shop() {
+    return App.named("shop").object("clerk", new Clerk(List.of())).saga(SALE);
+  }
+
+  private void restartOn(App build) {
+    for (Node node : cluster.nodes()) {
+      node.crash();
+      node.install(build);
+    }
+    cluster.nodes().forEach(Node::start);
+    cluster.time().runUntil(cluster::healthy, 10_000);
+  }
 
   @BeforeEach
   void open() {
@@ -313,6 +350,232 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(keys()).containsOnly("k1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', -charge", "-charge, ''", "-charge, -payment"})
+  void aDeployThatGivesARequestAnotherKeyStallsItsCall(String before, String after) {
+    bank.run = (unused, attempt) -> post(attempt, "/charges", before);
+    loseTheFirstAnswer();
+    bank.run = (unused, attempt) -> post(attempt, "/charges", after).exceptionally(any -> "done");
+    pass(5);
+
+    assertThat(seen).hasSize(1);
+    assertThat(stalled().toString()).contains("could be applied twice");
+  }
+
+  @Test
+  void aDeployThatPutsAnotherRequestUnderTheCallsKeyRepeatsNoCharge() {
+    loseTheFirstAnswer();
+    bank.run =
+        (unused, attempt) ->
+            post(attempt, "/customers", "").thenCompose(id -> post(attempt, "/charges", "-pay"));
+    pass(5);
+
+    assertThat(keys()).containsOnly(keys().getFirst());
+    assertThat(stalled().toString()).contains("could be applied twice");
+  }
+
+  @Test
+  void aLaterRequestWhoseKeyIsMadeAfreshIsNeverSentTwice() {
+    bank.run =
+        (unused, attempt) ->
+            post(attempt, "/customers", "-customer")
+                .thenCompose(id -> post(attempt, "/charges", "-" + attempt.number()));
+    answers(200, LOST, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(seen).filteredOn(sent -> sent.path().equals("/charges")).hasSize(1);
+  }
+
+  @Test
+  void anHttpActionIsNotGivenTheAnswerToAnotherRequest() {
+    bank.request =
+        attempt ->
+            Http.post(CHARGES.resolve("/customers"), 5)
+                .header("Idempotency-Key", attempt.idempotencyKey() + "-customer");
+    answers(LOST, 200);
+    sell(true);
+    cluster.time().runUntil(() -> !seen.isEmpty(), 1000);
+    bank.request = attempt -> Http.post(CHARGES, 5);
+    pass(5);
+
+    assertThat(seen).hasSize(1);
+    assertThat(stalled()).hasSize(1);
+  }
+
+  /** The first attempt registers a customer, and the next finds that done. */
+  @ParameterizedTest
+  @CsvSource({"/customers, 200", "/customers, " + LOST, "/charges, 200"})
+  void aRequestThatIsSkippedIsNotSentInPlaceOfAnother(String firstPath, int firstAnswer) {
+    registerOnceAndCharge(firstPath, "");
+    answers(200, firstAnswer, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(seen).filteredOn(sent -> sent.method().equals("POST")).hasSize(1);
+    assertThat(stalled().toString()).contains("its own Idempotency-Key");
+  }
+
+  @Test
+  void aRequestWithItsOwnKeyMayBeSkipped() {
+    registerOnceAndCharge("/customers", "-customer");
+    answers(200, LOST, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(seen.getLast().path()).isEqualTo("/charges");
+    assertThat(stalled()).isEmpty();
+  }
+
+  private void registerOnceAndCharge(String path, String suffix) {
+    pass(5); // The cluster agrees on its format.
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES.resolve("/search")))
+                .thenCompose(
+                    found ->
+                        attempt.number() == 1
+                            ? post(attempt, path, suffix)
+                            : CompletableFuture.completedStage(""))
+                .thenCompose(known -> attempt.http(Http.post(CHARGES, "charge"), Bank::read));
+  }
+
+  @Test
+  void aStalledCallIsListedWithTheKeysThatItsServiceSaw() {
+    bank.run =
+        (unused, attempt) ->
+            post(attempt, "/charges", "-charge")
+                .thenCompose(id -> post(attempt, "/receipts", "-receipt"));
+    answers(200, 500);
+    sell(false);
+    pass(5);
+    client.askOk(Request.retry("sale", "s"));
+
+    assertThat(stalled().findValue("reason").asString())
+        .containsOnlyOnce(keys().get(0))
+        .containsOnlyOnce(keys().get(1));
+  }
+
+  private static CompletionStage<String> post(Attempt attempt, String path, String suffix) {
+    Http.Request request = Http.post(CHARGES.resolve(path), attempt.number());
+    return attempt.http(
+        suffix.isEmpty()
+            ? request
+            : request.header("Idempotency-Key", attempt.idempotencyKey() + suffix),
+        Bank::read);
+  }
+
+  private void loseTheFirstAnswer() {
+    answers(LOST, 200);
+    sell(false);
+    cluster.time().runUntil(() -> !seen.isEmpty(), 1000);
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  record Debit(int cents) {}
+
+  @Test
+  void theItemsOfAPostedListKeepTheirTypeTags() {
+    bank.request = attempt -> Http.post(CHARGES, Map.of("lines", List.of(new Debit(5))));
+    answers(200);
+    sell(true);
+    pass(1);
+
+    assertThat(seen.getFirst().body()).asString(UTF_8).contains("\"@type\":\"Debit\"");
+  }
+
+  @Test
+  void blockingWorkThatBeganIsInDoubtWhateverItThrows() {
+    bank.run =
+        (unused, attempt) ->
+            attempt.blocking(
+                () -> {
+                  throw new ExecutionException(new NotSentException("an inner request", null));
+                });
+    sell(false);
+    pass(5);
+    client.askOk(Request.cancel("sale", "s"));
+    pass(20);
+
+    assertThat(status()).isEqualTo("compensating");
+  }
+
+  @Test
+  void anAttemptThatHasEndedBeginsNoMoreWork() {
+    List<Attempt> attempts = new ArrayList<>();
+    bank.run =
+        (unused, attempt) -> {
+          attempts.add(attempt);
+          return CompletableFuture.completedStage("done");
+        };
+    sell(false);
+    pass(1);
+    Attempt ended = attempts.getFirst();
+
+    assertThatThrownBy(() -> ended.blocking(() -> "late")).hasMessageContaining("has ended");
+    assertThatThrownBy(() -> ended.fetch(Http.get(CHARGES))).hasMessageContaining("has ended");
+  }
+
+  @Test
+  void anAttemptThatHasTimedOutStopsPolling() {
+    bank.run = (unused, attempt) -> pollForEver(attempt);
+    answers(SLOW_200);
+    tell(1, false);
+    pass(60);
+
+    assertThat(seen).hasSize(2);
+  }
+
+  private static CompletionStage<String> pollForEver(Attempt attempt) {
+    return attempt
+        .fetch(Http.get(CHARGES))
+        .handle((answer, failure) -> attempt)
+        .thenCompose(RepeatedCallsTest::pollForEver);
+  }
+
+  @Test
+  void aBodyTooLargeToSaveIsRepeatedUnderItsFirstKey() {
+    bank.request =
+        attempt ->
+            Http.post(CHARGES, new byte[2 << 20]).header("Idempotency-Key", "k" + attempt.number());
+    answers(LOST, 200);
+    sell(true);
+    pass(5);
+
+    assertThat(keys()).containsExactly("k1", "k1");
+  }
+
+  @Test
+  void aSlowActionThatNeverSentItsChargeIsDroppedToo() {
+    bank.run =
+        (unused, attempt) -> {
+          Delay.thisTurn(15_000);
+          return post(attempt, "/charges", "");
+        };
+    aChargeThatNeverLeftIsDroppedAndNotMadeToBeRefunded(false);
+  }
+
+  @Test
+  void aShortPauseBeforeTheLaunchSendsNothingUnderAKeyThatMayBeForgotten() {
+    restartOn(
+        shop()
+            .service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofMillis(500))));
+    bank.request =
+        attempt -> {
+          if (attempt.number() == 2) {
+            cluster.time().afterMicros(1, () -> cluster.nodes().forEach(Node::pause));
+            cluster.time().afterMillis(600, () -> cluster.nodes().forEach(Node::resume));
+          }
+          return Http.post(CHARGES, 5);
+        };
+    answers(LOST, 200);
+    sell(true);
+    pass(5);
+
+    assertThat(seen).hasSize(1);
   }
 
   @ParameterizedTest
@@ -532,6 +795,46 @@ class RepeatedCallsTest {
     assertThat(keys()).hasSize(3).containsOnly(keys().getFirst());
     assertThat(heard().getLast()).contains("Done");
     assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void aBuildThatLacksAnActionUsesUpNoneOfItsAttempts() {
+    answers(UNREACHABLE, 200);
+    tell(2, false);
+    pass(0.03);
+    restartOn(shop());
+    pass(30);
+    assertThat(stalled().toString()).contains("has no action");
+    restartOn(shop().service(Service.of("bank", Bank.class, bank)));
+    pass(30);
+
+    assertThat(seen).hasSize(1);
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void aHandlerThatReturnsLateGrantsNoCallAnotherAttempt() {
+    answers(500);
+    tell(1, true);
+    pass(5);
+    cluster.ask(cluster.node(0), Request.call("clerk", "c", "dawdle", Json.write(Map.of()), ""));
+    pass(30);
+
+    assertThat(stalled().findValuesAsString("what")).singleElement().asString().startsWith("call");
+    assertThat(seen).hasSize(1);
+    assertThat(heard()).hasSize(1);
+  }
+
+  @Test
+  void aRetryReachesEveryCallOfItsObject() {
+    answers(500);
+    client.askOk(client.call("clerk", "c", new Clerk.TellMany(1200)));
+    assertThat(cluster.time().runUntil(() -> seen.size() == 1200, 600_000)).isTrue();
+    pass(1);
+    answers(200);
+
+    assertThat(client.askOk(Request.retry("clerk", "c")).path("retried").asInt()).isEqualTo(1200);
+    assertThat(cluster.time().runUntil(() -> seen.size() == 2400, 600_000)).isTrue();
   }
 
   @Test

@@ -97,7 +97,10 @@ public final class Plan<I> {
     return add(name, Kind.ONE, (input, done) -> List.of(work.apply(input, done)));
   }
 
-  /** Adds a step that runs only if {@code condition} holds. */
+  /**
+   * Adds a step that runs only if {@code condition} holds. Its result is present if it ran, even if
+   * that is {@code Void}.
+   */
   public <R> Result<Optional<R>> stepIf(
       String name, BiPredicate<I, Progress> condition, BiFunction<I, Progress, Work<R>> work) {
     return add(

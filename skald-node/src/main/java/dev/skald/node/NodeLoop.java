@@ -113,8 +113,8 @@ final class NodeLoop implements Loop {
 
   @Override
   public CompletionStage<Http.Response> http(
-      Service<?> service, Http.Request request, long timeoutMillis) {
-    return caller.send(service, request, timeoutMillis);
+      Service<?> service, Http.Request request, long timeoutMillis, long sendBy) {
+    return caller.send(service, request, timeoutMillis, sendBy);
   }
 
   @Override

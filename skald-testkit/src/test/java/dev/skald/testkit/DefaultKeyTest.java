@@ -86,6 +86,7 @@ class DefaultKeyTest {
     sim.send(new Host.Invite(2), "h");
     sim.advance(Duration.ofMinutes(1));
 
-    assertThat(keys).hasSizeGreaterThan(3).containsOnly(keys.getFirst());
+    assertThat(keys).hasSize(2).containsOnly(keys.getFirst());
+    assertThat(sim.stalled()).singleElement().asString().contains("its own Idempotency-Key");
   }
 }

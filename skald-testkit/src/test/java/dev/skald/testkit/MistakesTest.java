@@ -72,13 +72,13 @@ class MistakesTest {
   }
 
   @Test
-  void retryingMoreStalledWorkThanALogEntryHoldsTakesWhatFits() {
+  void retryingMoreStalledWorkThanALogEntryHoldsTakesSeveral() {
     for (int i = 0; i < 18; i++) {
       assertThat(make(Mistake.LARGE_FAILING_SCHEDULE, i).status()).isEqualTo(200);
     }
     cluster.time().runUntil(() -> stalled().size() == 18, 10_000);
     Response answer = ask(Request.retry("clumsy", "c"));
-    assertThat(Json.tree(answer.body()).path("retried").asInt()).isBetween(1, 17);
+    assertThat(Json.tree(answer.body()).path("retried").asInt()).isEqualTo(18);
   }
 
   @ParameterizedTest

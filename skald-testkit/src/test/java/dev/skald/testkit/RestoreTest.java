@@ -8,8 +8,14 @@ import dev.skald.api.Attempt;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.ExternalStep;
+import dev.skald.api.Http;
+import dev.skald.api.HttpAction;
+import dev.skald.api.Refusal;
+import dev.skald.api.Reply;
+import dev.skald.api.Retry;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
+import dev.skald.api.StepWithResult;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
@@ -19,13 +25,21 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The idempotency keys that a service sees, before and after a restore. */
@@ -40,7 +54,34 @@ class RestoreTest {
             return plan.step("pay", (input, done) -> new Till.Pay());
           });
 
-  record Till(List<String> keys) {
+  private static final Saga<Boolean, String> LINGER =
+      Saga.of(
+          "linger",
+          Boolean.class,
+          plan -> {
+            plan.step("authorize", (input, done) -> new Till.Pay());
+            plan.awaitSignalOrContinue("go", Boolean.class, Duration.ofMinutes(15));
+            plan.awaitSignalOrContinue(
+                "skipped", (input, done) -> false, Boolean.class, Duration.ofMinutes(15));
+            return plan.step("capture", (input, done) -> new Till.Pay());
+          });
+
+  /** Only the first visitor is greeted. */
+  private static final Saga<Boolean, String> VISIT =
+      Saga.of(
+          "visit",
+          Boolean.class,
+          plan -> {
+            var number = plan.step("count", (input, done) -> new Door.Count().to("side"));
+            plan.stepIf(
+                "greet",
+                (input, done) -> done.get(number) == 0,
+                (input, done) -> new Door.Count().to("hall"));
+            return plan.step("pay", (input, done) -> new Till.Pay());
+          });
+
+  /** It answers with its troubles in turn, and then applies every call. */
+  record Till(List<String> keys, Queue<Exception> troubles) {
     record Pay() implements ExternalStep<Till, String> {
       @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
@@ -60,9 +101,30 @@ class RestoreTest {
       }
     }
 
+    /** No service answers at its host, so it never leaves. */
+    record Post() implements HttpAction<Till, String> {
+      @Override
+      public Http.Request request(Till till, Attempt attempt) {
+        return Http.post(URI.create("http://post.test/"), this);
+      }
+
+      @Override
+      public String read(Http.Response answer) throws Refusal {
+        throw new Refusal("bad token");
+      }
+
+      @Override
+      public Retry retry(Retry usual) {
+        return new Retry(Duration.ofHours(1), Duration.ofHours(1), usual.timeout());
+      }
+    }
+
     CompletionStage<String> note(Attempt attempt) {
       keys.add(attempt.idempotencyKey());
-      return CompletableFuture.completedStage("ok");
+      Exception trouble = troubles.poll();
+      return trouble == null
+          ? CompletableFuture.completedStage("ok")
+          : CompletableFuture.failedStage(trouble);
     }
   }
 
@@ -71,14 +133,39 @@ class RestoreTest {
     record Press() implements Event<Door> {
       @Override
       public Door apply(Door door, Turn<Door> turn) {
+        if (door.rings == 0) {
+          turn.cancel("silence");
+        }
         turn.call(new Till.Ring());
         turn.call(new Till.Ring());
         return new Door(door.rings + 2);
       }
     }
+
+    @Exposed
+    record Write() implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.call(new Till.Post());
+        return door;
+      }
+    }
+
+    record Count() implements StepWithResult<Door, Integer> {
+      @Override
+      public Reply<Door, Integer> apply(Door door, Turn<Door> turn) {
+        return turn.reply(new Door(door.rings + 1), door.rings);
+      }
+
+      @Override
+      public Door undo(Door door, Integer before, Turn<Door> turn) {
+        return new Door(door.rings - 1);
+      }
+    }
   }
 
   private final List<String> keys = new ArrayList<>();
+  private final Queue<Exception> troubles = new ArrayDeque<>();
   private Cluster cluster = start(null, 1);
 
   private Cluster start(@Nullable Snapshot backup, long seed) {
@@ -86,9 +173,12 @@ class RestoreTest {
         App.named("shop")
             .object("door", new Door(0))
             .saga(BUY)
-            .service(Service.of("till", Till.class, new Till(keys)));
+            .saga(LINGER)
+            .saga(VISIT)
+            .service(Service.of("till", Till.class, new Till(keys, troubles)));
     Cluster started = new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), seed, null, backup);
     started.time().runUntil(started::healthy, 60_000);
+    started.time().runFor(3000); // It agrees on its format.
     return started;
   }
 
@@ -116,7 +206,200 @@ class RestoreTest {
   }
 
   private void press() {
-    ask(Request.call("door", "front", "press", Json.write(new Door.Press()), "k"));
+    press("k");
+  }
+
+  private void press(String key) {
+    ask(Request.call("door", "front", "press", Json.write(new Door.Press()), key));
+  }
+
+  private void write() {
+    ask(Request.call("door", "front", "write", Json.write(new Door.Write()), ""));
+  }
+
+  private void pass(Duration duration) {
+    new Pace(cluster).advance(duration);
+  }
+
+  private String status(String type, String id) {
+    return ask(Request.inspect(type, id)).path("status").asString();
+  }
+
+  private String stalled() {
+    return ask(new Request.ListStalled(0, "", 10)).toString();
+  }
+
+  private void restoreAndRelease(Snapshot backup, Duration later) {
+    restore(backup, later);
+    ask(new Request.ReleaseCalls(0));
+  }
+
+  @Test
+  void repeatsInAnotherOrderGetTheirOldKeys() throws IOException {
+    Snapshot backup = backUp();
+    Map<String, List<String>> before = visitAndPress("a", "b");
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+
+    assertThat(visitAndPress("b", "a")).isEqualTo(before);
+    assertThat(before.values().stream().flatMap(List::stream)).hasSize(6).doesNotHaveDuplicates();
+  }
+
+  private Map<String, List<String>> visitAndPress(String... ids) {
+    Map<String, List<String>> byId = new HashMap<>();
+    for (String id : ids) {
+      keys.clear();
+      ask(Request.start("visit", id, Json.write(true), 0));
+      press(id);
+      byId.put(id, keys.stream().sorted().toList());
+    }
+    return byId;
+  }
+
+  @Test
+  void aRepeatAfterTheReleaseIsInDoubtButANewPurchaseIsNotHeld() throws IOException {
+    Snapshot backup = backUp();
+    buy("lost");
+    restoreAndRelease(backup, Duration.ofHours(22));
+    troubles.add(new Refusal("bad token"));
+    buy("lost");
+    buy("new");
+
+    assertThat(status("buy", "lost")).isEqualTo("completed");
+    assertThat(status("buy", "new")).isEqualTo("completed");
+  }
+
+  @Test
+  void doubtEndsWithTheKeysThatTheBackupHeld() throws IOException {
+    restoreAndRelease(backUp(), Duration.ZERO);
+    pass(RETENTION.plusMinutes(1));
+    troubles.add(new Refusal("bad token"));
+    buy("new");
+
+    assertThat(status("buy", "new")).isEqualTo("compensated");
+  }
+
+  @Test
+  void anUnsentActionOfTheBackupIsInDoubtThoughItFallsDueAfterTheRelease() throws IOException {
+    write();
+    restoreAndRelease(backUp(), Duration.ZERO);
+    cluster
+        .outside()
+        .serve("post.test", any -> CompletableFuture.completedStage(FakeResponse.status(401)));
+    pass(Duration.ofHours(1));
+
+    assertThat(stalled()).contains("may have been applied");
+  }
+
+  @Test
+  void soIsOneThatAnOperatorHadGivenANewKey() throws IOException {
+    write();
+    pass(Duration.ofHours(3));
+    String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
+    ask(
+        Request.resolve(
+            "door", "front", call, Json.write(Map.of("applied", false, "repeat", true))));
+    restoreAndRelease(backUp(), Duration.ofDays(2));
+    pass(Duration.ofHours(3));
+
+    assertThat(stalled()).contains(call + "-r1", "forget its key");
+  }
+
+  @Test
+  void aSecondRestoreKeepsTheDoubtOfTheFirst() throws IOException {
+    ask(Request.start("buy", "slow", Json.write(true), 0));
+    restoreAndRelease(backUp(), Duration.ofDays(3));
+    restoreAndRelease(backUp(), Duration.ZERO);
+    ask(Request.signal("buy", "slow", "go", Json.write(true)));
+
+    assertThat(keys).isEmpty();
+    assertThat(stalled()).contains("forget its key");
+  }
+
+  @Test
+  void anOperatorsRetryDoesNotDateANewActionToTheBackup() throws IOException {
+    restoreAndRelease(backUp(), Duration.ofDays(2));
+    write();
+    pass(Duration.ofHours(3));
+    ask(Request.retry("door", "front"));
+
+    assertThat(stalled()).contains("no fake service").doesNotContain("forget its key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOptionalWaitLeavesItsSagaTimeToGoOn(boolean inTheBackup) throws IOException {
+    Request start = Request.start("linger", "l", Json.write(true), 0);
+    if (inTheBackup) {
+      ask(start);
+    }
+    restore(backUp(), Duration.ofHours(1));
+    ask(start);
+    pass(Duration.ofHours(1));
+    ask(new Request.ReleaseCalls(0));
+    pass(Duration.ofHours(1));
+
+    assertThat(status("linger", "l")).isEqualTo("completed");
+  }
+
+  @Test
+  void aRepeatGetsItsOldKeysForTheWholeRetentionAfterTheRelease() throws IOException {
+    buy("early");
+    pass(Duration.ofHours(11));
+    Snapshot backup = backUp();
+    buy("lost");
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofHours(2));
+    backUp();
+    pass(Duration.ofHours(20));
+
+    buy("early");
+    buy("lost");
+    assertThat(keys).as("the first is still remembered").containsExactly(before.getLast());
+
+    pass(Duration.ofHours(5));
+    buy("early");
+    assertThat(keys).hasSize(2).doesNotContain(before.getFirst());
+  }
+
+  @Test
+  void aLaterBackupDoesNotCostAnEarlierOneItsKeys() throws IOException {
+    buy("early");
+    pass(Duration.ofHours(11));
+    Snapshot backup = backUp();
+    pass(Duration.ofHours(2));
+    backUp();
+    assertARepeatKeepsItsKey(backup);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {21, 22, 23, 24})
+  void theLatestOfRegularBackupsHasTheKeysOfAllThatFollowedIt(int hours) throws IOException {
+    buy("early");
+    pass(Duration.ofMinutes(30));
+    Snapshot backup = backUp();
+    for (int i = 0; i < hours; i++) {
+      pass(Duration.ofHours(1));
+      backup = backUp();
+    }
+    pass(Duration.ofMinutes(59));
+    assertARepeatKeepsItsKey(backup);
+  }
+
+  @Test
+  @ExpectedToFail("No backup can hold a secret that is made after it")
+  void aRepeatKeepsItsKeyThoughTheSecretChangedAfterTheBackup() throws IOException {
+    Snapshot backup = backUp();
+    pass(RETENTION.plusHours(1));
+    assertARepeatKeepsItsKey(backup);
+  }
+
+  private void assertARepeatKeepsItsKey(Snapshot backup) {
+    buy("lost");
+    String key = keys.getLast();
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    buy("lost");
+
+    assertThat(keys).containsExactly(key);
   }
 
   @Test

@@ -39,6 +39,22 @@ final class BulkCommand extends ClusterCommand {
   private static final int IN_FLIGHT = 32;
   private static final int PREVIEW = 20;
 
+  /** The fields of a resolution, and those of the stalled list's row that it may be made from. */
+  private static final Set<String> FIELDS =
+      Set.of(
+          "type",
+          "key",
+          "call",
+          "applied",
+          "result",
+          "repeat",
+          "what",
+          "reason",
+          "since",
+          "failures",
+          "status",
+          "decided");
+
   private enum Verb {
     RETRY,
     CANCEL,
@@ -49,7 +65,7 @@ final class BulkCommand extends ClusterCommand {
   /**
    * One request's worth of work.
    *
-   * @param item a refused message's id or a call's key, or empty
+   * @param item a refused message's id, a call's key, the step at which to cancel, or empty
    * @param outcome a resolution's body, or empty
    */
   private record Target(String type, String key, String item, String outcome) {
@@ -84,7 +100,7 @@ final class BulkCommand extends ClusterCommand {
       names = "--file",
       paramLabel = "FILE",
       description =
-          "For resolve: lines of {\"type\", \"key\", \"call\", \"applied\", \"result\"?}.")
+          "For resolve: lines of {\"type\", \"key\", \"call\", \"applied\", \"result\"?, \"repeat\"?}.")
   private @Nullable Path file;
 
   @Option(names = "--yes", description = "Do it.")
@@ -132,9 +148,8 @@ final class BulkCommand extends ClusterCommand {
       JsonNode page = cluster.send(list.page(cursor, 1000)).join();
       for (JsonNode row : page.path(field)) {
         if (matches(verb, row)) {
-          String item = verb == Verb.DISMISS ? row.path("refused").asString() : "";
           String key = row.path(sagas ? "id" : "key").asString();
-          targets.add(new Target(row.path("type").asString(), key, item, ""));
+          targets.add(new Target(row.path("type").asString(), key, itemOf(verb, row), ""));
         }
       }
       cursor = page.path("next").isString() ? page.path("next").asString() : "";
@@ -146,6 +161,15 @@ final class BulkCommand extends ClusterCommand {
       answer.put("incomplete", "there are more than one run takes");
     }
     return List.copyOf(targets);
+  }
+
+  /** A saga that was chosen for where it is, or why it is stalled, may move on before its turn. */
+  private String itemOf(Verb verb, JsonNode row) {
+    return switch (verb) {
+      case DISMISS -> row.path("refused").asString();
+      case CANCEL -> step != null || reason != null ? row.path("step").asString("") : "";
+      case RETRY, RESOLVE -> "";
+    };
   }
 
   private boolean matches(Verb verb, JsonNode row) {
@@ -174,7 +198,7 @@ final class BulkCommand extends ClusterCommand {
         for (String name : List.of("type", "key", "call")) {
           require(!line.path(name).stringValue("").isEmpty(), "\"" + name + "\" must be a string");
         }
-        require(line.path("applied").isBoolean(), "\"applied\" must be true or false");
+        checkOutcome(line);
         require(calls.add(line.get("call").asString()), "an earlier line has the same call");
         targets.add(
             new Target(
@@ -189,6 +213,22 @@ final class BulkCommand extends ClusterCommand {
     return targets;
   }
 
+  /** A misspelt field would leave another outcome, which could not be taken back. */
+  private static void checkOutcome(JsonNode line) {
+    for (String name : line.propertyNames()) {
+      require(FIELDS.contains(name), "the field \"" + name + "\" is unknown");
+    }
+    require(line.path("applied").isBoolean(), "\"applied\" must be true or false");
+    require(
+        !line.hasNonNull("repeat") || line.get("repeat").isBoolean(),
+        "\"repeat\" must be true or false");
+    require(
+        line.get("applied").asBoolean()
+            ? !line.path("repeat").asBoolean(false)
+            : !line.hasNonNull("result"),
+        "\"result\" is only for a call that was applied, and \"repeat\" for one that was not");
+  }
+
   /** Returns those that failed, each with why. One failure does not stop the rest. */
   private static List<ObjectNode> run(Transport cluster, Verb verb, List<Target> targets) {
     Semaphore window = new Semaphore(IN_FLIGHT);
@@ -201,7 +241,10 @@ final class BulkCommand extends ClusterCommand {
     List<ObjectNode> failed = new ArrayList<>();
     for (int i = 0; i < targets.size(); i++) {
       try {
-        answers.get(i).join();
+        JsonNode answer = answers.get(i).join();
+        if (!answer.path("notSent").isEmpty()) {
+          failed.add(describeNotSent(targets.get(i), answer));
+        }
       } catch (CompletionException e) {
         if (!(e.getCause() instanceof SkaldException failure)) {
           throw e;
@@ -215,10 +258,26 @@ final class BulkCommand extends ClusterCommand {
     return failed;
   }
 
+  private static ObjectNode describeNotSent(Target target, JsonNode answer) {
+    JsonNode notSent = answer.path("notSent");
+    int others = notSent.size() - 1 + answer.path("moreNotSent").asInt(0);
+    String detail =
+        "The call %s is NOT sent again, because %s%s"
+            .formatted(
+                notSent.get(0).path("call").asString(),
+                notSent.get(0).path("reason").asString(),
+                others == 0 ? "" : ". Nor are " + others + " more");
+    ObjectNode row = target.describe().put("detail", detail).put("outcomeUnknown", false);
+    return row.set("notSent", notSent);
+  }
+
   private static HttpCall callFor(Verb verb, Target on) {
     return switch (verb) {
-      case RETRY -> HttpCall.of("POST", "v1", "admin", "retry", on.type, on.key);
-      case CANCEL -> HttpCall.saga("POST", on.type, on.key, "cancel");
+      case RETRY -> RetryCommand.request(on.type, on.key);
+      case CANCEL ->
+          on.item.isEmpty()
+              ? HttpCall.saga("POST", on.type, on.key, "cancel")
+              : HttpCall.of("POST", "v1", "admin", "cancel", on.type, on.key, on.item);
       case DISMISS -> HttpCall.of("POST", "v1", "admin", "dismiss", on.type, on.key, on.item);
       case RESOLVE -> ResolveCommand.request(on.type, on.key, on.item, on.outcome.getBytes(UTF_8));
     };

@@ -77,7 +77,7 @@ final class ResolveCommand extends ClusterCommand {
   static HttpCall request(String type, String key, String call, byte[] outcome) {
     return HttpCall.of("POST", "v1", "admin", "resolve", type, key, call)
         .withBody(outcome)
-        .withHold(Duration.ofMillis(Request.Resolve.WAIT_MILLIS));
+        .withHold(Duration.ofMillis(Request.OPERATOR_WAIT_MILLIS));
   }
 
   @Override

@@ -2,6 +2,8 @@ package dev.skald.cli.ops;
 
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
+import dev.skald.core.request.Request;
+import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
@@ -14,9 +16,12 @@ final class RetryCommand extends ClusterCommand {
 
   @Override
   JsonNode ask(Transport cluster) {
-    return cluster
-        .send(HttpCall.of("POST", "v1", "admin", "retry", owner.type(), owner.key()))
-        .join();
+    return cluster.send(request(owner.type(), owner.key())).join();
+  }
+
+  static HttpCall request(String type, String key) {
+    return HttpCall.of("POST", "v1", "admin", "retry", type, key)
+        .withHold(Duration.ofMillis(Request.OPERATOR_WAIT_MILLIS));
   }
 
   @Override
@@ -42,6 +47,9 @@ final class RetryCommand extends ClusterCommand {
               + " is NOT sent again, because "
               + call.path("reason").asString()
               + ".");
+    }
+    if (answer.has("moreNotSent")) {
+      screen.line("Nor are " + answer.path("moreNotSent").asInt() + " more.");
     }
   }
 }

@@ -250,10 +250,23 @@ class OpsTest {
 
     Run run = run("bulk", "cancel", "--type=t", "--step=pay", "--older-than=600", "--yes");
 
-    assertThat(requests).hasSize(2).endsWith("POST /v1/sagas/t/old/cancel");
+    assertThat(requests).hasSize(2).endsWith("POST /v1/admin/cancel/t/old/pay");
     assertThat(run.out()).contains("t/old", "it has been decided", "0 of 1", "Incomplete");
     assertThat(run.exit()).isEqualTo(1);
     assertThat(run("bulk", "cancel", "--yes").err()).contains("needs --type");
+  }
+
+  @Test
+  void bulkRetryReportsTheCallsThatWereNotSent() {
+    answer(200, "{'stalled': [{'type': 'run', 'key': 'may'}]}");
+    answer(
+        200, "{'retried': 0, 'notSent': [{'call': 'k1', 'reason': 'too old'}], 'moreNotSent': 2}");
+
+    Run run = run("bulk", "retry", "--yes");
+
+    assertThat(run.out())
+        .contains("run/may", "k1 is NOT sent again", "too old", "2 more", "0 of 1");
+    assertThat(run.exit()).isEqualTo(1);
   }
 
   @Test
@@ -266,6 +279,15 @@ class OpsTest {
     Files.writeString(file, (good + bad).replace('\'', '"'));
     assertThat(run("bulk", "resolve", "--file=" + file, "--yes").err())
         .contains("line 3", "applied");
+    for (String outcome :
+        List.of(
+            "false,'Repeat':true",
+            "false,'repeat':'true'",
+            "true,'repeat':true",
+            "false,'result':1")) {
+      Files.writeString(file, (good + bad.replace("'no'", outcome)).replace('\'', '"'));
+      assertThat(run("bulk", "resolve", "--file=" + file, "--yes").err()).contains("line 3");
+    }
     assertThat(requests).isEmpty();
 
     Files.writeString(file, (good + bad.replace("'no'", "false")).replace('\'', '"'));

@@ -5,12 +5,14 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,20 +20,52 @@ import org.jspecify.annotations.Nullable;
  * of the request and of a secret that the shard stores, so a request that is repeated after a
  * restore gets the keys that it had before.
  *
- * <p>A secret lasts no longer than the retention. An id can be used again only after that long, so
- * it then meets another secret and is a new request to every service.
+ * <p>An id must meet another secret when it is used again, so that it is a new request to every
+ * service. A secret therefore lasts no longer than the retention. The exception is one that came
+ * with a restore: it serves for a whole retention after calls are released, and until then no id
+ * that was used with it is {@linkplain #keepsIdsFrom forgotten}.
  */
 public final class Nonces {
   private static final Key KEY = Key.of(Table.BACKUP.key().u8(1));
 
-  private record Secret(long value, long madeAt, long endsAt) implements Row {
+  /** The {@code usedUntil} of a restored secret while calls are held. */
+  private static final long HELD = Long.MAX_VALUE;
+
+  /**
+   * Format 2 has only the first three fields.
+   *
+   * @param endsAt no id that is used with it expires sooner
+   * @param namesCalls whether keys come from what calls are, and not from their positions. It goes
+   *     with the secret, so that a request gets the same form of key from any backup of it.
+   * @param cutAt when the last backup was taken, or 0
+   * @param usedUntil the end of one that came with a restore, or 0
+   */
+  private record Secret(
+      long value, long madeAt, long endsAt, boolean namesCalls, long cutAt, long usedUntil)
+      implements Row {
     static Secret read(Input in) {
-      return new Secret(in.i64(), in.varlong(), in.varlong());
+      long value = in.i64();
+      long madeAt = in.varlong();
+      long endsAt = in.varlong();
+      return in.remaining() == 0
+          ? new Secret(value, madeAt, endsAt, false, 0, 0)
+          : new Secret(value, madeAt, endsAt, in.bool(), in.varlong(), in.varlong());
     }
 
     @Override
     public void writeTo(Output out) {
       out.i64(value).varint(madeAt).varint(endsAt);
+      if (namesCalls || cutAt != 0 || usedUntil != 0) {
+        out.bool(namesCalls).varint(cutAt).varint(usedUntil);
+      }
+    }
+
+    long lastsUntil() {
+      return Math.max(endsAt, usedUntil);
+    }
+
+    Secret with(long endsAt, long cutAt, long usedUntil) {
+      return new Secret(value, madeAt, endsAt, namesCalls, cutAt, usedUntil);
     }
   }
 
@@ -42,7 +76,11 @@ public final class Nonces {
   private final byte[] buffer = new byte[32];
   private @Nullable Secret secret;
 
-  public Nonces(Rows rows, long retentionMillis, LongSupplier random) {
+  /** Whether any backup may hold the present secret. */
+  private boolean backedUp;
+
+  public Nonces(Rows rows, long retentionMillis, LongSupplier random, boolean backedUp) {
+    this.backedUp = backedUp;
     this.rows = rows;
     this.retentionMillis = retentionMillis;
     this.random = random;
@@ -54,8 +92,66 @@ public final class Nonces {
     Secret stored = rows.get(KEY, Secret::read);
     secret = stored;
     if (stored != null && stored.madeAt + retentionMillis < stored.endsAt) {
-      save(new Secret(stored.value, stored.madeAt, stored.madeAt + retentionMillis));
+      save(stored.with(stored.madeAt + retentionMillis, stored.cutAt, stored.usedUntil));
     }
+  }
+
+  /** Keeps the secret of a shard that is being restored, however old, until {@link #release}. */
+  public static void inherit(Rows rows) {
+    Secret stored = rows.get(KEY, Secret::read);
+    if (stored != null) {
+      rows.put(KEY, stored.with(stored.endsAt, 0, HELD));
+    }
+  }
+
+  /** The cluster that was backed up has stopped, so its clients have a retention left to repeat. */
+  public void release(long now) {
+    if (secret != null && secret.usedUntil == HELD) {
+      save(secret.with(secret.endsAt, secret.cutAt, now + retentionMillis));
+    }
+  }
+
+  /** Ids that would expire from this time on must be kept, since their secret is still in use. */
+  public long keepsIdsFrom(long passed) {
+    return keepsIdsFrom(secret, passed);
+  }
+
+  /** The same for any time, from a replica's rows. */
+  static LongUnaryOperator keepsIdsFrom(Rows rows) {
+    Secret stored = rows.get(KEY, Secret::read);
+    return passed -> keepsIdsFrom(stored, passed);
+  }
+
+  private static long keepsIdsFrom(@Nullable Secret secret, long passed) {
+    return secret != null && passed < secret.usedUntil ? secret.endsAt : Long.MAX_VALUE;
+  }
+
+  /** Whether the calls of a request that gets its nonce now have keys from {@link #forCall}. */
+  public boolean namesCalls(long passed, long now) {
+    return current(passed, now).namesCalls;
+  }
+
+  /**
+   * The number behind the key of one of a request's calls. It depends on nothing else that the
+   * request does, which may differ when that is repeated after a restore.
+   *
+   * @param step the saga's step, or empty
+   * @param earlier how many calls of that action the step or the turn has made before it
+   */
+  public long forCall(long nonce, String step, String service, String action, int earlier) {
+    Output name = new Output(64).i64(nonce).string(step).string(service).string(action);
+    return Bytes.getLong(sha256.digest(name.varint(earlier).toBytes()), 0);
+  }
+
+  private Secret current(long passed, long now) {
+    return secret == null || secret.lastsUntil() <= now || isOutdated(secret)
+        ? renew(passed)
+        : secret;
+  }
+
+  /** One of the old form is replaced early only if no backup can lose by that. */
+  private boolean isOutdated(Secret old) {
+    return !old.namesCalls && !backedUp && rows.format() >= Format.V3;
   }
 
   /**
@@ -66,7 +162,7 @@ public final class Nonces {
    * @param now a time that is not behind the true one
    */
   public long of(Key row, long contents, long passed, long now) {
-    Secret current = secret == null || secret.endsAt <= now ? renew(passed) : secret;
+    Secret current = current(passed, now);
     Bytes.setLong(buffer, 0, current.value);
     Bytes.setLong(buffer, Long.BYTES, contents);
     sha256.update(buffer, 0, 2 * Long.BYTES);
@@ -79,15 +175,29 @@ public final class Nonces {
     return Bytes.getLong(buffer, 0);
   }
 
-  /** Sees to it that a backup holds a secret that will last for half the retention or more. */
+  /**
+   * Sees to it that a backup holds the secret that will be in use until the next. A new secret is
+   * lost to every earlier backup, so it is made only if the old one would not last that long.
+   */
   public void beforeCut(long passed) {
-    if (secret == null || secret.endsAt - passed < retentionMillis / 2) {
-      renew(passed);
+    Secret taken = current(passed, passed);
+    long interval = passed - taken.cutAt;
+    long needed = Math.min(retentionMillis / 2, interval + interval / 8);
+    if (taken.usedUntil == 0 && taken.endsAt - passed < needed) {
+      taken = renew(passed);
+    }
+    backedUp = true;
+    if (rows.format() >= Format.V3) {
+      save(taken.with(taken.endsAt, passed, taken.usedUntil));
     }
   }
 
   private Secret renew(long passed) {
-    return save(new Secret(random.getAsLong(), passed, passed + retentionMillis));
+    boolean namesCalls = rows.format() >= Format.V3;
+    // The last backup's time still tells how often they come.
+    long cutAt = secret == null ? 0 : secret.cutAt;
+    return save(
+        new Secret(random.getAsLong(), passed, passed + retentionMillis, namesCalls, cutAt, 0));
   }
 
   private Secret save(Secret next) {

@@ -15,8 +15,12 @@ import dev.skald.core.wire.Output;
  * @param releasedAt when an operator let outside calls go on
  * @param history tells the restored cluster from every other with the same past, or 0 if the shard
  *     was never restored
+ * @param firstBackupAt when the backup of its first restore was taken, if it has had several, or 0
+ * @param lastReleasedAt when calls were released after the restore before this one, or 0
  */
-public record Restoration(long backupAt, long releasedAt, long history) implements Row {
+public record Restoration(
+    long backupAt, long releasedAt, long history, long firstBackupAt, long lastReleasedAt)
+    implements Row {
   /** Why a held call is listed as stalled. */
   public static final String HELD =
       "it is held since a restore, and may have been made after the backup; skald release-calls sends it under its old key";
@@ -29,7 +33,7 @@ public record Restoration(long backupAt, long releasedAt, long history) implemen
 
   public static Restoration load(Rows rows) {
     Restoration stored = rows.get(KEY, Restoration::read);
-    return stored == null ? new Restoration(0, 0, 0) : stored;
+    return stored == null ? new Restoration(0, 0, 0, 0, 0) : stored;
   }
 
   /** Marks a shard as just restored. One that was still held stays in doubt from its own backup. */
@@ -37,17 +41,37 @@ public record Restoration(long backupAt, long releasedAt, long history) implemen
     Restoration earlier = load(rows);
     rows.put(
         KEY,
-        new Restoration(
-            earlier.holdsCalls() ? earlier.backupAt : Math.max(1, backupAt), NOT_YET, history));
+        earlier.holdsCalls()
+            ? new Restoration(
+                earlier.backupAt, NOT_YET, history, earlier.firstBackupAt, earlier.lastReleasedAt)
+            : new Restoration(
+                Math.max(1, backupAt),
+                NOT_YET,
+                history,
+                earlier.doubtedSince(0),
+                earlier.releasedAt));
   }
 
   private static Restoration read(Input in) {
-    return new Restoration(in.varlong(), in.varlong(), in.i64());
+    long backupAt = in.varlong();
+    long releasedAt = in.varlong();
+    long history = in.i64();
+    return in.remaining() == 0 // Format 2 ends here.
+        ? new Restoration(backupAt, releasedAt, history, 0, 0)
+        : new Restoration(backupAt, releasedAt, history, in.varlong(), in.varlong());
   }
 
   @Override
   public void writeTo(Output out) {
     out.varint(backupAt).varint(releasedAt).i64(history);
+    if (firstBackupAt != 0) {
+      out.varint(firstBackupAt).varint(lastReleasedAt);
+    }
+  }
+
+  /** Since when another cluster may have made the calls of work that this {@link #covers}. */
+  public long doubtedSince(long beganAt) {
+    return firstBackupAt != 0 && beganAt <= lastReleasedAt ? firstBackupAt : backupAt;
   }
 
   public boolean holdsCalls() {
@@ -69,7 +93,7 @@ public record Restoration(long backupAt, long releasedAt, long history) implemen
     if (!holdsCalls()) {
       return this;
     }
-    Restoration released = new Restoration(backupAt, now, history);
+    Restoration released = new Restoration(backupAt, now, history, firstBackupAt, lastReleasedAt);
     rows.put(KEY, released);
     return released;
   }

@@ -8,6 +8,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,11 @@ final class AttemptHandle implements Attempt {
   private final InFlightCall flight;
   private final Requests requests;
   private final int number;
-  private volatile boolean open;
+  private volatile boolean opened;
+  private boolean closed;
+
+  /** Whether the action has returned its stage, or begun anything that it could learn from. */
+  private boolean underWay;
 
   // The requests and blocking calls that can change something, and what became of them.
   private int changes;
@@ -40,12 +46,25 @@ final class AttemptHandle implements Attempt {
   }
 
   /** Lets the action have effects, now that the call's mark is durable. */
-  void open() {
-    open = true;
+  synchronized void open() throws NotSentException {
+    requireInTime();
+    opened = true;
+  }
+
+  /** The attempt has ended, so nothing more of it may begin. */
+  synchronized void close() {
+    closed = true;
+  }
+
+  private synchronized void requireInTime() throws NotSentException {
+    if (closed || flight.tooLate()) {
+      throw InFlightCall.heldUp();
+    }
   }
 
   @SuppressWarnings("ReferenceEquality")
   synchronized void returned(CompletionStage<?> stage) {
+    underWay = true;
     returnedLastChange = stage == lastChange;
   }
 
@@ -54,11 +73,11 @@ final class AttemptHandle implements Attempt {
   }
 
   /**
-   * Whether the attempt was one change that never left. An action that waits for anything else may
-   * be using a client of its own, of which nothing is known.
+   * Whether the action never ran, or was one change that never left. An action that waits for
+   * anything else may be using a client of its own, of which nothing is known.
    */
   synchronized boolean sentNothing() {
-    return returnedLastChange && unsent == changes;
+    return !opened || (returnedLastChange && unsent == changes);
   }
 
   /** Whether a change has left, and had no answer that says what became of it. */
@@ -82,7 +101,11 @@ final class AttemptHandle implements Attempt {
 
   @Override
   public Http.Request asSent(Http.Request request) {
-    return requests.repeatable(request, !open);
+    return requests.repeatable(request, place());
+  }
+
+  private synchronized Requests.Place place() {
+    return !opened ? Requests.Place.ONLY : underWay ? Requests.Place.LATER : Requests.Place.FIRST;
   }
 
   @Override
@@ -94,29 +117,44 @@ final class AttemptHandle implements Attempt {
   public <T> CompletionStage<T> http(Http.Request request, Reader<T> reader) {
     requireOpen();
     return Requests.changesNothing(request)
-        ? watch(flight.send(requests.traced(request)), false, reader::read)
-        : watch(flight.sendOnceSaved(requests.repeatable(request, false)), true, reader::read);
+        ? watch(flight.fetch(requests.traced(request)), null, reader::read)
+        : change(flight.sendOnceSaved(requests.repeatable(request, place())), reader);
   }
 
-  /** Sends a request that was saved with the call's mark. */
-  <T> CompletionStage<T> sendSaved(Http.Request request, Reader<T> reader) {
-    return watch(flight.send(request), true, reader::read);
+  /** Watches a request that has been saved. */
+  <T> CompletionStage<T> change(CompletionStage<Http.Response> sent, Reader<T> reader) {
+    return watch(sent, NotSentException.class::isInstance, reader::read);
   }
 
   @Override
   public CompletionStage<Http.Response> fetch(Http.Request request) {
     requireOpen();
-    return watch(flight.send(requests.traced(request)), false, response -> response);
+    return watch(flight.fetch(requests.traced(request)), null, response -> response);
   }
 
   @Override
   public <T> CompletionStage<T> blocking(Callable<T> work) {
     requireOpen();
-    return watch(flight.block(work), true, result -> result);
+    // What the work throws says nothing of its effects, even if it comes from an unsent request.
+    AtomicBoolean began = new AtomicBoolean();
+    Callable<T> noted =
+        () -> {
+          requireInTime();
+          began.set(true);
+          return work.call();
+        };
+    return watch(
+        flight.block(noted),
+        cause -> cause instanceof NotSentException && !began.get(),
+        result -> result);
   }
 
-  private void requireOpen() {
-    if (!open) {
+  /** It throws at once, or an action that tries again at each failure would never stop. */
+  private synchronized void requireOpen() {
+    if (closed || flight.timeIsUp()) {
+      throw new IllegalStateException("The attempt has ended, so nothing more of it may begin");
+    }
+    if (!opened) {
       throw new IllegalStateException("An HttpAction's request method may only build the request");
     }
   }
@@ -125,12 +163,19 @@ final class AttemptHandle implements Attempt {
     T convert(A answer) throws Refusal;
   }
 
-  /** Gives the action a stage whose continuations run in a turn. */
+  /**
+   * Gives the action a stage whose continuations run in a turn.
+   *
+   * @param neverLeft tells the failures by which a change had no effect; null if it is no change
+   */
   private <A, T> CompletionStage<T> watch(
-      CompletionStage<A> stage, boolean isChange, Converter<A, T> converter) {
+      CompletionStage<A> stage,
+      @Nullable Predicate<Throwable> neverLeft,
+      Converter<A, T> converter) {
     CompletableFuture<T> watched = new CompletableFuture<>();
-    if (isChange) {
-      synchronized (this) {
+    synchronized (this) {
+      underWay = true;
+      if (neverLeft != null) {
         changes++;
         lastChange = watched;
       }
@@ -138,7 +183,7 @@ final class AttemptHandle implements Attempt {
     stage.whenComplete(
         (answer, thrown) -> {
           Throwable cause = InFlightCall.unwrap(thrown);
-          note(isChange, answer, cause);
+          note(neverLeft, answer, cause);
           flight.continueInTurn(
               () -> {
                 if (cause != null) {
@@ -155,12 +200,14 @@ final class AttemptHandle implements Attempt {
   }
 
   private synchronized void note(
-      boolean isChange, @Nullable Object answer, @Nullable Throwable cause) {
+      @Nullable Predicate<Throwable> neverLeft,
+      @Nullable Object answer,
+      @Nullable Throwable cause) {
     int status = answer instanceof Http.Response response ? response.status() : 0;
     boolean notSent = cause instanceof NotSentException;
     overload |= notSent || cause instanceof TimeoutException || status == 429 || status == 503;
-    if (isChange) {
-      unsent += notSent ? 1 : 0;
+    if (neverLeft != null) {
+      unsent += cause != null && neverLeft.test(cause) ? 1 : 0;
       answered += cause instanceof Refusal || (cause == null && status < 500) ? 1 : 0;
     }
   }

@@ -3,10 +3,14 @@ package dev.skald.core.call;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.model.Address;
+import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param result for an undo, what the call being undone returned
  * @param trace the W3C traceparent of the request that caused it, or empty
+ * @param name the number behind a saga's call's idempotency key, or 0 if that comes from {@code
+ *     key}
  */
 public record Call(
     Address owner,
@@ -24,10 +30,13 @@ public record Call(
     byte[] result,
     @Nullable ReplyTo replyTo,
     String trace,
-    History history)
+    History history,
+    long name)
     implements Row {
   /** The most bytes in an action's result. */
   public static final int MAX_RESULT = 64 << 10;
+
+  private static final int MOST_TITLE_CHARS = 2000;
 
   /** Stored by position: add only at the end. */
   public enum Purpose {
@@ -51,7 +60,7 @@ public record Call(
       byte[] body,
       byte[] result,
       @Nullable ReplyTo replyTo) {
-    return new Call(owner, key, purpose, action, body, result, replyTo, "", History.NONE);
+    return new Call(owner, key, purpose, action, body, result, replyTo, "", History.NONE, 0);
   }
 
   static Call read(Input in) {
@@ -64,7 +73,8 @@ public record Call(
     ReplyTo replyTo = ReplyTo.read(in);
     History history = History.read(in, body);
     String trace = in.remaining() == 0 ? "" : in.string(); // Format 1 has none.
-    return new Call(owner, key, purpose, action, body, result, replyTo, trace, history);
+    long name = in.remaining() == 0 ? 0 : in.i64(); // From format 3.
+    return new Call(owner, key, purpose, action, body, result, replyTo, trace, history, name);
   }
 
   @Override
@@ -73,6 +83,9 @@ public record Call(
     ReplyTo.write(replyTo, out);
     history.writeTo(out, body);
     out.string(trace);
+    if (name != 0) {
+      out.i64(name);
+    }
   }
 
   /** The bytes of whatever in it can be large. */
@@ -85,9 +98,9 @@ public record Call(
   public String idempotencyKey() {
     HexFormat hex = HexFormat.of();
     return hex.toHexDigits(owner.hash())
-        + hex.toHexDigits(key.nonce())
+        + hex.toHexDigits(name == 0 ? key.nonce() : name)
         + "-"
-        + key.branch()
+        + (name == 0 ? key.branch() : 0)
         + (purpose == Purpose.UNDO ? "-undo" : "")
         + (history.newKeys() == 0 ? "" : "-r" + history.newKeys());
   }
@@ -96,19 +109,51 @@ public record Call(
   public Call traced(String traceparent) {
     return traceparent.isEmpty()
         ? this
-        : new Call(owner, key, purpose, action, body, result, replyTo, traceparent, history);
+        : new Call(owner, key, purpose, action, body, result, replyTo, traceparent, history, name);
+  }
+
+  public Call named(long given) {
+    return given == name
+        ? this
+        : new Call(owner, key, purpose, action, body, result, replyTo, trace, history, given);
+  }
+
+  /** This call as one that may have been made from that time on, unless that is 0. */
+  public Call doubtedSince(long date) {
+    return date == 0 || history.inDoubt() ? this : with(history.dated(date));
+  }
+
+  /** Puts the call in that row in doubt since then, unless it is already. */
+  public static void doubtStored(Rows rows, Key row, long date) {
+    Call call = rows.require(row, Call::read);
+    if (!call.history.inDoubt()) {
+      rows.put(row, call.doubtedSince(date));
+    }
   }
 
   boolean mayBeRefused() {
     return purpose == Purpose.ACTION || purpose == Purpose.STEP;
   }
 
-  /** The action's name, as an operator reads it. */
+  /** The action's name and, unless they are the call's own, the keys that its service has seen. */
   String title() {
-    return purpose == Purpose.UNDO ? "undo of " + action : action;
+    String title = purpose == Purpose.UNDO ? "undo of " + action : action;
+    List<String> keys = history.requests().stream().map(SavedRequest::key).toList();
+    if (keys.isEmpty() || keys.equals(List.of(idempotencyKey()))) {
+      return title;
+    }
+    StringJoiner shown = new StringJoiner(", ", title + " (sent under ", ")");
+    int count = 0;
+    for (; count < keys.size() && shown.length() < MOST_TITLE_CHARS; count++) {
+      shown.add(keys.get(count));
+    }
+    if (count < keys.size()) {
+      shown.add("and " + (keys.size() - count) + " more");
+    }
+    return shown.toString();
   }
 
   Call with(History changed) {
-    return new Call(owner, key, purpose, action, body, result, replyTo, trace, changed);
+    return new Call(owner, key, purpose, action, body, result, replyTo, trace, changed, name);
   }
 }

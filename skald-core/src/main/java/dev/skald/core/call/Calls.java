@@ -57,9 +57,6 @@ public final class Calls implements CallIntake {
 
     /** When the saga whose step this is will drop it. */
     long deadline(Call step);
-
-    /** When the saga whose step or undo this is started. */
-    long startOfSaga(Call call);
   }
 
   /**
@@ -182,7 +179,7 @@ public final class Calls implements CallIntake {
       for (Throttle throttle : throttles) {
         Throttle.Choice choice = context.hasRoom() ? throttle.next() : null;
         if (choice != null) {
-          mark(doubtedIfRestored(choice, listener), listener);
+          mark(choice, listener);
           any = true;
         }
       }
@@ -205,7 +202,8 @@ public final class Calls implements CallIntake {
           calls,
           CallQueue.FAILING,
           context.time.after(HELD_RECHECK_MILLIS),
-          call,
+          // A restore by release 0.2.0 left this until now.
+          call.doubtedSince(call.history().newKeys() == 0 ? context.restoration().backupAt() : 0),
           Restoration.HELD,
           listener);
       return;
@@ -229,7 +227,15 @@ public final class Calls implements CallIntake {
     Key row = to == from ? choice.row() : calls.keyOf(to, context.passed(), call.key());
     Call marked = call.with(call.history().begun(ages.dateOfAttempt(call)));
     InFlightCall flight =
-        new InFlightCall(context, choice, to, row, marked, ended::add, tasks::add);
+        new InFlightCall(
+            context,
+            choice,
+            to,
+            row,
+            marked,
+            ages.millisLeft(calls.name, call),
+            ended::add,
+            tasks::add);
     flight.prepare();
     calls.remove(from, choice.row());
     if (Outcomes.hasNoAttemptLeft(call, flight.policy())) {
@@ -241,24 +247,6 @@ public final class Calls implements CallIntake {
     flights.add(flight);
     context.counters.add(Counters.Count.ATTEMPTS, 1);
     context.afterCommit(flight::launch);
-  }
-
-  /** The cluster that was backed up may have made the call, at any time after the backup. */
-  private Throttle.Choice doubtedIfRestored(Throttle.Choice choice, Listener listener) {
-    Restoration restoration = context.restoration();
-    Call call = choice.call();
-    if (restoration.backupAt() == 0 || call.history().inDoubt() || call.history().newKeys() > 0) {
-      return choice;
-    }
-    long began =
-        call.purpose() == Call.Purpose.ACTION
-            ? choice.throttle().calls.due(choice.queue(), choice.row())
-            : listener.startOfSaga(call);
-    Call doubted = call.with(call.history().dated(restoration.backupAt()));
-    return restoration.covers(began)
-        ? new Throttle.Choice(
-            choice.throttle(), choice.queue(), choice.row(), doubted, choice.window())
-        : choice;
   }
 
   private void holdForItsKey(ServiceQueue calls, Call call, Listener listener) {

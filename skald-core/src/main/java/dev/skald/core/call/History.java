@@ -69,6 +69,12 @@ public record History(
         date, failures, attempts + 1, attemptsGranted, newKeys, lastFailure, requests);
   }
 
+  /** Takes back the count of an attempt of which nothing could run. */
+  History notBegun() {
+    return new History(
+        firstAt, failures, attempts - 1, attemptsGranted, newKeys, lastFailure, requests);
+  }
+
   History dated(long date) {
     return new History(date, failures, attempts, attemptsGranted, newKeys, lastFailure, requests);
   }

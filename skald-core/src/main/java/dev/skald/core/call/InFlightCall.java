@@ -23,6 +23,7 @@ import dev.skald.core.port.NotSentException;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -77,13 +78,13 @@ final class InFlightCall {
   /** The request of an {@link HttpAction}. */
   private Http.@Nullable Request request;
 
-  private long deadline = Long.MAX_VALUE;
+  /** On the loop's clock, when the service may forget the key. Nothing may leave after that. */
+  private final long keyEndsAt;
+
+  private volatile long deadline = Long.MAX_VALUE;
   private boolean ended;
   private @Nullable Object value;
   private @Nullable Throwable error;
-
-  /** Set before any code has run that could reach the service by a way of its own. */
-  private boolean certainlyUnsent = true;
 
   /** Ends the attempt on the loop. Any thread may set it, by completing the action's stage. */
   private volatile @Nullable Runnable completion;
@@ -94,6 +95,7 @@ final class InFlightCall {
       CallQueue queue,
       Key row,
       Call marked,
+      long keyMillisLeft,
       Consumer<InFlightCall> onEnd,
       Consumer<Runnable> inNextTurn) {
     this.context = context;
@@ -108,6 +110,7 @@ final class InFlightCall {
     untried = choice.queue().holdsOnlyUntried();
     call = marked;
     markedAt = context.loop.millis();
+    keyEndsAt = markedAt + keyMillisLeft;
     requests = new Requests(marked);
     attempt = new AttemptHandle(this, requests, marked.history().attempts());
     ServiceModel model = context.env.catalog().service(throttle.service());
@@ -130,6 +133,11 @@ final class InFlightCall {
     } catch (Failure failure) {
       error = failure;
     }
+    if (action == null) {
+      // None of the action could run, so this counts towards no limit, and its own is unknown.
+      policy = policy.withMaxAttempts(0);
+      call = call.with(call.history().notBegun());
+    }
     savedAtMark = requests.saved();
     call = call.with(call.history().sending(savedAtMark));
   }
@@ -142,7 +150,8 @@ final class InFlightCall {
     action = decoded;
     if (decoded instanceof HttpAction<Object, Object> http && call.purpose() != Call.Purpose.UNDO) {
       try {
-        request = requests.repeatable(http.request(service().instance(), attempt), true);
+        request =
+            requests.repeatable(http.request(service().instance(), attempt), Requests.Place.ONLY);
       } catch (RetryLater later) {
         error = later;
       }
@@ -173,15 +182,21 @@ final class InFlightCall {
       end(null, error != null ? error : heldUp());
       return;
     }
-    certainlyUnsent = false;
-    attempt.open();
     try {
-      CompletionStage<?> stage = beginWhereFit();
-      attempt.returned(stage);
-      stage.whenComplete(this::endFromAnyThread);
+      beginWhereFit().whenComplete(this::endFromAnyThread);
     } catch (Refusal | Failure failure) {
       end(null, failure);
     }
+  }
+
+  /** The last moment at which a change may leave. */
+  private long sendBy() {
+    return Math.min(keyEndsAt, deadline);
+  }
+
+  /** Any thread may call it. */
+  boolean tooLate() {
+    return context.loop.millis() > sendBy();
   }
 
   /** After a long pause another leader may have settled this call, and the service forgotten it. */
@@ -189,7 +204,7 @@ final class InFlightCall {
     return context.loop.millis() - millis > Retry.DEFAULT.timeout().toMillis();
   }
 
-  private static NotSentException heldUp() {
+  static NotSentException heldUp() {
     return new NotSentException("the node was held up before it could make the call", null);
   }
 
@@ -208,6 +223,8 @@ final class InFlightCall {
           long began = context.loop.nanos();
           try {
             return begin();
+          } catch (RuntimeException thrown) {
+            throw new Failure(ResultCode.FAILED, Failure.describe(thrown));
           } finally {
             slowCode.ran(name, owner, context.loop.nanos() - began);
           }
@@ -217,9 +234,21 @@ final class InFlightCall {
 
   private CompletionStage<?> begin() throws Failure {
     try {
+      attempt.open();
+    } catch (NotSentException late) {
+      return CompletableFuture.failedFuture(late);
+    }
+    CompletionStage<?> stage = runAction();
+    attempt.returned(stage);
+    return stage;
+  }
+
+  private CompletionStage<?> runAction() throws Failure {
+    try {
       if (request != null) {
         HttpAction<Object, Object> http = (HttpAction<Object, Object>) requireNonNull(action);
-        return attempt.sendSaved(request, http::read);
+        return attempt.change(
+            context.loop.http(service(), request, timeout(), sendBy()), http::read);
       }
       if (call.purpose() != Call.Purpose.UNDO) {
         return requireNonNull(requireNonNull(action).run(service().instance(), attempt));
@@ -234,13 +263,13 @@ final class InFlightCall {
     }
   }
 
-  /** Sends a request at once. Any thread may call it. */
-  CompletionStage<Http.Response> send(Http.Request outgoing) {
-    return context.loop.http(service(), outgoing, timeout());
+  /** Sends a request that changes nothing, at once. Any thread may call it. */
+  CompletionStage<Http.Response> fetch(Http.Request outgoing) {
+    return context.loop.http(service(), outgoing, timeLeft(), deadline);
   }
 
   <T> CompletionStage<T> block(Callable<T> work) {
-    return context.loop.blocking(service(), work, timeout());
+    return context.loop.blocking(service(), work, timeLeft());
   }
 
   /**
@@ -260,10 +289,7 @@ final class InFlightCall {
         () ->
             ended || heldUpSince(savedAt)
                 ? CompletableFuture.failedStage(heldUp())
-                : context.loop.http(
-                    service(),
-                    outgoing,
-                    Math.max(1, deadline - DEADLINE_GRACE_MILLIS - context.loop.millis()));
+                : context.loop.http(service(), outgoing, timeLeft(), sendBy());
     List<SavedRequest> saved = requests.saved();
     if (ended || saved == savedAtMark) {
       sent.complete(sender.get());
@@ -307,6 +333,7 @@ final class InFlightCall {
   private void end(@Nullable Object result, @Nullable Throwable thrown) {
     if (!ended) {
       ended = true;
+      attempt.close();
       value = result;
       error = thrown;
       onEnd.accept(this);
@@ -315,6 +342,13 @@ final class InFlightCall {
 
   Ending ending() {
     Throwable cause = unwrap(error);
+    String objection = requests.objection();
+    if (objection != null) {
+      cause = new Failure(ResultCode.FAILED, objection);
+      if (context.rows.format() >= Format.V3) {
+        call = call.with(call.history().sending(requests.marked(requests.saved())));
+      }
+    }
     if (cause == null) {
       try {
         return new Ending.Applied(context.user.runFirmly(call.owner(), this::encodeResult));
@@ -339,7 +373,7 @@ final class InFlightCall {
             ? Ending.Cause.APPLICATION
             : attempt.metOverload() ? Ending.Cause.OVERLOAD : Ending.Cause.OTHER,
         Math.clamp(waitMillis, 0, Integer.MAX_VALUE),
-        !earlierInDoubt && (certainlyUnsent || attempt.sentNothing()));
+        !earlierInDoubt && attempt.sentNothing());
   }
 
   static @Nullable Throwable unwrap(@Nullable Throwable thrown) {
@@ -359,6 +393,15 @@ final class InFlightCall {
     boolean readLater = call.purpose() != Call.Purpose.ACTION || call.replyTo() != null;
     byte[] result = readLater ? codec.toStore(value) : codec.write(value);
     return Failure.checkSize("the action's result", result, Call.MAX_RESULT);
+  }
+
+  /** Any thread may call it. */
+  boolean timeIsUp() {
+    return context.loop.millis() >= deadline - DEADLINE_GRACE_MILLIS;
+  }
+
+  private long timeLeft() {
+    return Math.max(1, deadline - DEADLINE_GRACE_MILLIS - context.loop.millis());
   }
 
   private long timeout() {

@@ -22,6 +22,9 @@ final class KeyAges {
   /** Each look rewrites the call's row, so beyond this many in that time they wait as if old. */
   private static final int MOST_DOUBTFUL = 2048;
 
+  /** A first attempt must be able to leave, however short the life of keys. */
+  private static final long FIRST_ATTEMPT_MILLIS = 1000;
+
   private final Context context;
 
   /** The monotonic times of first attempts, by idempotency key. */
@@ -59,6 +62,13 @@ final class KeyAges {
   /** Whether the service might take a repeat of this call for a new one. */
   boolean mayBeForgotten(String service, Call call) {
     return call.history().inDoubt() && most(call) >= oldestMillis(service);
+  }
+
+  /** For how long from now an attempt at this call, as it was before that, may still leave. */
+  long millisLeft(String service, Call call) {
+    // Half of the margin is for the commit and the connection, and half for the way there.
+    long left = Math.min(oldestMillis(service), Long.MAX_VALUE / 4) / 18 * 19;
+    return call.history().inDoubt() ? left - most(call) : Math.max(left, FIRST_ATTEMPT_MILLIS);
   }
 
   /** When to look again at a call whose key {@link #mayBeForgotten}. */

@@ -5,6 +5,8 @@ import dev.skald.core.json.Json;
 import dev.skald.core.wire.Bytes;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one attempt's HTTP requests safe to repeat. Each has an idempotency key, and a key is only
- * ever sent with the method, path and body that it first had. An action may call from any thread.
+ * ever sent with the method, path and body that it first had. A request that may be a saved one
+ * under another key, or another one under a saved key, is not sent at all. An action may call from
+ * any thread.
  */
 final class Requests {
   private static final String KEY = "Idempotency-Key";
@@ -25,6 +29,20 @@ final class Requests {
   private static final int MOST_REQUESTS = 1000;
   private static final int MOST_HEAD_CHARS = 4096;
 
+  private static final String OWN_KEYS =
+      "An action that makes several requests must give each its own Idempotency-Key header,"
+          + " such as attempt.idempotencyKey() + \"-receipt\"";
+
+  /** What is known of where a request comes among those of its action. */
+  enum Place {
+    /** It is an {@code HttpAction}'s, which makes no other. */
+    ONLY,
+    /** The action asked for it before it could have learnt anything. */
+    FIRST,
+    /** The action may have skipped another for what it had learnt. */
+    LATER
+  }
+
   private final String callKey;
   private final String trace;
 
@@ -32,6 +50,12 @@ final class Requests {
   private final List<SavedRequest> given = new ArrayList<>(1);
 
   private List<SavedRequest> saved;
+
+  /** Why a request was not sent. No later one is, and the attempt fails even if it is caught. */
+  private @Nullable String objection;
+
+  /** Whether the action has asked for two requests under the call's own key. */
+  private boolean keyShared;
 
   Requests(Call call) {
     callKey = call.idempotencyKey();
@@ -48,6 +72,17 @@ final class Requests {
     return saved;
   }
 
+  synchronized @Nullable String objection() {
+    return objection;
+  }
+
+  /** {@code requests}, marked with what this attempt has shown of their keys. */
+  synchronized List<SavedRequest> marked(List<SavedRequest> requests) {
+    return !keyShared
+        ? requests
+        : requests.stream().map(each -> isBare(each) ? each.withKeyShared() : each).toList();
+  }
+
   static boolean changesNothing(Http.Request request) {
     return request.method().equals("GET") || request.method().equals("HEAD");
   }
@@ -58,38 +93,36 @@ final class Requests {
         : request.header(TRACEPARENT, trace);
   }
 
-  /**
-   * The request to send in place of {@code request}.
-   *
-   * @param only whether it is the only request that any attempt makes, so that it is known to be
-   *     the earlier one even if its key has changed
-   */
-  Http.Request repeatable(Http.Request request, boolean only) {
+  /** The request to send in place of {@code request}. */
+  Http.Request repeatable(Http.Request request, Place place) {
     if (changesNothing(request)) {
       return traced(request);
     }
     String ownKey = header(request, KEY);
     SavedRequest fresh = describe(request, ownKey == null ? callKey : ownKey);
-    return traced(rebuild(request, match(fresh, ownKey == null, only)));
+    return traced(rebuild(request, match(fresh, ownKey == null, place)));
   }
 
-  private synchronized SavedRequest match(SavedRequest fresh, boolean unkeyed, boolean only) {
-    SavedRequest earlier = only && !saved.isEmpty() ? saved.getFirst() : find(saved, fresh.key());
+  private synchronized SavedRequest match(SavedRequest fresh, boolean unkeyed, Place place) {
+    SavedRequest earlier = find(saved, fresh.key());
+    if (earlier == null
+        && place == Place.ONLY
+        && saved.size() == 1
+        && saved.getFirst().sameTarget(fresh)) {
+      earlier = saved.getFirst();
+    }
     SavedRequest sibling = find(given, fresh.key());
     if (sibling != null
         && (unkeyed || !(sibling.sameAs(fresh) || (earlier != null && earlier.sameAs(fresh))))) {
-      throw new IllegalStateException(
-          "An action that makes several requests must give each its own Idempotency-Key header,"
-              + " such as attempt.idempotencyKey() + \"-receipt\"");
+      keyShared |= isBare(fresh);
+      objection = OWN_KEYS;
+    } else if (objection == null && earlier == null) {
+      objection = whyNotNew(fresh, place);
+    } else if (objection == null && earlier != null) {
+      objection = whyNotRepeat(fresh, earlier, place);
     }
-    if (earlier == null && given.isEmpty() && !saved.isEmpty() && !fresh.key().contains(callKey)) {
-      throw new IllegalStateException(
-          "The request's Idempotency-Key differs from the last attempt's, so it could be applied"
-              + " twice. Make it from attempt.idempotencyKey()");
-    }
-    if (earlier != null && earlier.digested() && !earlier.sameAs(fresh)) {
-      throw new IllegalStateException(
-          "The request differs from the first attempt's, which was too large to save");
+    if (objection != null) {
+      throw new IllegalStateException(objection);
     }
     if (earlier == null) {
       save(fresh);
@@ -97,7 +130,54 @@ final class Requests {
     if (sibling == null) {
       given.add(fresh);
     }
-    return earlier == null || earlier.digested() ? fresh : earlier;
+    return earlier == null ? fresh : earlier.digested() ? earlier.with(fresh.body()) : earlier;
+  }
+
+  /** Why a request with a new key may be a saved one all the same, or null. */
+  private @Nullable String whyNotNew(SavedRequest fresh, Place place) {
+    Map<String, SavedRequest> asked = new HashMap<>();
+    given.forEach(each -> asked.put(each.key(), each));
+    for (SavedRequest old : saved) {
+      SavedRequest again = asked.get(old.key());
+      boolean suspect =
+          again != null
+              ? old.sameTarget(fresh) && !old.sameTarget(again)
+              : place == Place.ONLY
+                  || old.sameTarget(fresh)
+                  || isBare(old)
+                  || (isBare(fresh) && Arrays.equals(old.body(), fresh.body()))
+                  || (!isDerived(fresh) && (given.isEmpty() || !isDerived(old)));
+      if (suspect) {
+        return "A request's Idempotency-Key differs from an earlier attempt's, so it could be"
+            + " applied twice. Make it from attempt.idempotencyKey(), alike in every attempt and"
+            + " build, or resolve the call";
+      }
+    }
+    return null;
+  }
+
+  /** Why a request may not be the one that was saved under its key, or null. */
+  private @Nullable String whyNotRepeat(SavedRequest fresh, SavedRequest earlier, Place place) {
+    if (earlier.sameAs(fresh)) {
+      return null;
+    } else if (earlier.digested()) {
+      return "The request differs from the first attempt's, which was too large to save";
+    } else if (earlier.keyShared()) {
+      return OWN_KEYS;
+    }
+    // The call's own key names no request in particular.
+    boolean mayBeAnother = place == Place.LATER || (place == Place.ONLY && saved.size() > 1);
+    return isBare(fresh) && mayBeAnother && !earlier.sameTarget(fresh)
+        ? "An earlier attempt used the call's key for another method or path. " + OWN_KEYS
+        : null;
+  }
+
+  private boolean isBare(SavedRequest request) {
+    return request.key().equals(callKey);
+  }
+
+  private boolean isDerived(SavedRequest request) {
+    return request.key().contains(callKey);
   }
 
   private void save(SavedRequest request) {
@@ -132,6 +212,7 @@ final class Requests {
         path,
         type != null ? type : json ? "application/json" : "",
         body instanceof byte[] raw ? raw.clone() : json ? Json.write(body) : Bytes.EMPTY,
+        false,
         false);
   }
 

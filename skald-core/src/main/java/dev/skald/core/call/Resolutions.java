@@ -67,6 +67,9 @@ final class Resolutions {
     if (queue == CallQueue.PARKED && calls.due(queue, row) != Outcomes.FOR_GOOD) {
       return "it was refused for good: resolve it as not applied, with or without a repeat";
     }
+    if (context.restoration().holdsCalls()) {
+      return "calls are held since a restore, until skald release-calls";
+    }
     return ages.mayBeForgotten(calls.name, calls.get(row))
         ? calls.name + " may have forgotten its key: look it up there, and resolve it"
         : null;
@@ -97,7 +100,7 @@ final class Resolutions {
       throws Failure {
     Resolution resolution = check(calls.name, calls.get(row), body);
     if (calls.isTaken(ServiceQueue.queueOf(row), row)) {
-      long until = context.loop.millis() + Request.Resolve.WAIT_MILLIS;
+      long until = context.loop.millis() + Request.OPERATOR_WAIT_MILLIS;
       waiting
           .computeIfAbsent(row, unused -> new ArrayList<>())
           .add(new Waiter(resolution, answer, until));

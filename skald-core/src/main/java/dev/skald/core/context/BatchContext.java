@@ -2,6 +2,7 @@ package dev.skald.core.context;
 
 import dev.skald.core.backup.Cuts;
 import dev.skald.core.backup.Nonces;
+import dev.skald.core.backup.Retention;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Settings;
@@ -33,9 +34,11 @@ public sealed class BatchContext permits TurnContext {
   public final OpenBatch batch;
   public final StalledWork stalledWork;
   public final Cuts cuts;
+  public final Nonces nonces;
 
   private final CommittedState state;
-  private final Nonces nonces;
+  private final long retentionMillis;
+  private Retention retention;
   private final List<Runnable> beforeSplit = new ArrayList<>();
 
   /**
@@ -62,8 +65,10 @@ public sealed class BatchContext permits TurnContext {
     slice = new TimeSlice(loop);
     batch = new OpenBatch(loop, rows);
     stalledWork = new StalledWork(rows, time::now);
-    nonces = new Nonces(rows, settings.retention().toMillis(), () -> loop.random().nextLong());
     cuts = new Cuts(rows, this::beginCut);
+    retentionMillis = settings.retention().toMillis();
+    retention = Retention.load(rows, retentionMillis);
+    nonces = new Nonces(rows, retentionMillis, () -> loop.random().nextLong(), cuts.stamp() > 0);
   }
 
   /** See {@link ShardTime#now}. */
@@ -78,7 +83,19 @@ public sealed class BatchContext permits TurnContext {
 
   /** When a client's key or a saga that ends now may be forgotten. */
   public long expiry() {
-    return now() + settings.retention().toMillis();
+    noteRetention();
+    return now() + retentionMillis;
+  }
+
+  /** Records this leader's retention, so that a longer one can later be applied to its rows. */
+  public void noteRetention() {
+    retention = retention.adopt(rows, retentionMillis, now());
+  }
+
+  /** Whether a client's key or an ended saga that was given that {@link #expiry} is forgotten. */
+  public boolean isForgotten(long expiry) {
+    return expiry < retention.keepsFrom(retentionMillis, passed())
+        && expiry < nonces.keepsIdsFrom(passed());
   }
 
   private void beginCut() {
@@ -89,6 +106,11 @@ public sealed class BatchContext permits TurnContext {
   /** The number behind the idempotency keys of the request that is remembered under {@code row}. */
   public long nonce(Key row, long contents) {
     return nonces.of(row, contents, passed(), now());
+  }
+
+  /** See {@link Nonces#namesCalls}. */
+  public boolean namesCalls() {
+    return nonces.namesCalls(passed(), now());
   }
 
   /** Starts reading the rows that some work will need, if they may have to come from the disk. */

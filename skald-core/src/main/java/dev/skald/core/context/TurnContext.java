@@ -52,6 +52,23 @@ public sealed class TurnContext extends BatchContext permits Context {
   /** Lets outside calls go on, if they have been held since a restore. */
   public void releaseCalls() {
     restoration = restoration.release(rows, now());
+    nonces.release(now());
+  }
+
+  /**
+   * Since when the cluster that was backed up counts as having perhaps made a call that is asked
+   * for now, or 0 if it can't have.
+   *
+   * @param beganAt when its saga started, or its turn ran
+   * @param fromSecret whether its key comes from {@link #nonce}, and not from chance
+   */
+  public long doubtedSince(long beganAt, boolean fromSecret) {
+    if (restoration.covers(beganAt)) {
+      return restoration.doubtedSince(beganAt);
+    }
+    // Nothing tells a repeat from a new purchase, and those must not be held as too old to send.
+    boolean mayBeRepeat = restoration.covers(beganAt - settings.retention().toMillis());
+    return fromSecret && mayBeRepeat ? passed() : 0;
   }
 
   /** Records a span of a traced saga, if {@code trace} is not empty. */

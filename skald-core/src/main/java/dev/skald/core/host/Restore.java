@@ -1,7 +1,9 @@
 package dev.skald.core.host;
 
+import dev.skald.core.backup.Nonces;
 import dev.skald.core.backup.Restoration;
 import dev.skald.core.backup.ShardCut;
+import dev.skald.core.call.Call;
 import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
@@ -9,6 +11,7 @@ import dev.skald.core.deploy.Agreement;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.Key;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
@@ -18,6 +21,9 @@ import java.util.List;
 
 /** Turns the shards of a backup into those of a new cluster, whose nodes have not yet started. */
 public final class Restore {
+  private static final int CALLS_AT_ONCE = 16_384;
+  private static final int BYTES_AT_ONCE = 8 << 20;
+
   private final List<ShardSpec> shards = new ArrayList<>();
   private final long backupAt;
   private final long history;
@@ -68,7 +74,26 @@ public final class Restore {
     rows.keys(Table.DIRECTORY.key(), Integer.MAX_VALUE).forEach(rows::delete);
     Placement.put(rows, shard);
     Restoration.begin(rows, backupAt, history);
-    state.apply(new Position(cut.term(), cut.index() + 2), rows.seal(state.time()));
-    state.checkpointNow(index -> done.run());
+    Nonces.inherit(rows);
+    doubtCalls(state, rows, Key.of(Table.CALL.key()), done);
+  }
+
+  /** The old cluster went on, so it may have made any call. They are saved a batch at a time. */
+  private static void doubtCalls(CommittedState state, Rows rows, Key from, Runnable done) {
+    long since = Restoration.load(rows).backupAt();
+    Key end = Key.of(Table.CALL.key()).endOfPrefix();
+    List<Key> keys = rows.keys(from, end, CALLS_AT_ONCE);
+    int count = 0;
+    while (count < keys.size() && (count == 0 || rows.weight() < BYTES_AT_ONCE)) {
+      Call.doubtStored(rows, keys.get(count++), since);
+    }
+    Position last = state.position();
+    state.apply(new Position(last.term(), last.index() + 1), rows.seal(state.time()));
+    if (count == keys.size() && count < CALLS_AT_ONCE) {
+      state.checkpointNow(index -> done.run());
+    } else {
+      Key next = keys.get(count - 1).next();
+      state.checkpointNow(index -> doubtCalls(state, new Rows(state), next, done));
+    }
   }
 }

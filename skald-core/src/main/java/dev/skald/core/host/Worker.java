@@ -12,6 +12,7 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.relay.FrameRouter;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.Liveness;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /** One loop's part of the core: its shards, and its clients' requests. Use it only on that loop. */
 public final class Worker {
+  private static final long LIFT_AGAIN_MILLIS = 1000;
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
   private final Environment env;
@@ -132,7 +134,8 @@ public final class Worker {
   /** Made on first use, because only the loop's own thread may draw its random numbers. */
   private Gateway gateway() {
     if (gateway == null) {
-      gateway = new Gateway(loop, index, env.clusterMap(), env.leaders());
+      gateway =
+          new Gateway(loop, index, env.clusterMap(), env.leaders(), env.settings().retention());
     }
     return gateway;
   }
@@ -174,8 +177,19 @@ public final class Worker {
     if (env.slowCode().takeLateRetry(owner, loop.millis())) {
       LOG.warn("The code for an instance of {} returned late, and is tried again.", owner.type());
       shards.forgetHang(owner);
-      submit(List.of(Request.retry(owner.type(), owner.key())), answers -> {});
+      askToLift(owner);
     }
+  }
+
+  /** The request is turned away for as long as a node of an older release could receive it. */
+  private void askToLift(Address owner) {
+    submit(
+        List.of(new Request.Lift(owner)),
+        answers -> {
+          if (answers.getFirst().code() == ResultCode.BUSY) {
+            loop.schedule(LIFT_AGAIN_MILLIS, () -> askToLift(owner));
+          }
+        });
   }
 
   private void tick() {

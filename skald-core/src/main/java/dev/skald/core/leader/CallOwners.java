@@ -47,11 +47,6 @@ final class CallOwners implements Calls.Listener {
   }
 
   @Override
-  public long startOfSaga(Call call) {
-    return sagas.startedAt(call.owner());
-  }
-
-  @Override
   public long deadline(Call step) {
     return sagas.deadline(step.owner());
   }

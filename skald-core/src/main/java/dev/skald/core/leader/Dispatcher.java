@@ -21,10 +21,8 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.request.Search;
 import dev.skald.core.saga.SagaEngine;
-import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,6 +42,7 @@ final class Dispatcher {
   private final @Nullable Directory directory;
   final CallRelease callRelease;
   final CallOwners callOwners;
+  final Retries retries;
 
   Dispatcher(
       Context context,
@@ -61,6 +60,7 @@ final class Dispatcher {
     this.sagas = sagas;
     this.refused = refused;
     callOwners = new CallOwners(objects, sagas);
+    retries = new Retries(context);
     callRelease = new CallRelease(context, this::retry);
   }
 
@@ -109,7 +109,9 @@ final class Dispatcher {
         }
         answer.accept(directory.run(command));
       }
-      case Request.Retry retry -> answer.accept(retry(retry.address(), true));
+      case Request.Retry retry -> retries.begin(retry.address(), this::retryForOperator, answer);
+      case Request.Lift lift -> retries.begin(lift.address(), this::retryOwnCode, answer);
+      case Request.CancelAt cancel -> answer.accept(sagas.cancel(cancel));
       case Request.Dismiss dismiss -> {
         int count = refused.dismiss(dismiss.address(), dismiss.id()) ? 1 : 0;
         answer.accept(Response.ok(new JsonObject().number("dismissed", count).toBytes()));
@@ -184,32 +186,26 @@ final class Dispatcher {
     return Response.ok(answer.number("end", context.shard.end()).toBytes());
   }
 
-  Response retry(Address address) {
-    return retry(address, false);
+  /** Ends any quarantine, and tries again what waited for that. */
+  void retry(Address address) {
+    retries.begin(address, this::retryOwnCode, unheard -> {});
   }
 
-  private Response retry(Address address, boolean byOperator) {
-    int retried = 0;
-    List<JsonObject> notSent = new ArrayList<>();
-    for (StalledWork.Item item : context.stalledWork.of(address, MAX_PAGE)) {
-      if (!context.batch.hasRoomFor(WorkClass.CONTROL)) {
-        // Each retry rewrites its work's row. The rest come round again by themselves.
-        break;
-      }
-      String why = item.kind() == StalledWork.Kind.CALL ? calls.whyNotRetried(item) : null;
-      if (why != null) {
-        notSent.add(new JsonObject().text("call", item.name()).text("reason", why));
-        continue;
-      }
-      retried++;
-      if (byOperator && item.kind() == StalledWork.Kind.REFUSED) {
-        refused.retry(item, this::handle);
-      } else {
-        retry(item);
-      }
+  private @Nullable String retryOwnCode(StalledWork.Item item) {
+    if (item.kind() != StalledWork.Kind.CALL) {
+      retry(item);
     }
-    return Response.ok(
-        new JsonObject().number("retried", retried).array("notSent", notSent).toBytes());
+    return null;
+  }
+
+  private @Nullable String retryForOperator(StalledWork.Item item) {
+    String why = item.kind() == StalledWork.Kind.CALL ? calls.whyNotRetried(item) : null;
+    if (item.kind() == StalledWork.Kind.REFUSED) {
+      refused.retry(item, this::handle);
+    } else if (why == null) {
+      retry(item);
+    }
+    return why;
   }
 
   /**

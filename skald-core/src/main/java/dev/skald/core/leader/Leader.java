@@ -72,6 +72,7 @@ public final class Leader {
             messages(WorkClass.URGENT, Lane.URGENT),
             task(WorkClass.URGENT, calls::hasOutcomes, () -> calls.settle(dispatcher.callOwners)),
             requests(WorkClass.CONTROL, admission.control),
+            task(WorkClass.RUNNING, dispatcher.retries::hasWork, dispatcher.retries::run),
             task(WorkClass.RUNNING, sagas::anyDue, sagas::runDue),
             messages(WorkClass.RUNNING, Lane.ORDINARY),
             task(
@@ -231,6 +232,7 @@ public final class Leader {
 
   public void tick() {
     context.batch.tick();
+    context.noteRetention();
     maySweep = true;
     context.pauses.all().forEach(context.counters::paused);
     outbox.tick();

@@ -36,6 +36,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,6 +68,7 @@ final class BufferedTurn implements Turn<Object> {
   private @Nullable TurnEntries entries;
   private @Nullable Key request;
   private long requestFingerprint;
+  private @Nullable Map<ActionModel, Integer> callCounts;
 
   /** What a newer build had added to the state, and to the entries that this turn has read. */
   private final UnknownFields unknown = new UnknownFields();
@@ -208,27 +210,35 @@ final class BufferedTurn implements Turn<Object> {
     return this;
   }
 
-  private long nextNonce() {
-    return request == null
-        ? context.loop.random().nextLong()
-        : context.nonce(request, requestFingerprint + effects.size());
+  private long nextNonce(ActionModel action) {
+    if (request == null) {
+      return context.loop.random().nextLong();
+    } else if (!context.namesCalls()) {
+      return context.nonce(request, requestFingerprint + effects.size());
+    }
+    callCounts = callCounts == null ? new IdentityHashMap<>(2) : callCounts;
+    int earlier = callCounts.merge(action, 1, Integer::sum) - 1;
+    long nonce = context.nonce(request, requestFingerprint);
+    return context.nonces.forCall(nonce, "", action.service(), action.name(), earlier);
   }
 
   private void invoke(Action<?, ?> action, @Nullable ReplyTo replyTo) {
     ActionModel model = catalog.actionOf(action);
     requireStaying(Parts.action(model.service(), model.name()));
-    StepKey key = new StepKey(useShard(this::nextNonce), 0);
+    StepKey key = new StepKey(useShard(() -> nextNonce(model)), 0);
+    long doubtedSince = useShard(() -> context.doubtedSince(now, request != null));
     add(
         new Effect.Invoke(
             model.service(),
             Call.of(
-                object.address,
-                key,
-                Call.Purpose.ACTION,
-                model.name(),
-                encode(model.codec(), action),
-                Bytes.EMPTY,
-                replyTo)),
+                    object.address,
+                    key,
+                    Call.Purpose.ACTION,
+                    model.name(),
+                    encode(model.codec(), action),
+                    Bytes.EMPTY,
+                    replyTo)
+                .doubtedSince(doubtedSince)),
         "");
   }
 

@@ -74,7 +74,7 @@ final class ClientCalls {
 
   private @Nullable Remembered recall(Key key) {
     Remembered remembered = context.rows.get(key, Remembered::read);
-    return remembered == null || remembered.expiresAt() <= context.passed() ? null : remembered;
+    return remembered == null || context.isForgotten(remembered.expiresAt()) ? null : remembered;
   }
 
   /** {@code key} is the row that will remember the answer, if the call has an idempotency key. */

@@ -15,6 +15,7 @@ import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
 import dev.skald.core.object.StepKeys.Taken;
+import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
@@ -73,7 +74,9 @@ final class Steps {
         throw new Refusal("the object has too many events waiting");
       }
       Turns.Done done = run(object, step);
-      byte[] result = Failure.checkSize("a step's result", done.result(), MAX_RESULT);
+      // After the point of no return it could only be refused for ever.
+      int limit = step.undoable() ? MAX_RESULT : Request.MAX_BODY;
+      byte[] result = Failure.checkSize("a step's result", done.result(), limit);
       if (step.undoable() && done.turn().deletes()) {
         throw new Failure(
             ResultCode.FAILED,

@@ -62,8 +62,11 @@ public interface Loop {
   /**
    * Sends an HTTP request. The stage completes on this loop, at the time-out at the latest. It
    * fails with {@link NotSentException} only if nothing of the request has left.
+   *
+   * @param sendBy the last moment, by {@link #millis}, at which it may leave
    */
-  CompletionStage<Http.Response> http(Service<?> service, Http.Request request, long timeoutMillis);
+  CompletionStage<Http.Response> http(
+      Service<?> service, Http.Request request, long timeoutMillis, long sendBy);
 
   /** Runs blocking code off the loop, and interrupts it at the time-out. */
   <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis);

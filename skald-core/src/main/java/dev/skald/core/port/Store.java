@@ -128,6 +128,12 @@ public interface Store {
    */
   default void expire(long time) {}
 
+  /**
+   * Whatever has passed, keeps the rows that expire from this time on, but for the journal's. It
+   * holds until the next call.
+   */
+  default void keepFrom(long time) {}
+
   /** Gives the latest checkpoint, or null if it can't be had now. */
   void export(Consumer<@Nullable Export> done);
 

@@ -71,7 +71,7 @@ final class ClosedLoop implements Loop {
 
   @Override
   public CompletionStage<Http.Response> http(
-      Service<?> service, Http.Request request, long timeoutMillis) {
+      Service<?> service, Http.Request request, long timeoutMillis, long sendBy) {
     throw new UnsupportedOperationException();
   }
 

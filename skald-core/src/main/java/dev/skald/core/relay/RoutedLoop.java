@@ -69,8 +69,8 @@ public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
 
   @Override
   public CompletionStage<Http.Response> http(
-      Service<?> service, Http.Request request, long timeoutMillis) {
-    return loop.http(service, request, timeoutMillis);
+      Service<?> service, Http.Request request, long timeoutMillis, long sendBy) {
+    return loop.http(service, request, timeoutMillis, sendBy);
   }
 
   @Override

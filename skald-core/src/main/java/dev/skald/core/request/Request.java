@@ -4,6 +4,7 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 
 /**
@@ -16,6 +17,14 @@ public sealed interface Request {
 
   /** The most characters in a type's, handler's or signal's name, a cursor or a trace context. */
   int MAX_NAME = 4096;
+
+  /** How long a {@link Retry} or a {@link Resolve} may take. It outlasts an attempt, by default. */
+  int OPERATOR_WAIT_MILLIS = 11_000;
+
+  /** The format that the cluster must have agreed on before it is sent. */
+  default int format() {
+    return Format.oldestWritten();
+  }
 
   /** It goes to the shard that holds this hash. */
   int hash();
@@ -57,7 +66,7 @@ public sealed interface Request {
         || this instanceof Journal);
   }
 
-  /** How long it may wait for a saga, or an attempt at a call, to end. */
+  /** How long its leader may hold it, as for a saga to end. */
   default int waitMillis() {
     return 0;
   }
@@ -247,8 +256,44 @@ public sealed interface Request {
   /** Removes an ended saga's input and results, and answers as {@link Inspect} does. */
   record Purge(Address address, String caller) implements Addressed {}
 
-  /** Tries an object's or a saga's stalled work again now, even a handler that never returned. */
-  record Retry(Address address) implements Addressed {}
+  /** An operator's {@link Cancel}, which is a conflict if the saga runs at another step. */
+  record CancelAt(Address address, String caller, String step) implements Addressed {
+    @Override
+    public int format() {
+      return Format.V3;
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(step);
+    }
+  }
+
+  /**
+   * Tries all of an object's or a saga's stalled work again now, as only an operator may. Gives
+   * {@code {"retried", "notSent": [{"call", "reason"}], "moreNotSent"?}}.
+   */
+  record Retry(Address address) implements Addressed {
+    /** A second copy would grant each call that has given up one more attempt. */
+    @Override
+    public boolean repeatable() {
+      return false;
+    }
+
+    @Override
+    public int waitMillis() {
+      return OPERATOR_WAIT_MILLIS;
+    }
+  }
+
+  /** Ends a quarantine. Unlike {@link Retry}, it leaves calls and refused messages alone. */
+  record Lift(Address address) implements Addressed {
+    @Override
+    public int format() {
+      return Format.V3;
+    }
+  }
 
   /**
    * Discards a message that an object or a saga refused, and gives {@code {"dismissed": 0 or 1}}.
@@ -292,12 +337,9 @@ public sealed interface Request {
    * @param body {@code {"applied": true, "result"?}} or {@code {"applied": false}}
    */
   record Resolve(Address address, String callKey, byte[] body) implements Addressed {
-    /** The longest wait for an attempt that is under way. It outlasts the default time-out. */
-    public static final int WAIT_MILLIS = 11_000;
-
     @Override
     public int waitMillis() {
-      return WAIT_MILLIS;
+      return OPERATOR_WAIT_MILLIS;
     }
 
     /** A second copy finds no such call, which would deny what the first one did. */

@@ -27,6 +27,8 @@ public final class RequestCodec {
     FIND,
     CUT,
     RELEASE_CALLS,
+    LIFT,
+    CANCEL_AT,
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -57,6 +59,8 @@ public final class RequestCodec {
       case Request.Cancel r -> begin(Tag.CANCEL, r, out).string(r.caller()).bool(r.operator());
       case Request.Dismiss r -> begin(Tag.DISMISS, r, out).string(r.id());
       case Request.Purge r -> begin(Tag.PURGE, r, out).string(r.caller());
+      case Request.Lift r -> begin(Tag.LIFT, r, out);
+      case Request.CancelAt r -> begin(Tag.CANCEL_AT, r, out).string(r.caller()).string(r.step());
       case Request.Retry r -> begin(Tag.RETRY, r, out);
       case Request.Pause r ->
           out.u8(Tag.PAUSE.ordinal())
@@ -96,6 +100,8 @@ public final class RequestCodec {
       case CANCEL -> new Request.Cancel(Address.read(in), in.string(), in.bool());
       case DISMISS -> new Request.Dismiss(Address.read(in), in.string());
       case PURGE -> new Request.Purge(Address.read(in), in.string());
+      case LIFT -> new Request.Lift(Address.read(in));
+      case CANCEL_AT -> new Request.CancelAt(Address.read(in), in.string(), in.string());
       case RETRY -> new Request.Retry(Address.read(in));
       case PAUSE ->
           new Request.Pause(

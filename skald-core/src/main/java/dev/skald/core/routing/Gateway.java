@@ -12,6 +12,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -39,6 +40,9 @@ public final class Gateway {
 
   /** A request is looked at again from this age. Most end sooner, and cost nothing more. */
   private static final long OLD_MILLIS = 500;
+
+  /** How long a loop may need, after a pause, to read what has waited in its sockets. */
+  private static final long BACKLOG_MILLIS = 2000;
 
   private static final long SWEEP_MILLIS = 200;
   private static final long INQUIRY_MILLIS = 1000;
@@ -80,6 +84,7 @@ public final class Gateway {
   private final int index;
   private final ClusterMap clusterMap;
   private final Leaders leaders;
+  private final long retentionMillis;
 
   /** Each group's latest attempt, the oldest first. An answer to an earlier one is ignored. */
   private final SentGroups sent;
@@ -92,13 +97,17 @@ public final class Gateway {
   private long resumedAt;
   private long pausedMillis;
 
+  /** Until then, requests may have lain unread through a pause that outlasted the retention. */
+  private long staleUntil;
+
   private long nextSweep;
   private long pendingBytes;
 
   /** {@code index} is the loop's number on its node. */
-  public Gateway(Loop loop, int index, ClusterMap clusterMap, Leaders leaders) {
+  public Gateway(Loop loop, int index, ClusterMap clusterMap, Leaders leaders, Duration retention) {
     this.loop = loop;
-    tickedAt = resumedAt = loop.millis();
+    retentionMillis = retention.toMillis();
+    tickedAt = resumedAt = staleUntil = loop.millis();
     this.index = index;
     this.clusterMap = clusterMap;
     this.leaders = leaders;
@@ -130,7 +139,10 @@ public final class Gateway {
     groups.forEach(group -> admit(group, now));
   }
 
-  private static @Nullable Response faultIn(Request request) {
+  private @Nullable Response faultIn(Request request) {
+    if (request.format() > clusterMap.agreement().format()) {
+      return Response.problem(ResultCode.BUSY, "that must wait until every node has been upgraded");
+    }
     try {
       request.check();
     } catch (IllegalArgumentException invalid) {
@@ -149,6 +161,10 @@ public final class Gateway {
     pendingBytes += group.bytes;
     if (full) {
       fail(group, ResultCode.BUSY, "this node has too many requests under way");
+    } else if ((now < staleUntil || now - tickedAt >= retentionMillis) && group.needsMemory()) {
+      // Its client may have given up, and have repeated it elsewhere so long ago that it is
+      // forgotten.
+      fail(group, ResultCode.BUSY, "this node has just stood still for longer than the retention");
     } else {
       send(group, now);
     }
@@ -187,6 +203,13 @@ public final class Gateway {
 
   /** Sends a group again, in several if its shard is now known to have split. */
   private void resend(RequestGroup whole, long now) {
+    if (now - whole.submittedAt >= retentionMillis / 2 && whole.needsMemory()) {
+      fail(
+          whole,
+          ResultCode.UNKNOWN,
+          "it is too old to send again, since its key may soon be forgotten");
+      return;
+    }
     Topology topology = clusterMap.topology();
     if (topology.shardOf(whole.shard()).end() == whole.range.end()) {
       send(whole, now);
@@ -315,6 +338,7 @@ public final class Gateway {
     if (now - tickedAt > OLD_MILLIS) {
       pausedMillis = now - tickedAt;
       resumedAt = now;
+      staleUntil = pausedMillis >= retentionMillis ? now + BACKLOG_MILLIS : staleUntil;
     }
     tickedAt = now;
     destinations.values().removeIf(Destination::idle);

@@ -97,6 +97,14 @@ final class RequestGroup {
     return groups;
   }
 
+  /** Whether a shard must remember any other copy of it, or this one would take effect again. */
+  boolean needsMemory() {
+    return requests.stream()
+        .anyMatch(
+            request ->
+                request instanceof Request.Addressed && request.writes() && request.repeatable());
+  }
+
   int shard() {
     return range.id();
   }

@@ -69,6 +69,16 @@ final class Interventions {
     return saga;
   }
 
+  SagaRow cancel(Request.CancelAt request) throws Failure {
+    SagaRow saga = existing(request.address());
+    if (saga.status == SagaRow.Status.RUNNING
+        && !machine.currentStep(saga).equals(request.step())) {
+      throw new Failure(ResultCode.CONFLICT, "the saga is not at step " + request.step() + " now");
+    }
+    cancel(saga, Entry.client(request.caller()));
+    return saga;
+  }
+
   void signal(Envelope.Signal message) {
     try {
       signal(

@@ -21,6 +21,7 @@ import dev.skald.core.model.Handler;
 import dev.skald.core.model.ObjectModel;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.model.ServiceModel;
+import dev.skald.core.port.DamagedException;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Bytes;
@@ -38,6 +39,10 @@ final class Planner {
   private static final int MAX_BRANCHES = 5000;
   private static final int MAX_CALLS = 100;
   private static final int MAX_MESSAGE_BYTES = 4 << 20;
+
+  /** Once a saga has decided to complete, only the size of its row limits its pieces in all. */
+  private static final int MAX_DECIDED_BRANCHES = 2 * MAX_BRANCHES;
+
   private static final Address SIGNAL = new Address("signal", "");
 
   /** A branch that is about to start, with its message. */
@@ -108,17 +113,58 @@ final class Planner {
         () -> {
           List<Piece> pieces = new ArrayList<>();
           for (int step = 0; step < model.saga().steps().size(); step++) {
-            Plan.Entry<Object> entry = model.step(step);
-            if (entry.stage() != saga.stages) {
-              continue;
-            }
-            for (Object work : workOf(entry, inputOf(saga, model), new Done(saga, model))) {
-              pieces.add(entry.kind().waits() ? wait(step, entry) : piece(step, saga.stages, work));
+            if (model.step(step).stage() == saga.stages) {
+              pieces.addAll(piecesOf(saga, model, step));
             }
           }
           checkLimits(saga, pieces);
           return pieces;
         });
+  }
+
+  /**
+   * Why a saga that has come to its point of no return could never finish, or null. It looks at all
+   * the work that needs no result of a final step. A function that throws is left for its own time.
+   */
+  @Nullable String whyNotFinish(SagaRow saga, SagaModel model) {
+    UserCode.Code<byte[]> lookAhead =
+        () -> {
+          List<Piece> pieces = new ArrayList<>();
+          for (int i = 0; i < model.saga().steps().size(); i++) {
+            int step = i;
+            Plan.Entry<Object> entry = model.step(step);
+            if (entry.stage() >= saga.stages && !entry.kind().waits()) {
+              pieces.addAll(ifKnown(() -> piecesOf(saga, model, step), List.of()));
+              checkLimits(saga, pieces);
+            }
+          }
+          return ifKnown(() -> resultOf(saga, model), Bytes.EMPTY);
+        };
+    try {
+      context.user.runFirmly(saga.address, lookAhead);
+      return null;
+    } catch (Failure failure) {
+      return failure.code() == ResultCode.TOO_LARGE ? failure.reason() : null;
+    }
+  }
+
+  private static <T> T ifKnown(UserCode.Code<T> code, T otherwise) throws Refusal, Failure {
+    try {
+      return code.run();
+    } catch (DamagedException damaged) {
+      throw damaged;
+    } catch (RuntimeException notYetKnown) {
+      return otherwise;
+    }
+  }
+
+  private List<Piece> piecesOf(SagaRow saga, SagaModel model, int step) throws Failure {
+    Plan.Entry<Object> entry = model.step(step);
+    List<Piece> pieces = new ArrayList<>();
+    for (Object work : workOf(entry, inputOf(saga, model), new Done(saga, model))) {
+      pieces.add(entry.kind().waits() ? wait(step, entry) : piece(step, entry.stage(), work));
+    }
+    return pieces;
   }
 
   /**
@@ -220,7 +266,11 @@ final class Planner {
       if (!fits) {
         throw new Failure(ResultCode.FAILED, handler.name() + " is not a step");
       }
-      Address.checkKey("An object's key", addressed.key());
+      try {
+        Address.checkKey("An object's key", addressed.key());
+      } catch (IllegalArgumentException invalid) {
+        throw new Failure(ResultCode.TOO_LARGE, String.valueOf(invalid.getMessage()));
+      }
       Branch branch =
           new Branch(
               step, stage, Branch.Kind.OBJECT, new Address(handler.owner(), addressed.key()));
@@ -234,12 +284,22 @@ final class Planner {
   }
 
   private static byte[] encode(Codec<Object> codec, Object message) throws Failure {
-    return Failure.checkSize("a step's message", codec.toStore(message), Request.MAX_BODY);
+    return checkSize("a step's message", codec.toStore(message));
+  }
+
+  private static byte[] checkSize(String what, byte[] json) throws Failure {
+    try {
+      return Failure.checkSize(what, json, Request.MAX_BODY);
+    } catch (Failure failure) {
+      throw new Failure(ResultCode.TOO_LARGE, failure.reason());
+    }
   }
 
   /** Keeps all that one turn of a saga can write well inside one log entry. */
   private static void checkLimits(SagaRow saga, List<Piece> pieces) throws Failure {
-    long bytes = saga.messageBytes;
+    // Work after the decision is never undone, so no turn has to write more than one stage of it.
+    boolean decided = saga.status == SagaRow.Status.FINISHING;
+    long bytes = decided ? 0 : saga.messageBytes;
     int calls = 0;
     for (Piece piece : pieces) {
       bytes += size(saga, piece);
@@ -248,11 +308,11 @@ final class Planner {
     for (Branch branch : saga.branches) {
       calls += branch.kind == Branch.Kind.CALL ? 1 : 0;
     }
-    if (saga.branches.size() + pieces.size() > MAX_BRANCHES
-        || calls > MAX_CALLS
+    if (saga.branches.size() + pieces.size() > (decided ? MAX_DECIDED_BRANCHES : MAX_BRANCHES)
+        || (calls > MAX_CALLS && !decided)
         || bytes > MAX_MESSAGE_BYTES) {
       throw new Failure(
-          ResultCode.FAILED,
+          ResultCode.TOO_LARGE,
           "a saga may have up to %d pieces of work, %d of them calls, and %d bytes of messages"
               .formatted(MAX_BRANCHES, MAX_CALLS, MAX_MESSAGE_BYTES));
     }
@@ -264,17 +324,13 @@ final class Planner {
 
   /** The result of a saga whose steps have all applied, or no bytes if it is null. */
   byte[] result(SagaRow saga, SagaModel model) throws Failure {
-    return context.user.runFirmly(
-        saga.address,
-        () -> {
-          Object value =
-              model.saga().result() == null
-                  ? null
-                  : new Done(saga, model).value(model.saga().result());
-          return value == null
-              ? Bytes.EMPTY
-              : Failure.checkSize("the saga's result", encodeResult(saga, value), Request.MAX_BODY);
-        });
+    return context.user.runFirmly(saga.address, () -> resultOf(saga, model));
+  }
+
+  private byte[] resultOf(SagaRow saga, SagaModel model) throws Failure {
+    Result<?> result = model.saga().result();
+    Object value = result == null ? null : NoResult.hidden(new Done(saga, model).value(result));
+    return value == null ? Bytes.EMPTY : checkSize("the saga's result", encodeResult(saga, value));
   }
 
   /** A callback must get the result as it was, which only its own codec can promise. */
@@ -340,7 +396,8 @@ final class Planner {
       }
       return switch (entry.kind()) {
         case ONE, SIGNAL -> values.getFirst();
-        case OPTIONAL, CONDITIONAL_SIGNAL, OPTIONAL_SIGNAL ->
+        case OPTIONAL -> values.isEmpty() ? Optional.empty() : NoResult.present(values.getFirst());
+        case CONDITIONAL_SIGNAL, OPTIONAL_SIGNAL ->
             values.isEmpty() ? Optional.empty() : Optional.ofNullable(values.getFirst());
         case EACH -> Collections.unmodifiableList(values);
       };

@@ -242,6 +242,10 @@ public final class SagaEngine {
     return describe(interventions.cancel(request), ResultCode.OK);
   }
 
+  public Response cancel(Request.CancelAt request) throws Failure {
+    return describe(interventions.cancel(request), ResultCode.OK);
+  }
+
   public void signal(Envelope.Signal message) {
     interventions.signal(message);
   }
@@ -316,7 +320,7 @@ public final class SagaEngine {
       machine.applied(
           running(call.owner()),
           call.key().branch(),
-          new SagaStore.Detail(call.action(), call.body(), result));
+          new SagaStore.Detail(call.action(), call.body(), result, call.name()));
     }
   }
 
@@ -332,10 +336,6 @@ public final class SagaEngine {
     SagaRow saga = running(call.owner());
     saga.branches.get(call.key().branch()).stall = reason;
     store.save(saga);
-  }
-
-  public long startedAt(Address address) {
-    return running(address).startedAt;
   }
 
   public long deadline(Address address) {

@@ -2,6 +2,7 @@ package dev.skald.core.saga;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.api.Plan;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Envelope;
@@ -15,7 +16,9 @@ import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Bytes;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -185,7 +188,7 @@ final class SagaMachine {
   void wake(SagaRow saga, boolean retryNow) {
     if (context.restoration().covers(saga.startedAt)) {
       // Its calls were held, and the cluster that was backed up may well have completed it.
-      saga.postponeTo(context.restoration().earliestDeadline(context.now()));
+      saga.postponeTo(context.restoration().earliestDeadline(context.now()), timeToGoOn(saga));
     }
     if (saga.deadline() <= context.passed()) {
       decideToUndo(
@@ -214,6 +217,21 @@ final class SagaMachine {
       }
     }
     proceed(saga);
+  }
+
+  /** What its deadline must allow for the waits that are still to come, and after any under way. */
+  private long timeToGoOn(SagaRow saga) {
+    SagaModel model = planner.planOf(saga);
+    if (model == null) {
+      return 0;
+    }
+    long millis = saga.awaitedStep() < 0 ? 0 : model.saga().deadline().toMillis();
+    for (Plan.Entry<Object> step : model.saga().steps()) {
+      if (step.stage() >= saga.stages && step.stage() < model.saga().firstFinalStage()) {
+        millis += step.timeout().toMillis();
+      }
+    }
+    return millis;
   }
 
   private void stopWaiting(SagaRow saga, int index) {
@@ -281,6 +299,11 @@ final class SagaMachine {
         return;
       }
       if (saga.stages == model.saga().firstFinalStage() && saga.status == SagaRow.Status.RUNNING) {
+        String obstacle = planner.whyNotFinish(saga, model);
+        if (obstacle != null) {
+          decideToUndo(saga, "", "its plan failed: " + obstacle);
+          return;
+        }
         saga.status = SagaRow.Status.FINISHING;
         journal.decidedToFinish(saga);
         freeKeys(saga, 0); // They will never be undone, so their objects may now be deleted.
@@ -344,6 +367,7 @@ final class SagaMachine {
       }
     }
     long since = readySince(saga);
+    Map<List<String>, Integer> earlierCalls = new HashMap<>(0);
     saga.stages++;
     saga.phaseAt = context.now();
     for (Planner.Piece piece : pieces) {
@@ -380,7 +404,9 @@ final class SagaMachine {
                           piece.body(),
                           Bytes.EMPTY,
                           null)
-                      .traced(saga.trace),
+                      .traced(saga.trace)
+                      .named(saga.namesCalls ? nameOf(saga, model, piece, earlierCalls) : 0)
+                      .doubtedSince(context.doubtedSince(saga.startedAt, true)),
                   since);
         }
         case SIGNAL, OPTIONAL_SIGNAL -> {
@@ -391,6 +417,15 @@ final class SagaMachine {
         }
       }
     }
+  }
+
+  /** {@code counts} has the stage's calls so far, by step, service and action. */
+  private long nameOf(
+      SagaRow saga, SagaModel model, Planner.Piece call, Map<List<String>, Integer> counts) {
+    String step = model.step(call.branch().step).name();
+    String service = call.branch().target.type();
+    int earlier = counts.merge(List.of(step, service, call.name()), 1, Integer::sum) - 1;
+    return context.nonces.forCall(saga.nonce, step, service, call.name(), earlier);
   }
 
   /**
@@ -438,7 +473,9 @@ final class SagaMachine {
                   detail.body(),
                   detail.result(),
                   null)
-              .traced(saga.trace),
+              .traced(saga.trace)
+              .named(detail.callName())
+              .doubtedSince(context.doubtedSince(saga.startedAt, true)),
           saga.phaseAt);
       branch.state = Branch.State.UNDOING;
     } else if (!context.restoration().covers(saga.startedAt)

@@ -63,6 +63,9 @@ final class SagaRow implements Row {
   /** Makes its steps' keys differ from those of any other saga, even a later one with this id. */
   long nonce;
 
+  /** Whether its calls' keys come from its steps' names, and not from its branches' places. */
+  boolean namesCalls;
+
   SagaModel.Terms terms = NO_TERMS;
   long startedAt;
 
@@ -115,17 +118,22 @@ final class SagaRow implements Row {
     return startedAt + terms.deadlineMillis();
   }
 
-  /** Moves its deadline, and the time-outs of the signals that it waits for, to no sooner. */
-  void postponeTo(long time) {
-    if (deadline() < time) {
-      terms =
-          new SagaModel.Terms(
-              terms.version(), terms.shape(), time - startedAt, terms.independentUndos());
-    }
+  /**
+   * Moves the time-outs of the signals that it waits for to no sooner than {@code time}, and its
+   * deadline to {@code reserve} after those or that.
+   */
+  void postponeTo(long time, long reserve) {
+    long resumesAt = time;
     for (Branch branch : branches) {
       if (branch.isWait() && branch.timed()) {
         branch.time = Math.max(branch.time, time);
+        resumesAt = Math.max(resumesAt, branch.time);
       }
+    }
+    long allowed = resumesAt + reserve - startedAt;
+    if (terms.deadlineMillis() < allowed) {
+      terms =
+          new SagaModel.Terms(terms.version(), terms.shape(), allowed, terms.independentUndos());
     }
   }
 
@@ -210,6 +218,7 @@ final class SagaRow implements Row {
     listed = in.bool();
     hasCallback = in.bool();
     trace = in.string();
+    namesCalls = in.remaining() > 0 && in.bool(); // From format 3.
     return this;
   }
 
@@ -234,6 +243,9 @@ final class SagaRow implements Row {
       branches.get(i).writeTo(out);
     }
     out.string(stall).varint(failures).varint(retryAt).bool(listed).bool(hasCallback).string(trace);
+    if (namesCalls) {
+      out.bool(true);
+    }
   }
 
   @Override

@@ -33,15 +33,26 @@ final class SagaStore {
     }
   }
 
-  /** What is needed to resend a branch, undo its call, or read its result. */
-  record Detail(String name, byte[] body, byte[] result) implements Row {
+  /**
+   * What is needed to resend a branch, undo its call, or read its result.
+   *
+   * @param callName the {@code name} of its call, or 0. It is stored from format 3.
+   */
+  record Detail(String name, byte[] body, byte[] result, long callName) implements Row {
+    Detail(String name, byte[] body, byte[] result) {
+      this(name, body, result, 0);
+    }
+
     static Detail read(Input in) {
-      return new Detail(in.string(), in.bytes(), in.bytes());
+      return new Detail(in.string(), in.bytes(), in.bytes(), in.remaining() == 0 ? 0 : in.i64());
     }
 
     @Override
     public void writeTo(Output out) {
       out.string(name).bytes(body).bytes(result);
+      if (callName != 0) {
+        out.i64(callName);
+      }
     }
   }
 
@@ -62,7 +73,7 @@ final class SagaStore {
   @Nullable SagaRow load(Address address) {
     Key key = Key.of(Table.SAGA.key(address));
     SagaRow saga = rows.get(key, in -> new SagaRow(address, key).restore(in));
-    return saga == null || saga.expiresAt <= context.passed() ? null : saga;
+    return saga == null || context.isForgotten(saga.expiresAt) ? null : saga;
   }
 
   /** A new saga, which is not stored until {@link #begin}. */
@@ -70,6 +81,7 @@ final class SagaStore {
     SagaRow saga = new SagaRow(address, Key.of(Table.SAGA.key(address)));
     saga.nonce = context.nonce(saga.key, fingerprint);
     saga.terms = terms;
+    saga.namesCalls = context.namesCalls();
     saga.fingerprint = fingerprint;
     saga.startedAt = saga.phaseAt = context.now();
     return saga;

@@ -1,34 +1,55 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.backup.Retention;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.ShardClock;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Store;
 import dev.skald.core.replication.Replica;
+import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.Rows;
+import java.time.Duration;
+import java.util.function.LongUnaryOperator;
 
 /** Tells a replica's store what time has passed, so that its rows expire without any commit. */
 final class ExpiryClock {
   private static final long ANNOUNCE_MILLIS = 500;
 
+  /** What must be kept seldom changes, and to learn of it late only keeps rows for longer. */
+  private static final long REVIEW_MILLIS = 30_000;
+
   private final int node;
+  private final long retentionMillis;
   private final Loop loop;
   private final Log log;
   private final Store store;
   private long announceAt = Long.MIN_VALUE;
 
-  ExpiryClock(int node, Loop loop, Log log, Store store) {
+  private long reviewAt = Long.MIN_VALUE;
+
+  /** An empty replica may be given a snapshot at any moment, and can't tell what that must keep. */
+  private LongUnaryOperator keepsFrom = passed -> 0;
+
+  ExpiryClock(int node, Duration retention, Loop loop, Log log, Store store) {
+    retentionMillis = retention.toMillis();
+    store.keepFrom(0);
     this.node = node;
     this.loop = loop;
     this.log = log;
     this.store = store;
   }
 
-  void tick(ShardSpec spec, ShardClock clock, Replica.Owner frames) {
+  void tick(ShardSpec spec, ShardClock clock, CommittedState state, Replica.Owner frames) {
     // A learner's clock has no other to check it against.
     if (!spec.isOn(node)) {
       return;
     }
+    if (loop.millis() >= reviewAt && state.time() != 0) {
+      reviewAt = loop.millis() + REVIEW_MILLIS;
+      keepsFrom = Retention.keepsFrom(new Rows(state), retentionMillis);
+    }
+    store.keepFrom(keepsFrom.applyAsLong(clock.passed()));
     store.expire(clock.passed());
     // Clocks' readings ride on Raft's messages, and replicas whose disks are all full send none.
     if (log.trouble() != null && loop.millis() >= announceAt) {

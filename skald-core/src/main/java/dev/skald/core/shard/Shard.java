@@ -90,7 +90,7 @@ final class Shard implements Replica.Owner {
     placement = new LeaderPlacement(env, loop);
     retainedCut = new RetainedCut(env.node(), loop, store);
     clock = new ShardClock(loop, spec, env.node());
-    expiry = new ExpiryClock(env.node(), loop, log, store);
+    expiry = new ExpiryClock(env.node(), env.settings().retention(), loop, log, store);
     state = new CommittedState(store);
     checkpoints = newCheckpointPolicy(state);
     replica = new RaftReplica(env.node(), spec, loop, log, store, this);
@@ -397,7 +397,7 @@ final class Shard implements Replica.Owner {
       splitChild.offer(store, childReceiver, loop.millis());
     }
     checkpoints.tick();
-    expiry.tick(spec, clock, this);
+    expiry.tick(spec, clock, state, this);
     retainedCut.tick();
     reconfiguration.tick();
     if (replica.fetching()) {

@@ -131,7 +131,7 @@ public final class LoneShard implements Loop {
 
   @Override
   public CompletionStage<Http.Response> http(
-      Service<?> service, Http.Request request, long timeoutMillis) {
+      Service<?> service, Http.Request request, long timeoutMillis, long sendBy) {
     throw new UnsupportedOperationException();
   }
 

@@ -233,7 +233,7 @@ final class Run implements Loop, Replica.Owner {
 
   @Override
   public CompletionStage<Http.Response> http(
-      Service<?> service, Http.Request request, long timeoutMillis) {
+      Service<?> service, Http.Request request, long timeoutMillis, long sendBy) {
     throw new UnsupportedOperationException();
   }
 

@@ -157,6 +157,11 @@ public final class Api implements Router {
         INSPECT,
         in -> finding.list(in, Request.ListStalled::new, "stalled"));
     add(GET, "v1/admin/locate/*/*", INSPECT, this::locate);
+    add(
+        POST,
+        "v1/admin/cancel/*/*/*",
+        ADMIN,
+        in -> ask(new Request.CancelAt(in.address(3), in.caller.name(), in.segment(5))));
     add(POST, "v1/admin/retry/*/*", ADMIN, in -> ask(new Request.Retry(in.address(3))));
     add(GET, "v1/admin/paused", INSPECT, in -> pausing(Verb.LIST, "", ""));
     add(POST, "v1/admin/pause/*/*", ADMIN, in -> pausing(Verb.PAUSE, in.segment(3), in.segment(4)));

@@ -19,7 +19,9 @@ final class Http1Connection extends ServiceConnection {
 
   Http1Connection(Channel channel, InetAddress address, Pool pool) {
     super(channel, address, pool);
-    channel.pipeline().addLast(new HttpClientCodec(4096, 32 << 10, 64 << 10), new EndOfRead());
+    channel
+        .pipeline()
+        .addLast(new HttpClientCodec(4096, ResponseReader.MAX_HEAD, 64 << 10), new EndOfRead());
     reader = new ResponseReader(channel, pool.origin, this::answered);
   }
 

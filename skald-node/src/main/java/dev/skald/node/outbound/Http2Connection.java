@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2GoAwayFrame;
@@ -16,6 +17,8 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
+import java.util.HashSet;
+import java.util.Set;
 
 /** An HTTP/2 connection, which carries as many requests at once as the service allows. */
 final class Http2Connection extends ServiceConnection {
@@ -29,6 +32,10 @@ final class Http2Connection extends ServiceConnection {
   private static final ChannelHandler AS_HTTP_1 = new Http2StreamFrameToHttpObjectCodec(false);
 
   private final Http2FrameCodec codec;
+
+  /** The requests that have been written, but have not all gone to the socket. */
+  private final Set<OutboundRequest> unflushed = new HashSet<>();
+
   private int sent;
   private long reads;
 
@@ -40,12 +47,16 @@ final class Http2Connection extends ServiceConnection {
     codec =
         Http2FrameCodecBuilder.forClient()
             .initialSettings(
-                Http2Settings.defaultSettings().pushEnabled(false).initialWindowSize(WINDOW_BYTES))
+                Http2Settings.defaultSettings()
+                    .pushEnabled(false)
+                    .maxHeaderListSize(ResponseReader.MAX_HEAD)
+                    .initialWindowSize(WINDOW_BYTES))
             .gracefulShutdownTimeoutMillis(0)
             .build();
     channel
         .pipeline()
         .addLast(
+            new LastLook(),
             // All the requests of one round of the loop leave in one write.
             new FlushConsolidationHandler(MOST_STREAMS, true),
             new ReadCounter(),
@@ -94,14 +105,29 @@ final class Http2Connection extends ServiceConnection {
       return;
     }
     new ResponseReader(stream, pool.origin, response -> stream.close()).expect(request);
+    unflushed.add(request);
     request
         .writeTo(stream, null)
         .addListener(
             done -> {
+              unflushed.remove(request);
               if (!done.isSuccess()) {
                 request.fail(done.cause());
               }
             });
+  }
+
+  /** Gives the connection up, rather than let out requests that a pause has made too late. */
+  private final class LastLook extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void flush(ChannelHandlerContext context) {
+      if (unflushed.stream().anyMatch(OutboundRequest::tooLate)) {
+        // Past the other handlers, since TLS would send what it holds before it closed.
+        context.pipeline().firstContext().close();
+      } else {
+        context.flush();
+      }
+    }
   }
 
   private final class ReadCounter extends ChannelInboundHandlerAdapter {

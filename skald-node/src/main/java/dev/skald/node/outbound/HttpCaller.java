@@ -52,11 +52,20 @@ public final class HttpCaller {
     loop.every(1000, this::sweep);
   }
 
-  /** Safe in the application's code, which may be abandoned: it only adds a task to the loop. */
-  public CompletionStage<Http.Response> send(
+  CompletionStage<Http.Response> send(
       Service<?> service, Http.Request request, long timeoutMillis) {
+    return send(service, request, timeoutMillis, Long.MAX_VALUE);
+  }
+
+  /**
+   * Safe in the application's code, which may be abandoned: it only adds a task to the loop.
+   *
+   * @param sendBy the last moment at which it may leave, in milliseconds of {@link System#nanoTime}
+   */
+  public CompletionStage<Http.Response> send(
+      Service<?> service, Http.Request request, long timeoutMillis, long sendBy) {
     try {
-      OutboundRequest outbound = new OutboundRequest(request);
+      OutboundRequest outbound = new OutboundRequest(request, sendBy);
       if (!LoopThread.callerIsAbandoned()) {
         loop.execute(() -> start(service, outbound, timeoutMillis));
       }

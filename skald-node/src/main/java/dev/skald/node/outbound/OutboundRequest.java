@@ -35,12 +35,14 @@ final class OutboundRequest {
   private final String target;
   private final HttpHeaders headers = new DefaultHttpHeaders();
   private final byte[] body;
+  private final long sendBy;
 
   /** The connection or stream that it was written to. Until then, none of it has left. */
   private @Nullable Channel carrier;
 
   /** Throws IllegalArgumentException for anything that could be read as another request. */
-  OutboundRequest(Http.Request request) {
+  OutboundRequest(Http.Request request, long sendBy) {
+    this.sendBy = sendBy;
     origin = Origin.of(request.uri());
     method = HttpMethod.valueOf(request.method());
     target = targetOf(request.uri());
@@ -97,6 +99,11 @@ final class OutboundRequest {
       }
     }
     return true;
+  }
+
+  /** Whether it may no longer leave. After a pause, its timer would fire only once it had. */
+  boolean tooLate() {
+    return Math.floorDiv(System.nanoTime(), 1_000_000) > sendBy;
   }
 
   /** Writes it. From now on it may have reached the service. */

@@ -9,6 +9,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import java.io.IOException;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives each request on an HTTP/1.1 connection, or the one on an HTTP/2 stream, its answer. */
 final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse> {
   static final int MAX_RESPONSE = 4 << 20;
+  static final int MAX_HEAD = 32 << 10;
 
   private final Origin origin;
   private final Consumer<FullHttpResponse> onAnswer;
@@ -27,7 +29,7 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
   ResponseReader(Channel channel, Origin origin, Consumer<FullHttpResponse> onAnswer) {
     this.origin = origin;
     this.onAnswer = onAnswer;
-    channel.pipeline().addLast(new HttpObjectAggregator(MAX_RESPONSE), this);
+    channel.pipeline().addLast(new Aggregator(), this);
   }
 
   void expect(OutboundRequest request) {
@@ -67,6 +69,18 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
       asked = null;
     }
     context.close();
+  }
+
+  /** Limits the bytes that come. The answer to a HEAD, or a 304, only names a length. */
+  private static final class Aggregator extends HttpObjectAggregator {
+    Aggregator() {
+      super(MAX_RESPONSE);
+    }
+
+    @Override
+    protected boolean isContentLengthInvalid(HttpMessage start, int maxContentLength) {
+      return false;
+    }
   }
 
   private record Answer(int status, HttpHeaders headers, byte[] body) implements Http.Response {

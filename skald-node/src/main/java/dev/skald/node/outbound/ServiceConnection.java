@@ -2,6 +2,7 @@ package dev.skald.node.outbound;
 
 import io.netty.channel.Channel;
 import java.net.InetAddress;
+import java.util.concurrent.TimeoutException;
 
 /** An open connection to a service, or to the proxy in front of it. */
 abstract sealed class ServiceConnection permits Http1Connection, Http2Connection {
@@ -30,6 +31,11 @@ abstract sealed class ServiceConnection permits Http1Connection, Http2Connection
   }
 
   void send(OutboundRequest request) {
+    if (request.tooLate()) {
+      request.fail(new TimeoutException("the node was held up before it could send it"));
+      pool.offer(this);
+      return;
+    }
     requests++;
     write(request);
   }

@@ -86,7 +86,8 @@ final class CheckpointWriter {
   private void save(Database database, Store.Changes changes, byte[] position, long time)
       throws RocksDBException, IOException {
     try (CheckpointFiles files =
-        new CheckpointFiles(database, folder.newScratchPath(), settings, buffers, time)) {
+        new CheckpointFiles(
+            database, folder.newScratchPath(), settings, buffers, expiry.forWindows(time))) {
       builders.acquireUninterruptibly();
       try {
         database.filters.refresh(database);

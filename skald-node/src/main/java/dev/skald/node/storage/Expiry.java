@@ -13,10 +13,21 @@ final class Expiry {
   private long nextJournalExpiry = Long.MIN_VALUE;
 
   private List<byte[]> spentNotes = List.of();
+  private volatile long keptFrom = Long.MAX_VALUE;
 
   /** {@code awaitReads} returns once every read that has begun is over. */
   Expiry(Runnable awaitReads) {
     this.awaitReads = awaitReads;
+  }
+
+  /** See {@link dev.skald.core.port.Store#keepFrom}. Any thread may call it. */
+  void keepFrom(long time) {
+    keptFrom = time;
+  }
+
+  /** What that time is to the rows in windows. */
+  long forWindows(long time) {
+    return Math.min(time, keptFrom);
   }
 
   /** Whether {@link #run} would delete anything. It writes nothing. */
@@ -28,7 +39,7 @@ final class Expiry {
       }
       nextJournalExpiry = expired.next();
     }
-    return database.nextWindowEnd() <= time;
+    return database.nextWindowEnd() <= forWindows(time);
   }
 
   /** Nothing more expires until then. */
@@ -37,7 +48,7 @@ final class Expiry {
   }
 
   void run(Database database, long time) throws RocksDBException {
-    database.dropWindows(time, awaitReads);
+    database.dropWindows(forWindows(time), awaitReads);
     if (time > nextJournalExpiry) {
       database.journal.useIfFree(() -> deleteJournalFiles(database, time));
     }

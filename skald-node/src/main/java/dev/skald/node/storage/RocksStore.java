@@ -114,6 +114,11 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public void keepFrom(long time) {
+    upkeep.keepFrom(time);
+  }
+
+  @Override
   public void expire(long passed) {
     upkeep.advance(passed);
     upkeep.tick();

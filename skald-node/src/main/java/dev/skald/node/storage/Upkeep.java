@@ -66,6 +66,10 @@ final class Upkeep {
     time = Math.max(time, passed);
   }
 
+  void keepFrom(long kept) {
+    expiry.keepFrom(kept);
+  }
+
   /** Has the store's thread do a round if one is due. It is for the loop. */
   void tick() {
     if (time >= Math.max(lastRound + PERIOD_MILLIS, quietUntil)

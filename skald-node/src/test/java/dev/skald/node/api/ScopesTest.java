@@ -66,6 +66,7 @@ class ScopesTest extends ApiFixture {
       GET /v1/admin/nodes                     | support oncall
       GET /v1/admin/stalled                   | support oncall
       POST /v1/admin/retry/checkout/c         |
+      POST /v1/admin/cancel/checkout/c/charge |
       POST /v1/admin/resolve/checkout/c/k     |
       POST /v1/admin/nodes/n1/drain           |
       POST /v1/admin/nodes/n1/lead-nothing    |

@@ -100,10 +100,15 @@ class HttpCallerTest {
     }
   }
 
-  @Test
-  void theAnswerToHeadHasNoBody() throws Exception {
-    answer = "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n";
-    assertThat(send(new Http.Request("HEAD", uri, Map.of(), null)).get().body()).isEmpty();
+  @ParameterizedTest
+  @CsvSource({"HEAD, 200, 9", "HEAD, 200, 9000000000", "GET, 304, 9000000"})
+  void anAnswerWithNoBodyMayNameAnyLength(String method, int status, String length)
+      throws Exception {
+    answer = "HTTP/1.1 " + status + " OK\r\nContent-Length: " + length + "\r\n\r\n";
+    Http.Response response = send(new Http.Request(method, uri, Map.of(), null)).get();
+
+    assertThat(response.body()).isEmpty();
+    assertThat(response.header("Content-Length")).contains(length);
   }
 
   @ParameterizedTest

@@ -49,9 +49,11 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -60,6 +62,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls over TLS and HTTP/2, to a server that echoes each request's body. */
 @Timeout(120)
@@ -202,6 +206,58 @@ class SecureCallsTest {
             });
   }
 
+  @Test
+  void http2TakesAsLongAHeadAsHttp1() throws Exception {
+    Http.Response answer = post(serveHttp2(10).resolve("/padded")).get();
+
+    assertThat(answer.header("padding").orElseThrow()).hasSize(20_000);
+  }
+
+  @Test
+  void aRequestThatAPauseHasMadeTooLateNeverLeaves() throws Exception {
+    assertNothingLateLeaves(serve("http", this::speakHttp1), 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norDoesOneThatWaitsForAnHttp2Flush(int hops) throws Exception {
+    assertNothingLateLeaves(serveHttp2(10), hops);
+  }
+
+  /** The loop stands still so many tasks after the request was handed over. */
+  private void assertNothingLateLeaves(URI uri, int hops) throws Exception {
+    post(uri).get();
+    CompletableFuture<CompletionStage<Http.Response>> asked = new CompletableFuture<>();
+    CompletableFuture<Boolean> cameInTime = new CompletableFuture<>();
+    loops
+        .first()
+        .execute(
+            () -> {
+              long sendBy = Math.floorDiv(System.nanoTime(), 1_000_000) + 100;
+              Runnable pause =
+                  () -> {
+                    while (System.nanoTime() / 1_000_000 < sendBy + 400) {
+                      LockSupport.parkNanos(10_000_000);
+                    }
+                    cameInTime.complete(paths.contains("/late"));
+                  };
+              asked.complete(
+                  caller.send(service, Http.post(uri.resolve("/late"), 1), 60_000, sendBy));
+              after(hops, pause);
+            });
+    asked.get().handle((answer, failure) -> 0).toCompletableFuture().get();
+
+    assertThat(paths.contains("/late")).isEqualTo(cameInTime.get());
+  }
+
+  private void after(int hops, Runnable task) {
+    if (hops == 0) {
+      task.run();
+    } else {
+      loops.first().execute(() -> loops.first().atEndOfRound(() -> after(hops - 1, task)));
+    }
+  }
+
   private void assertEchoes(URI uri, int requests) {
     var answers =
         IntStream.range(0, requests)
@@ -302,6 +358,9 @@ class SecureCallsTest {
                 HttpVersion.HTTP_1_1, HttpResponseStatus.OK, request.content().retain());
         answer.headers().setInt("content-length", answer.content().readableBytes());
         answer.headers().set("upgrade", "h2c");
+        if (request.uri().equals("/padded")) {
+          answer.headers().set("padding", "x".repeat(20_000));
+        }
         context.writeAndFlush(answer);
       }
     }

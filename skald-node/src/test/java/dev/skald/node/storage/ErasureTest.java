@@ -82,6 +82,21 @@ class ErasureTest {
   }
 
   @Test
+  void keysThatMustBeKeptOutlastTheirExpiryButJournalsDoNot() {
+    store.keepFrom(LATER);
+    save(new Rows().put(key(2, 1), secret(LATER)).put(journalKey(1, 1), secret(LATER)));
+    store.expire(2 * LATER);
+    await(() -> store.get(journalKey(1, 1)) == null);
+    save(new Rows().put(key(3, 1), secret(LATER)));
+    assertThat(store.get(key(2, 1))).isNotNull();
+    assertThat(store.get(key(3, 1))).isNotNull();
+
+    store.keepFrom(3 * LATER);
+    store.expire(3 * LATER);
+    await(() -> filesWithSecret().isEmpty());
+  }
+
+  @Test
   void rowsExpireWithoutAnyCheckpoint() {
     save(new Rows().put(key(2, 1), secret(LATER)).put(journalKey(1, 1), secret(LATER)));
     store.expire(LATER);

@@ -9,6 +9,7 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.Host;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Observer;
+import dev.skald.core.port.Settings;
 import dev.skald.core.port.Storage;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -33,6 +34,7 @@ public final class Node {
   private final SplittableRandom random;
   private final SimStorage disk;
   private final Set<Exchange> unanswered = new LinkedHashSet<>();
+  private @Nullable Settings settings;
   private App app;
   private List<SimLoop> loops = List.of();
   private @Nullable Host host;
@@ -117,6 +119,11 @@ public final class Node {
     app = build;
   }
 
+  /** Changes its settings from its next start. */
+  public void configure(Settings changed) {
+    settings = changed;
+  }
+
   /** Starts the process, unless it is running. */
   public void start() {
     if (host != null) {
@@ -136,7 +143,7 @@ public final class Node {
             app,
             cluster.newClusterMap(),
             index,
-            layout.settings(),
+            settings != null ? settings : layout.settings(),
             layout.growth(),
             storage,
             loops,

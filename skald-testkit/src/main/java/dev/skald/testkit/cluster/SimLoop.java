@@ -4,6 +4,7 @@ import dev.skald.api.Http;
 import dev.skald.api.Service;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Loop;
+import dev.skald.core.port.NotSentException;
 import dev.skald.core.port.SideJob;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -130,7 +131,13 @@ final class SimLoop implements Loop {
           () -> {
             hung = false;
             if (worker != null) {
-              inbox.addFirst(current::abandonTurn);
+              inbox.addFirst(
+                  () -> {
+                    Runnable returned = current.abandonTurn();
+                    if (e.returnsLate) {
+                      schedule(WATCHDOG_MILLIS, returned);
+                    }
+                  });
               wake(0);
             }
           });
@@ -241,9 +248,13 @@ final class SimLoop implements Loop {
 
   @Override
   public CompletionStage<Http.Response> http(
-      Service<?> service, Http.Request request, long timeoutMillis) {
+      Service<?> service, Http.Request request, long timeoutMillis, long sendBy) {
     CompletableFuture<Http.Response> answer = limited(timeoutMillis);
     spend(2 * node.costs().request());
+    if (millis() > sendBy) {
+      execute(() -> answer.completeExceptionally(new NotSentException("it was held up", null)));
+      return answer;
+    }
     cluster
         .outside()
         .send(request)

@@ -57,6 +57,7 @@ final class MemoryStore implements Store {
   private final Set<byte[]> fetched = new TreeSet<>(Arrays::compareUnsigned);
   private Position position;
   private long expiredAt;
+  private long keptFrom = Long.MAX_VALUE;
   private boolean damaged;
   private boolean unreadable;
   private boolean stalled;
@@ -134,7 +135,7 @@ final class MemoryStore implements Store {
             return false;
           }
           if (contents.position.index() <= to.index()) {
-            contents.expire(time, random);
+            contents.expire(time, keptFrom, random);
             contents.apply(changes, to);
             cacheFreshRows(changes);
           }
@@ -145,10 +146,15 @@ final class MemoryStore implements Store {
   }
 
   @Override
+  public void keepFrom(long time) {
+    keptFrom = time;
+  }
+
+  @Override
   public void expire(long time) {
     if (time - expiredAt >= EXPIRY_MILLIS) {
       expiredAt = time;
-      process.after(3000, () -> home.contents().expire(time, random));
+      process.after(3000, () -> home.contents().expire(time, keptFrom, random));
     }
   }
 

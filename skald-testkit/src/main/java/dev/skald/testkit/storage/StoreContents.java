@@ -49,10 +49,14 @@ final class StoreContents {
   }
 
   /** Drops most expired rows but not all, because replicas don't drop them in step. */
-  void expire(long time, RandomGenerator random) {
+  void expire(long time, long keptFrom, RandomGenerator random) {
     rows.subMap(FIRST_EXPIRING, FIRST_LASTING)
-        .values()
-        .removeIf(value -> Bytes.getLong(value, 0) < time && random.nextInt(4) != 0);
+        .entrySet()
+        .removeIf(
+            row -> {
+              long limit = row.getKey()[0] == Store.JOURNAL_TABLE ? time : Math.min(time, keptFrom);
+              return Bytes.getLong(row.getValue(), 0) < limit && random.nextInt(4) != 0;
+            });
   }
 
   byte[] encode() {

@@ -1,0 +1,236 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.ExternalStep;
+import dev.skald.api.Http;
+import dev.skald.api.Refusal;
+import dev.skald.api.Reply;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.api.StepWithResult;
+import dev.skald.api.Turn;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.json.Json;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.simulation.load.Client;
+import dev.skald.simulation.load.Provider;
+import dev.skald.testkit.FakeResponse;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Pace;
+import dev.skald.testkit.cluster.Snapshot;
+import dev.skald.tidewell.Payments;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Audits every saga's end against a provider's ledger, across deploys that change an action's
+ * requests, and across a restore whose repeats come in another order. The provider itself fails a
+ * run in which one purchase has two keys, or one key has two requests.
+ */
+class LedgerTest {
+  private static final int PURCHASES = 40;
+  private static final List<Provider.Mood> MOODS =
+      List.of(
+          Provider.Mood.NORMAL,
+          Provider.Mood.NORMAL,
+          Provider.Mood.SLOW,
+          Provider.Mood.FAIL_BEFORE,
+          Provider.Mood.FAIL_AFTER,
+          Provider.Mood.DROP_REPLY);
+
+  /** One build's way to charge: the end of the charge's key, and whether a receipt follows. */
+  record Till(String suffix, boolean mails) {
+    record Id(String id) {}
+
+    record Refund(String charge) {}
+
+    record Charge(String reference) implements ExternalStep<Till, String> {
+      @Override
+      public CompletionStage<String> run(Till till, Attempt attempt) {
+        Http.Request charge =
+            Http.post(at("/v1/charges"), new Payments.Charge(reference, 5, "ok"))
+                .header("Idempotency-Key", attempt.idempotencyKey() + till.suffix);
+        Http.Request receipt =
+            Http.post(URI.create("http://mail.test/"), reference)
+                .header("Idempotency-Key", attempt.idempotencyKey() + "-receipt");
+        CompletionStage<String> charged = attempt.http(charge, Till::read);
+        return till.mails ? charged.thenCompose(id -> attempt.http(receipt, sent -> id)) : charged;
+      }
+
+      @Override
+      public CompletionStage<?> undo(Till till, String id, Attempt attempt) {
+        return attempt.http(Http.post(at("/v1/refunds"), new Refund(id)), Till::read);
+      }
+    }
+
+    static URI at(String path) {
+      return Provider.ADDRESS.resolve(path);
+    }
+
+    static String read(Http.Response answer) throws Refusal {
+      return switch (answer.status()) {
+        case 200 -> answer.json(Id.class).id;
+        case 409 -> throw new Refusal("busy"); // It says nothing of an earlier attempt.
+        default -> throw answer.retryLater();
+      };
+    }
+  }
+
+  record Counter(int count) {
+    record Next() implements StepWithResult<Counter, Integer> {
+      @Override
+      public Reply<Counter, Integer> apply(Counter counter, Turn<Counter> turn) {
+        return turn.reply(new Counter(counter.count + 1), counter.count);
+      }
+
+      @Override
+      public Counter undo(Counter counter, Integer number, Turn<Counter> turn) {
+        return counter;
+      }
+    }
+  }
+
+  /** Every other buyer gets a gift, and a purchase that is not kept is undone after its charge. */
+  private static final Saga<Boolean, String> BUY =
+      Saga.of(
+          "buy",
+          Boolean.class,
+          plan -> {
+            plan.deadline(Duration.ofMinutes(20));
+            var number = plan.step("count", (kept, done) -> new Counter.Next().to("buyers"));
+            plan.stepIf(
+                "gift",
+                (kept, done) -> done.get(number) % 2 == 0,
+                (kept, done) -> new Counter.Next().to("gifts"));
+            var charge = plan.step("charge", (kept, done) -> new Till.Charge(done.id()));
+            plan.require("kept", (kept, done) -> kept, "it was sent back");
+            return charge;
+          });
+
+  private static final List<Till> BUILDS =
+      List.of(
+          new Till("", false),
+          new Till("", true),
+          new Till("-charge", true),
+          new Till("-payment", false));
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void acrossDeploysThatChangeAnActionsRequests(long seed) {
+    Random random = new Random(seed);
+    Cluster cluster = start(seed, null);
+    Client client = new Client(cluster);
+    Provider provider = new Provider(cluster);
+    provider.setMoods(() -> MOODS.get(random.nextInt(MOODS.size())));
+    for (int i = 0; i < PURCHASES; i++) {
+      client.askOk(purchase(i));
+      if (i % 5 == 4) {
+        Node node = cluster.node(random.nextInt(3));
+        node.crash();
+        node.install(app(BUILDS.get(random.nextInt(BUILDS.size()))));
+        node.start();
+        cluster.time().runUntil(cluster::healthy, 60_000);
+      }
+    }
+    provider.setMoods(() -> Provider.Mood.NORMAL);
+    cluster.time().runFor(60_000);
+
+    audit(client, provider, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void acrossARestoreWhoseRepeatsComeInAnotherOrder(long seed) throws IOException {
+    Random random = new Random(seed);
+    Cluster old = start(seed, null);
+    Client oldClient = new Client(old);
+    Provider oldProvider = new Provider(old);
+    oldProvider.setMoods(() -> MOODS.get(random.nextInt(MOODS.size())));
+    List<Request> purchases = new ArrayList<>();
+    for (int i = 0; i < PURCHASES; i++) {
+      purchases.add(purchase(i));
+    }
+    purchases.subList(0, 10).forEach(oldClient::askOk);
+    Snapshot backup = new Snapshot.Taker(old).take();
+    purchases.subList(10, PURCHASES).forEach(oldClient::askOk);
+    old.time().runFor(20_000);
+
+    Cluster cluster = start(seed + 100, backup);
+    cluster.time().skip(Duration.ofMinutes(10).toMillis());
+    Client client = new Client(cluster);
+    Provider provider = oldProvider.continuedIn(cluster);
+    provider.setMoods(() -> random.nextInt(4) == 0 ? Provider.Mood.CONFLICT : Provider.Mood.NORMAL);
+    Collections.shuffle(purchases, random);
+    purchases.subList(0, PURCHASES / 2).forEach(client::askOk);
+    for (int hash = 0; hash < Topology.HASHES; ) {
+      hash = client.askOk(new Request.ReleaseCalls(hash)).path("end").asInt();
+    }
+    purchases.subList(PURCHASES / 2, PURCHASES).forEach(client::askOk);
+    cluster.time().runFor(2000);
+    provider.setMoods(() -> Provider.Mood.NORMAL);
+    new Pace(cluster).settle(Duration.ofHours(1));
+
+    audit(client, provider, false);
+  }
+
+  private static Cluster start(long seed, @Nullable Snapshot backup) {
+    Layout layout = new Layout(3, 1, 2, Settings.DEFAULT);
+    Cluster cluster = new Cluster(app(BUILDS.getFirst()), layout, seed, null, backup);
+    cluster
+        .outside()
+        .serve("mail.test", any -> CompletableFuture.completedStage(FakeResponse.status(200)));
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.time().runFor(3000); // It agrees on its format.
+    return cluster;
+  }
+
+  private static App app(Till till) {
+    return App.named("shop")
+        .object("counter", new Counter(0))
+        .service(Service.of("till", Till.class, till))
+        .saga(BUY);
+  }
+
+  private static Request purchase(int number) {
+    return Request.start("buy", "p" + number, Json.write(number % 4 != 0), 0);
+  }
+
+  private static void audit(Client client, Provider provider, boolean mayStall) {
+    int ended = 0;
+    for (int i = 0; i < PURCHASES; i++) {
+      JsonNode saga = client.askOk(Request.inspect("buy", "p" + i));
+      List<Provider.Charge> charges = provider.charges("p" + i);
+      List<String> standing =
+          charges.stream().filter(Provider.Charge::stands).map(Provider.Charge::id).toList();
+      assertThat(charges).as("%s", saga).hasSizeLessThan(2);
+      switch (saga.path("status").asString()) {
+        case "completed" ->
+            assertThat(standing).as("%s", saga).containsExactly(saga.path("result").asString());
+        case "compensated" -> assertThat(standing).as("%s", saga).isEmpty();
+        default -> {
+          assertThat(saga.path("stalled").asString("")).contains("could be applied twice");
+          continue;
+        }
+      }
+      ended++;
+    }
+    assertThat(ended).isGreaterThanOrEqualTo(mayStall ? PURCHASES / 4 : PURCHASES);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.skald.core.backup;
+
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Format;
+import dev.skald.core.wire.Output;
+import java.util.function.LongUnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The retentions under which a shard's clients' keys and ended sagas were written. Each of those
+ * rows holds its time of expiry, and a node with a longer retention keeps it for as much longer.
+ *
+ * @param inForce the retention of the last leader, in milliseconds
+ * @param shortest the shortest retention before that under which rows may still be kept
+ * @param upTo the latest expiry of those rows
+ */
+public record Retention(long inForce, long shortest, long upTo) implements Row {
+  private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
+  private static final Key KEY = Key.of(Table.BACKUP.key().u8(9));
+
+  /** {@code own} is this node's retention, here and below. */
+  public static Retention load(Rows rows, long own) {
+    Retention stored = rows.get(KEY, in -> new Retention(in.varlong(), in.varlong(), in.varlong()));
+    return stored == null ? new Retention(0, own, 0) : stored;
+  }
+
+  @Override
+  public void writeTo(Output out) {
+    out.varint(inForce).varint(shortest).varint(upTo);
+  }
+
+  /** Records that a leader writes rows under its own retention. */
+  public Retention adopt(Rows rows, long own, long now) {
+    if (inForce == own || rows.format() < Format.V3) {
+      return this;
+    }
+    Retention next = new Retention(own, shortest, upTo);
+    if (inForce != 0) {
+      LOG.warn(
+          "A shard's retention changes from {} s to {} s. It must be the same on every node.",
+          inForce / 1000,
+          own / 1000);
+    }
+    if (inForce != 0 && inForce < own) {
+      long least = now - (own - shortest) < upTo ? Math.min(shortest, inForce) : inForce;
+      next = new Retention(own, least, Math.max(upTo, now + inForce));
+    }
+    rows.put(KEY, next);
+    return next;
+  }
+
+  /** Rows whose time of expiry is before this may be forgotten. */
+  public long keepsFrom(long own, long passed) {
+    long latest = inForce == 0 ? passed : passed - Math.max(0, own - inForce);
+    long earlier = passed - Math.max(0, own - shortest);
+    return 1 + (earlier < upTo ? Math.min(earlier, latest) : latest);
+  }
+
+  /**
+   * The same for any time, from a replica's rows, and allowing for the ids that a restore keeps.
+   */
+  public static LongUnaryOperator keepsFrom(Rows rows, long own) {
+    Retention retention = load(rows, own);
+    LongUnaryOperator restored = Nonces.keepsIdsFrom(rows);
+    return passed -> Math.min(retention.keepsFrom(own, passed), restored.applyAsLong(passed));
+  }
+}

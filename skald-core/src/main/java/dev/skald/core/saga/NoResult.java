@@ -1,0 +1,39 @@
+package dev.skald.core.saga;
+
+import java.lang.reflect.Constructor;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the {@code Optional} of a conditional step be present when the step ran and gave null. Plans
+ * see such a step as an {@code Optional<Void>}, whose {@code map} casts what it holds to {@code
+ * Void}, so nothing but an instance of that will do.
+ */
+final class NoResult {
+  private static final Optional<Object> RAN = Optional.of(newVoid());
+
+  private NoResult() {}
+
+  static Optional<Object> present(@Nullable Object result) {
+    return result == null ? RAN : Optional.of(result);
+  }
+
+  /** The value as it can be stored: JSON has only null for it, which reads back as empty. */
+  static @Nullable Object hidden(@Nullable Object value) {
+    return RAN.equals(value) ? Optional.empty() : value;
+  }
+
+  /** Makes it as deserialization would. The compiler warns of any direct use of that factory. */
+  private static Object newVoid() {
+    try {
+      Class<?> type = Class.forName("sun.reflect.ReflectionFactory");
+      Object factory = type.getMethod("getReflectionFactory").invoke(null);
+      Object constructor =
+          type.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
+              .invoke(factory, Void.class, Object.class.getConstructor());
+      return ((Constructor<?>) constructor).newInstance();
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("Skald needs the module jdk.unsupported", e);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.Action;
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.Event;
+import dev.skald.api.Plan;
+import dev.skald.api.Result;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import dev.skald.testkit.SagaRun.Status;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a plan learns of its conditional steps, and what becomes of one that asks for too much. */
+class PlansTest {
+  record Wallet(int spent) {
+    record Debit() implements Step<Wallet> {
+      @Override
+      public Wallet apply(Wallet wallet, Turn<Wallet> turn) {
+        return new Wallet(wallet.spent + 1);
+      }
+
+      @Override
+      public Wallet undo(Wallet wallet, Turn<Wallet> turn) {
+        return new Wallet(wallet.spent - 1);
+      }
+    }
+
+    record Touch() implements Event<Wallet> {
+      @Override
+      public Wallet apply(Wallet wallet, Turn<Wallet> turn) {
+        return wallet;
+      }
+    }
+  }
+
+  record Mail(List<String> sent) {
+    record Send() implements Action<Mail, Integer> {
+      @Override
+      public CompletionStage<Integer> run(Mail mail, Attempt attempt) {
+        mail.sent.add(attempt.idempotencyKey());
+        return CompletableFuture.completedStage(mail.sent.size());
+      }
+    }
+  }
+
+  private final List<String> sent = new ArrayList<>();
+  private int spent;
+
+  private <O> SagaRun<O> run(int input, Function<Plan<Integer>, Result<O>> steps) {
+    Saga<Integer, O> saga = Saga.of("party", Integer.class, steps);
+    Sim sim =
+        Sim.of(
+            App.named("club")
+                .object("wallet", new Wallet(0))
+                .service(Service.of("mail", Mail.class, new Mail(sent)))
+                .saga(saga));
+    SagaRun<O> run = sim.start(saga, "p", input);
+    run.await();
+    spent = sim.state(Wallet.class, "ada").spent();
+    return run;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aConditionalStepWithNoResultIsPresentIfItRan(int times) {
+    SagaRun<String> run =
+        run(
+            times,
+            plan -> {
+              var debited =
+                  plan.stepIf(
+                      "debit", (n, done) -> n > 0, (n, done) -> new Wallet.Debit().to("ada"));
+              plan.pointOfNoReturn();
+              return plan.finishIf(
+                      "touch",
+                      (n, done) -> done.get(debited).isPresent(),
+                      (n, done) -> new Wallet.Touch().to("ada"))
+                  .map(touched -> touched.map(nothing -> "ran").orElse("skipped"));
+            });
+
+    assertThat(run.result(String.class)).isEqualTo(times == 0 ? "skipped" : "ran");
+  }
+
+  @Test
+  void aPlanMayReturnAConditionalStepWithNoResult() {
+    assertThat(
+            run(
+                    1,
+                    plan ->
+                        plan.stepIf(
+                            "debit", (n, done) -> true, (n, done) -> new Wallet.Debit().to("ada")))
+                .status())
+        .isEqualTo(Status.COMPLETED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"calls", "later calls", "key", "result"})
+  void aSagaThatWouldPassALimitAfterItsPointOfNoReturnIsUndone(String excess) {
+    SagaRun<String> run =
+        run(
+            101,
+            plan -> {
+              var paid = plan.step("pay", (n, done) -> new Wallet.Debit().to("ada"));
+              plan.pointOfNoReturn();
+              plan.finishAll("invite", (n, done) -> mails(excess.equals("calls") ? n : 50));
+              plan.finishAll("remind", (n, done) -> mails(excess.equals("later calls") ? 51 : 0));
+              plan.finish(
+                  "touch", (n, done) -> new Wallet.Touch().to(excess.equals("key") ? "" : "ada"));
+              return paid.map(nothing -> "x".repeat(excess.equals("result") ? 2 << 20 : 1));
+            });
+
+    assertThat(run.status()).isEqualTo(Status.COMPENSATED);
+    assertThat(spent).isZero();
+    assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void moreCallsThanCouldBeForeseenAreAllMade() {
+    SagaRun<List<Integer>> run =
+        run(
+            150,
+            plan -> {
+              plan.pointOfNoReturn();
+              var first = plan.action("first", (n, done) -> new Mail.Send());
+              return plan.finishAll("rest", (n, done) -> mails(n * done.get(first)));
+            });
+
+    assertThat(run.status()).isEqualTo(Status.COMPLETED);
+    assertThat(sent).hasSize(151).doesNotHaveDuplicates();
+  }
+
+  private static List<Mail.Send> mails(int count) {
+    return Collections.nCopies(count, new Mail.Send());
+  }
+}
