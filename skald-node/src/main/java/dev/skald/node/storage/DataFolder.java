@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class DataFolder implements AutoCloseable {
   private static final String IDENTITY = "identity.properties";
   private static final String LOG = "log";
+  private static final String LOCK = "lock";
 
   /** Closing any channel on a file frees the process's lock on it, so never open one twice. */
   private static final Set<Path> IN_USE = ConcurrentHashMap.newKeySet();
@@ -44,7 +45,7 @@ final class DataFolder implements AutoCloseable {
       if (FileDisk.isInUse(root.resolve(LOG))) {
         throw inUse(root);
       }
-      FileChannel lock = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+      FileChannel lock = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
       if (lock.tryLock() == null) {
         lock.close();
         throw inUse(root);
@@ -59,7 +60,9 @@ final class DataFolder implements AutoCloseable {
   /** Whether a process has the folder open. It changes nothing. */
   static boolean isInUse(Path path) throws IOException {
     return Folders.exists(path)
-        && (IN_USE.contains(path.toRealPath()) || FileDisk.isInUse(path.resolve(LOG)));
+        && (IN_USE.contains(path.toRealPath())
+            || FileDisk.isInUse(path.resolve(LOG))
+            || FileDisk.isLocked(path.resolve(LOCK))); // Earlier releases lock nothing else.
   }
 
   Path log() {

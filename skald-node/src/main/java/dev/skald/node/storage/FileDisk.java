@@ -75,15 +75,20 @@ final class FileDisk implements Disk {
   /** Whether another process has a file of the folder open. This one must have none. */
   static boolean isInUse(Path folder) throws IOException {
     for (String name : Folders.exists(folder) ? Folders.names(folder) : List.<String>of()) {
-      try (FileChannel channel = FileChannel.open(folder.resolve(name), READ)) {
-        if (channel.tryLock(0, Long.MAX_VALUE, true) == null) {
-          return true;
-        }
-      } catch (NoSuchFileException justRenamed) {
-        // The newest segment stays where it is.
+      if (isLocked(folder.resolve(name))) {
+        return true;
       }
     }
     return false;
+  }
+
+  /** Whether another process has locked the file. This one must not have it open. */
+  static boolean isLocked(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, READ)) {
+      return channel.tryLock(0, Long.MAX_VALUE, true) == null;
+    } catch (NoSuchFileException absent) {
+      return false;
+    }
   }
 
   @Override

@@ -8,8 +8,10 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
@@ -123,29 +125,51 @@ class NodeStorageTest {
       Files.delete(data.resolve("lock"));
       Path underWay = Files.createFile(data.resolve("scratch/under-way"));
 
-      Process second = SecondProcess.start(data);
+      Process second = SecondProcess.start(data, "open");
 
       assertThat(new String(second.getInputStream().readAllBytes(), UTF_8)).contains("is in use");
       assertThat(underWay).exists();
     }
   }
 
-  /** Opens a data folder, and exits. */
+  @Test
+  void aFolderIsInUseIfAnEarlierReleaseHasLockedIt() throws Exception {
+    assertThat(NodeStorage.isInUse(data)).isFalse();
+    Process earlier = SecondProcess.start(data, "lock");
+    try {
+      assertThat(earlier.inputReader().lines().anyMatch("locked"::equals)).isTrue();
+      assertThat(NodeStorage.isInUse(data)).isTrue();
+    } finally {
+      earlier.destroyForcibly().waitFor();
+    }
+  }
+
+  /** Opens a data folder and exits, or locks it as 0.2.0 does and waits. */
   static final class SecondProcess {
     private SecondProcess() {}
 
-    static Process start(Path data) throws IOException {
+    static Process start(Path data, String task) throws IOException {
       return new ProcessBuilder(
               Path.of(System.getProperty("java.home"), "bin", "java").toString(),
               "-cp",
               System.getProperty("java.class.path"),
               SecondProcess.class.getName(),
-              data.toString())
+              data.toString(),
+              task)
           .redirectErrorStream(true)
           .start();
     }
 
-    public static void main(String[] args) {
+    public static void main(String[] args) throws IOException {
+      if (args[1].equals("lock")) {
+        try (FileChannel lock =
+            FileChannel.open(Path.of(args[0], "lock"), StandardOpenOption.WRITE)) {
+          lock.lock();
+          System.out.println("locked");
+          System.in.readAllBytes();
+        }
+        return;
+      }
       NodeStorage.open(Path.of(args[0]), "c", 1, true, Rows.limits(0, 8 << 20), failure -> {})
           .close();
     }
