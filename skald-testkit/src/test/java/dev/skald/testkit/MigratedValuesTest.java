@@ -152,6 +152,17 @@ class MigratedValuesTest {
   }
 
   @Test
+  void aMigrationIsForgottenOnlyOnceAForcedBuildRunsEverywhere() {
+    Sim sim = Sim.of(inCents(newApp()));
+
+    sim.forceDeploy(newApp());
+    assertThatThrownBy(() -> sim.upgrade(newApp())).hasMessageContaining("lacks migration 1");
+
+    sim.forceDeploy(newApp()).finish();
+    sim.upgrade(newApp());
+  }
+
+  @Test
   void aRecordWithNoRoomForItsVersionIsRefusedAtStartUp() {
     record Money(@JsonValue long amount) {}
 

@@ -136,7 +136,14 @@ final class Builds {
 
   /** Brings the agreement up to date. {@code nodes} are those that may yet lead a shard. */
   void update(Set<Integer> nodes) {
-    if (next != null && (next.lapsesAt() <= context.passed() || allRun(nodes, next.digest()))) {
+    if (next != null && allRun(nodes, next.digest())) {
+      Schema deployed = next.build().schema();
+      if (!history.unreadableBy(deployed).isEmpty()) {
+        // It was forced, and the operator is not asked about the same data again.
+        setHistory(Schema.empty().union(deployed));
+      }
+      withdraw();
+    } else if (next != null && next.lapsesAt() <= context.passed()) {
       withdraw();
     }
     if (!changed && nodes.equals(counted)) {
@@ -201,8 +208,6 @@ final class Builds {
     List<String> obstacles = history.unreadableBy(word.build().schema());
     if (!obstacles.isEmpty() && !word.force()) {
       throw new Failure(ResultCode.CONFLICT, String.join(" ", obstacles));
-    } else if (!obstacles.isEmpty()) {
-      setHistory(word.build().schema()); // The operator is not asked about the same data again.
     }
     expect(word.build(), word.firm());
   }
