@@ -70,6 +70,10 @@ final class OutboundRequest {
   }
 
   /** Values are sent as UTF-8. Errors don't quote them, since they may be credentials. */
+  boolean isHead() {
+    return method.equals(HttpMethod.HEAD);
+  }
+
   private void addHeader(String name, String value) {
     if (HttpHeaderNames.HOST.contentEqualsIgnoreCase(name)
         || HttpHeaderNames.CONTENT_LENGTH.contentEqualsIgnoreCase(name)

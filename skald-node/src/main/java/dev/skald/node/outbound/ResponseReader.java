@@ -8,9 +8,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -43,12 +45,34 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
       context.close(); // Nothing was asked.
     } else if (response.decoderResult().isFailure()) {
       exceptionCaught(context, response.decoderResult().cause());
+    } else if (lacksItsBody(request, response) || mayBeCutShort(context.channel())) {
+      exceptionCaught(context, new IOException(origin + " sent only part of an answer"));
     } else if (response.status().code() >= 200) {
       asked = null;
       byte[] body = ByteBufUtil.getBytes(response.content());
       request.succeed(new Answer(response.status().code(), response.headers(), body));
       onAnswer.accept(response);
     }
+  }
+
+  /** On HTTP/2, Netty checks a length only against a body that is not empty. */
+  private static boolean lacksItsBody(OutboundRequest request, FullHttpResponse response) {
+    int status = response.status().code();
+    return !request.isHead()
+        && status >= 200
+        && status != 204
+        && status != 304
+        && !response.content().isReadable()
+        && !response.headers().get(HttpHeaderNames.CONTENT_LENGTH, "0").matches("0+");
+  }
+
+  /**
+   * An answer with no length ends when its connection does. Only the closing notice of TLS tells
+   * that from a break (RFC 9112, section 9.8), and without TLS nothing can.
+   */
+  private static boolean mayBeCutShort(Channel channel) {
+    SslHandler tls = channel.isActive() ? null : channel.pipeline().get(SslHandler.class);
+    return tls != null && !tls.sslCloseFuture().isSuccess();
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.skald.node.TestLoops;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.ClusterSetup;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -48,6 +49,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -107,6 +109,32 @@ class SecureCallsTest {
         .hasMessageContaining("SSL");
     assertThat(paths).isEmpty();
     assertThat(post(uri).get().status()).isEqualTo(200);
+  }
+
+  @Test
+  void anAnswerOnHttp2ThatIsShorterThanItsLengthIsInDoubtUnlessItIsToHead() throws Exception {
+    URI uri = serveHttp2(1).resolve("/short");
+    for (byte[] body : List.of(new byte[3], new byte[0])) {
+      assertInDoubt(send(Http.post(uri, body)));
+    }
+    assertThat(send(new Http.Request("HEAD", uri, Map.of(), null)).get().body()).isEmpty();
+  }
+
+  @Test
+  void anAnswerThatEndsByClosingIsWholeOnlyIfTlsSaysSo() throws Exception {
+    SslContext tls = SslContextBuilder.forServer(certificate, key).build();
+    URI uri = serve("https", channel -> speakHttp1(secure(channel, tls)));
+    service = service.withTls(clientTls(false));
+
+    assertThat(post(uri.resolve("/closed")).get().body()).asString(UTF_8).isEqualTo("12");
+    assertInDoubt(post(uri.resolve("/cut")));
+  }
+
+  private static void assertInDoubt(CompletableFuture<Http.Response> answer) {
+    assertThatThrownBy(answer::get)
+        .cause()
+        .isInstanceOf(IOException.class)
+        .isNotInstanceOf(NotSentException.class);
   }
 
   @Test
@@ -269,7 +297,11 @@ class SecureCallsTest {
   }
 
   private CompletableFuture<Http.Response> post(URI uri) {
-    return caller.send(service, Http.post(uri, 1), 60_000).toCompletableFuture();
+    return send(Http.post(uri, 1));
+  }
+
+  private CompletableFuture<Http.Response> send(Http.Request request) {
+    return caller.send(service, request, 60_000).toCompletableFuture();
   }
 
   private SSLContext clientTls(boolean withCertificate) throws IOException {
@@ -352,11 +384,20 @@ class SecureCallsTest {
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
       paths.add(request.uri());
-      if (!request.uri().equals("/silent")) {
+      if (request.uri().equals("/closed") || request.uri().equals("/cut")) {
+        // Closing below the TLS handler leaves out its notice.
+        var closer = request.uri().equals("/cut") ? context.pipeline().firstContext() : context;
+        context
+            .pipeline()
+            .context(HttpServerCodec.class)
+            .writeAndFlush(Unpooled.copiedBuffer("HTTP/1.1 200 OK\r\n\r\n12", UTF_8))
+            .addListener(written -> closer.close());
+      } else if (!request.uri().equals("/silent")) {
         var answer =
             new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, HttpResponseStatus.OK, request.content().retain());
-        answer.headers().setInt("content-length", answer.content().readableBytes());
+        int missing = request.uri().equals("/short") ? 5 : 0;
+        answer.headers().setInt("content-length", answer.content().readableBytes() + missing);
         answer.headers().set("upgrade", "h2c");
         if (request.uri().equals("/padded")) {
           answer.headers().set("padding", "x".repeat(20_000));
