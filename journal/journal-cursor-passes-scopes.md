@@ -34,3 +34,6 @@ changes must begin again.
 
 Comparing the entry's stored address needs no secret, but sagas' entries and those of 0.1.0 have none. Always walking needs none either, but
 makes paging quadratic.
+
+The secret first came from the loop's ordinary generator, whose other outputs clients can see, and from which the next can be worked out. It
+now comes from `Loop.secret`.

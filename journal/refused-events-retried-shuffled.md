@@ -15,6 +15,9 @@ way.
 An id is now the batch's number and a count. It begins with a letter, which makes it longer than the old ids, and so sorts it after them.
 Ids are only text to release 0.2.0, so this needs no new format.
 
+Messages that an earlier release stored keep their ids. `Retries` gathers those, and delivers them first in order of time (`RetriesTest`).
+Those from one millisecond have no order left to restore.
+
 ## Cost
 
 None.

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The core's view of a real loop. */
 final class NodeLoop implements Loop {
-  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private static final SecureRandom SECRETS = new SecureRandom();
+
+  private final RandomGenerator random = new SplittableRandom(SECRETS.nextLong());
   private final Reactor reactor;
   private final LoopTransport port;
   private final HttpCaller caller;
@@ -69,6 +71,11 @@ final class NodeLoop implements Loop {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public long secret() {
+    return SECRETS.nextLong();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.skald.testkit;
 
+import dev.skald.core.json.AnswerJson;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
@@ -46,7 +47,7 @@ public final class SagaRun<O> {
     if (await() != Status.COMPLETED) {
       throw new AssertionError("Saga " + type + "/" + id + " was undone: " + reason());
     }
-    return Json.read(Json.write(report().path("result")), resultType);
+    return AnswerJson.value(report().path("result"), resultType);
   }
 
   /** A result that the plan publishes, if it is known and the saga is running. */
@@ -54,7 +55,7 @@ public final class SagaRun<O> {
     return report()
         .path("results")
         .optional(name)
-        .map(value -> Json.read(Json.write(value), resultType));
+        .map(value -> AnswerJson.<R>value(value, resultType));
   }
 
   /** Why the saga is being undone or was undone; empty otherwise. */

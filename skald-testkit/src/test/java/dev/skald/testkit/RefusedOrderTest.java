@@ -98,8 +98,10 @@ class RefusedOrderTest {
     assertThat(stalled).hasSize(201);
     assertThat(stalled.toString()).doesNotContain("secret").contains("letter from box/sender");
 
-    openAndRetry();
+    JsonNode retry = openAndRetry();
     assertThat(received()).containsExactly("later");
+    assertThat(retry.path("retried").asInt()).isEqualTo(1);
+    assertThat(retry.path("notSent")).hasSize(200);
   }
 
   private static List<String> letters(String prefix, int count) {

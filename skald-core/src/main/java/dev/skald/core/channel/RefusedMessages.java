@@ -65,6 +65,11 @@ public final class RefusedMessages {
     return ORDERED + HexFormat.of().toHexDigits(lastId);
   }
 
+  /** Whether only its time says when it was refused. Such ids sort before all others. */
+  public static boolean hasRandomId(StalledWork.Item item) {
+    return item.kind() == StalledWork.Kind.REFUSED && !item.name().startsWith(ORDERED);
+  }
+
   /** {@code what} names the message and its sender. */
   public void keep(Address receiver, Envelope message, String what, byte[] body, String reason) {
     StalledWork.Item earlier = retrying;

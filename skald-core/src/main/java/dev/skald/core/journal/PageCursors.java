@@ -65,10 +65,7 @@ final class PageCursors {
     if (secret == null) {
       secret =
           new Row.Raw(
-              new Output(16)
-                  .i64(context.loop.random().nextLong())
-                  .i64(context.loop.random().nextLong())
-                  .toBytes());
+              new Output(16).i64(context.loop.secret()).i64(context.loop.secret()).toBytes());
     }
     if (context.rows.format() >= Format.V3) {
       context.rows.put(SECRET, secret);

@@ -199,10 +199,11 @@ final class Dispatcher {
   }
 
   private @Nullable String retryForOperator(StalledWork.Item item) {
-    String why = item.kind() == StalledWork.Kind.CALL ? calls.whyNotRetried(item) : null;
     if (item.kind() == StalledWork.Kind.REFUSED) {
-      refused.retry(item, this::handle);
-    } else if (why == null) {
+      return refused.retry(item, this::handle);
+    }
+    String why = item.kind() == StalledWork.Kind.CALL ? calls.whyNotRetried(item) : null;
+    if (why == null) {
       retry(item);
     }
     return why;

@@ -1,5 +1,8 @@
 package dev.skald.core.leader;
 
+import static java.util.Comparator.comparingLong;
+
+import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.model.Address;
@@ -11,6 +14,8 @@ import dev.skald.core.state.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +35,11 @@ final class Retries {
     @Nullable String retry(StalledWork.Item item);
   }
 
+  /** A refused message whose key does not say where it belongs among the others. */
+  private record Unordered(long since, Key key) {}
+
   private static final class Pass {
+    final Queue<Unordered> unordered = new PriorityQueue<>(comparingLong(Unordered::since));
     final Key end;
     final Retrier retrier;
     final Consumer<Response> answer;
@@ -72,18 +81,19 @@ final class Retries {
   private void advance(Pass pass) {
     List<Key> keys = context.rows.keys(pass.from, pass.end, KEYS_AT_ONCE);
     for (Key key : keys) {
-      if (!context.batch.hasRoomFor(WorkClass.CONTROL)) {
-        passes.add(pass);
-        return;
-      }
-      pass.from = key.next();
       // Retrying one of a saga's stalled calls can end its others.
       StalledWork.Item item = context.rows.get(key, StalledWork.Item::read);
-      if (item != null) {
+      if (item != null && RefusedMessages.hasRandomId(item)) {
+        pass.unordered.add(new Unordered(item.since(), key));
+      } else if (!retryUnordered(pass)) {
+        passes.add(pass);
+        return;
+      } else if (item != null) {
         retry(pass, item);
       }
+      pass.from = key.next();
     }
-    if (keys.size() == KEYS_AT_ONCE) {
+    if (keys.size() == KEYS_AT_ONCE || !retryUnordered(pass)) {
       passes.add(pass);
       return;
     }
@@ -92,6 +102,21 @@ final class Retries {
       answer.number("moreNotSent", pass.passedOver - MOST_NAMED);
     }
     pass.answer.accept(Response.ok(answer.array("notSent", pass.notSent).toBytes()));
+  }
+
+  /** Retries the oldest first. Returns whether all are done, and the batch has room for more. */
+  private boolean retryUnordered(Pass pass) {
+    while (context.batch.hasRoomFor(WorkClass.CONTROL)) {
+      Unordered next = pass.unordered.poll();
+      if (next == null) {
+        return true;
+      }
+      StalledWork.Item item = context.rows.get(next.key, StalledWork.Item::read);
+      if (item != null) {
+        retry(pass, item);
+      }
+    }
+    return false;
   }
 
   private static void retry(Pass pass, StalledWork.Item item) {

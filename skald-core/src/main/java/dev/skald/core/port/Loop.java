@@ -24,6 +24,11 @@ public interface Loop {
   /** Differs between loops and between runs of a process. */
   RandomGenerator random();
 
+  /** A number that nobody can work out from what {@link #random} has given, on a real node. */
+  default long secret() {
+    return random().nextLong();
+  }
+
   /** Runs {@code task} on this loop, soon but never inside this call, in the order given. */
   void execute(Runnable task);
 

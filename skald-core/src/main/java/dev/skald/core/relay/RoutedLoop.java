@@ -33,6 +33,11 @@ public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
   }
 
   @Override
+  public long secret() {
+    return loop.secret();
+  }
+
+  @Override
   public void execute(Runnable task) {
     loop.execute(task);
   }
