@@ -255,7 +255,10 @@ final class BufferedTurn implements Turn<Object> {
   private void startSaga(Saga<?, ?> saga, String id, Object input, @Nullable ReplyTo replyTo) {
     SagaModel named = modelOf(saga);
     SagaModel model = catalog.startable(named, context.agreement());
-    if (model == null || model.saga().inputType() != named.saga().inputType()) {
+    // A callback was written for the named plan's result, whose type is not known here.
+    if (model == null
+        || model.saga().inputType() != named.saga().inputType()
+        || (replyTo != null && model != named)) {
       throw guard.fail(new UnavailableCodeException(named.part()));
     }
     Address to = address(saga.name(), "A saga's id", id);
@@ -280,11 +283,15 @@ final class BufferedTurn implements Turn<Object> {
 
   private void signalSaga(
       Saga<?, ?> saga, String id, String name, Object value, @Nullable ReplyTo replyTo) {
-    byte[] json = encode(modelOf(saga).codecFor(name, value), value);
+    SagaModel named = modelOf(saga);
+    byte[] json = encode(named.codecFor(name, value), value);
+    // A node that lacks the version can't check the signal's type, and would make it wait.
+    SagaModel known = catalog.startable(named, context.agreement());
+    int version =
+        (known != null && known.takesSameSignal(name, named) ? known : named).saga().version();
     Address to = address(saga.name(), "A saga's id", id);
     add(
-        new Effect.Post(
-            new Envelope.Signal(object.address, to, saga.version(), name, json, replyTo), to),
+        new Effect.Post(new Envelope.Signal(object.address, to, version, name, json, replyTo), to),
         id);
   }
 

@@ -22,6 +22,9 @@ public final class StoredWork {
         StepKeys.Taken taken = rows.require(key, StepKeys.Taken::read);
         if (taken.object() != null) {
           needed.accept(Parts.handler(taken.object().type(), taken.handler()));
+          if (rows.format() >= Parts.FIRST_FORMAT_WITH_UNDOS) {
+            needed.accept(Parts.undo(taken.object().type(), taken.handler()));
+          }
         }
       }
       case PARKED_EVENT -> {

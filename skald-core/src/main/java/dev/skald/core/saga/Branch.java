@@ -1,5 +1,6 @@
 package dev.skald.core.saga;
 
+import dev.skald.core.deploy.Parts;
 import dev.skald.core.model.Address;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
@@ -90,6 +91,13 @@ final class Branch {
     time = 0;
     failures = 0;
     stall = "";
+  }
+
+  /** What a manifest calls its handler or action, which has that name. */
+  String part(String name) {
+    return kind == Kind.CALL
+        ? Parts.action(target.type(), name)
+        : Parts.handler(target.type(), name);
   }
 
   String targetName() {

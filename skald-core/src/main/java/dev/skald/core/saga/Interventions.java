@@ -14,6 +14,7 @@ import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** Takes signals and cancels, from clients and from handlers, or says why it can't. */
@@ -31,6 +32,7 @@ final class Interventions {
   private final SagaMachine machine;
   private final Outbox outbox;
   private final RefusedMessages refused;
+  private final DeferredMessages deferred;
 
   Interventions(
       TurnContext context,
@@ -45,6 +47,7 @@ final class Interventions {
     this.machine = machine;
     this.outbox = outbox;
     this.refused = refused;
+    deferred = new DeferredMessages(context, outbox);
   }
 
   SagaRow signal(Request.Signal request) throws Failure {
@@ -80,35 +83,91 @@ final class Interventions {
   }
 
   void signal(Envelope.Signal message) {
+    if (!queueBehindOthers(message.saga(), message)) {
+      take(message);
+    }
+  }
+
+  void cancel(Envelope.Cancel message) {
+    if (!queueBehindOthers(message.saga(), message)) {
+      take(message);
+    }
+  }
+
+  private boolean queueBehindOthers(Address address, Envelope message) {
+    SagaRow saga = store.load(address);
+    return saga != null && saga.isHeld() && defer(saga, message, "");
+  }
+
+  private boolean defer(SagaRow saga, Envelope message, String reason) {
+    boolean kept = deferred.add(saga, message, reason);
+    if (kept) {
+      store.save(saga);
+    }
+    return kept;
+  }
+
+  /** Takes the messages that have waited for this build, and says whether none is left. */
+  boolean takeDeferred(SagaRow saga) {
+    while (saga.isHeld()) {
+      Envelope first = deferred.first(saga);
+      if (first instanceof Envelope.Signal signal && !canJudge(saga, signal)) {
+        deferred.waitLonger(saga);
+        store.save(saga);
+        return false;
+      }
+      deferred.removeFirst(saga);
+      store.saveRow(saga); // So that taking the message loads this very row.
+      switch (first) {
+        case Envelope.Signal signal -> take(signal);
+        case Envelope.Cancel cancel -> take(cancel);
+        default -> throw new MalformedException("a saga has kept a message that is not for it");
+      }
+    }
+    return true;
+  }
+
+  private boolean canJudge(SagaRow saga, Envelope.Signal message) {
+    return planner.planOf(saga) != null
+        && context.catalog.saga(message.saga().type(), message.version()) != null;
+  }
+
+  private void take(Envelope.Signal message) {
     try {
       signal(
           existing(message.saga()),
           message.name(),
           Json.fingerprint(Migrations.untagged(message.value())),
           message.from().toString(),
-          (plan, step) -> valueOf(message, plan, step));
+          (plan, step) -> valueOf(message, plan));
       confirm(message.saga(), message.replyTo());
     } catch (Failure no) {
-      // A build that lacks the plan can't tell whether the saga would refuse.
-      ReplyTo replyTo = no.code() == ResultCode.UNKNOWN ? null : message.replyTo();
       String what = "signal " + message.name() + " from " + message.from();
-      refuse(message.saga(), message, replyTo, what, message.value(), no.reason());
+      SagaRow saga = no.code() == ResultCode.UNKNOWN ? store.load(message.saga()) : null;
+      if (saga == null) {
+        refuse(message.saga(), message, message.replyTo(), what, message.value(), no.reason());
+      } else if (!defer(saga, message, what + " waits: " + no.reason())) {
+        // This build can't tell whether the saga would refuse, so no callback is told that it did.
+        refuse(message.saga(), message, null, what, message.value(), no.reason());
+      }
     }
   }
 
   /** The sender wrote it for the version of the plan that it named, which may be another. */
-  private byte[] valueOf(Envelope.Signal message, SagaModel plan, int step) throws Failure {
+  private byte[] valueOf(Envelope.Signal message, SagaModel plan) throws Failure {
     SagaModel named = context.catalog.saga(message.saga().type(), message.version());
-    int namedStep = named == null ? -1 : named.signalStep(message.name());
-    if (named != null
-        && namedStep >= 0
-        && named.step(namedStep).signalType() != plan.step(step).signalType()) {
+    if (named == null) {
+      throw new Failure(
+          ResultCode.UNKNOWN,
+          "this build lacks version " + message.version() + " of the plan, which it was sent for");
+    }
+    if (!named.takesSameSignal(message.name(), plan)) {
       throw new Failure(ResultCode.INVALID, "the saga's version takes another type of signal");
     }
     return message.value();
   }
 
-  void cancel(Envelope.Cancel message) {
+  private void take(Envelope.Cancel message) {
     try {
       cancel(existing(message.saga()), message.from().toString());
       confirm(message.saga(), message.replyTo());

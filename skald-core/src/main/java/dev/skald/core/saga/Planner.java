@@ -11,6 +11,8 @@ import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
+import dev.skald.core.deploy.Agreement;
+import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.UnreadableException;
@@ -21,6 +23,7 @@ import dev.skald.core.model.Handler;
 import dev.skald.core.model.ObjectModel;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.model.ServiceModel;
+import dev.skald.core.model.UnavailableCodeException;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
@@ -118,8 +121,29 @@ final class Planner {
             }
           }
           checkLimits(saga, pieces);
+          for (Piece piece : pieces) {
+            requireStaying(saga, piece);
+          }
           return pieces;
         });
+  }
+
+  /** Work that the next build could neither do nor undo waits for that build to plan it afresh. */
+  private void requireStaying(SagaRow saga, Piece piece) throws Failure {
+    Agreement agreement = context.agreement();
+    Branch branch = piece.branch();
+    if (agreement.staying() == null || branch.isWait()) {
+      return;
+    }
+    boolean undoable =
+        branch.kind == Branch.Kind.OBJECT
+            && saga.status == SagaRow.Status.RUNNING
+            && agreement.format() >= Parts.FIRST_FORMAT_WITH_UNDOS;
+    String part =
+        undoable ? Parts.undo(branch.target.type(), piece.name()) : branch.part(piece.name());
+    if (agreement.isLeaving(part)) {
+      throw Failure.duringDeploy(UnavailableCodeException.reason(part));
+    }
   }
 
   /**

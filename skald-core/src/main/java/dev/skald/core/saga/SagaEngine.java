@@ -348,15 +348,27 @@ public final class SagaEngine {
     if (!saga.listed
         && saga.status != SagaRow.Status.COMPENSATING
         && planner.planOf(saga) == null) {
-      machine.wake(saga, false);
+      wake(saga, false);
     }
   }
 
-  /** Names the code that a running saga needs, other than that of its steps. */
+  /** Names the code that a running saga needs. An object's key tells of a step that it may undo. */
   public void partsNeeded(Address address, Consumer<String> needed) {
     SagaRow saga = running(address);
     if (saga.status != SagaRow.Status.COMPENSATING) {
       needed.accept(Parts.plan(address.type(), saga.terms.version(), saga.terms.shape()));
+    }
+    for (int i = 0; i < saga.branches.size(); i++) {
+      Branch branch = saga.branches.get(i);
+      if (branch.hasDetail && branch.state != Branch.State.CLOSED) {
+        SagaStore.Detail detail = store.detail(saga, i);
+        boolean finished =
+            saga.status == SagaRow.Status.FINISHING && branch.state == Branch.State.APPLIED;
+        // It may have to be sent again or undone, or the plan may read its result.
+        if (!finished || detail.result().length > 0) {
+          needed.accept(branch.part(detail.name()));
+        }
+      }
     }
     ReplyTo callback = saga.hasCallback ? store.origin(saga).replyTo() : null;
     if (callback != null) {
@@ -366,7 +378,13 @@ public final class SagaEngine {
 
   /** Tries a stalled saga's work again now. */
   public void retry(Address address) {
-    machine.wake(running(address), true);
+    wake(running(address), true);
+  }
+
+  private void wake(SagaRow saga, boolean retryNow) {
+    if (interventions.takeDeferred(saga) && !saga.ended()) {
+      machine.wake(saga, retryNow);
+    }
   }
 
   public boolean anyDue() {
@@ -377,7 +395,7 @@ public final class SagaEngine {
   public void runDue() {
     for (Address address; (address = store.firstDue()) != null && context.hasRoom(); ) {
 
-      machine.wake(running(address), false);
+      wake(running(address), false);
     }
   }
 

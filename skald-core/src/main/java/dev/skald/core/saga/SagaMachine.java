@@ -2,7 +2,6 @@ package dev.skald.core.saga;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.api.Plan;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Envelope;
@@ -34,6 +33,7 @@ final class SagaMachine {
   private final SagaAdmission admission;
   private final Outbox outbox;
   private final CallIntake calls;
+  private final DeferredMessages deferred;
 
   /** Told when a saga ends, or begins to wait for a signal with results to show. */
   private final Consumer<SagaRow> tellWaiters;
@@ -53,6 +53,7 @@ final class SagaMachine {
     this.outbox = outbox;
     this.calls = calls;
     this.tellWaiters = tellWaiters;
+    deferred = new DeferredMessages(context, outbox);
     journal = new SagaJournal(context, store, planner);
   }
 
@@ -188,7 +189,9 @@ final class SagaMachine {
   void wake(SagaRow saga, boolean retryNow) {
     if (context.restoration().covers(saga.startedAt)) {
       // Its calls were held, and the cluster that was backed up may well have completed it.
-      saga.postponeTo(context.restoration().earliestDeadline(context.now()), timeToGoOn(saga));
+      saga.postponeTo(
+          context.restoration().earliestDeadline(context.now()),
+          Deadlines.timeToGoOn(saga, planner.planOf(saga)));
     }
     if (saga.deadline() <= context.passed()) {
       decideToUndo(
@@ -217,21 +220,6 @@ final class SagaMachine {
       }
     }
     proceed(saga);
-  }
-
-  /** What its deadline must allow for the waits that are still to come, and after any under way. */
-  private long timeToGoOn(SagaRow saga) {
-    SagaModel model = planner.planOf(saga);
-    if (model == null) {
-      return 0;
-    }
-    long millis = saga.awaitedStep() < 0 ? 0 : model.saga().deadline().toMillis();
-    for (Plan.Entry<Object> step : model.saga().steps()) {
-      if (step.stage() >= saga.stages && step.stage() < model.saga().firstFinalStage()) {
-        millis += step.timeout().toMillis();
-      }
-    }
-    return millis;
   }
 
   private void stopWaiting(SagaRow saga, int index) {
@@ -360,12 +348,7 @@ final class SagaMachine {
 
   private void launch(SagaRow saga, SagaModel model, List<Planner.Piece> pieces) {
     boolean finishing = saga.status == SagaRow.Status.FINISHING;
-    for (int step : model.conditionalWaits(saga.stages)) {
-      if (pieces.stream().noneMatch(piece -> piece.branch().step == step)) {
-        // Its time-out was added to the deadline, in case it had to wait.
-        saga.terms = saga.terms.sooner(model.step(step).timeout());
-      }
-    }
+    boolean sameTerms = Deadlines.followsPlan(saga, model);
     long since = readySince(saga);
     Map<List<String>, Integer> earlierCalls = new HashMap<>(0);
     saga.stages++;
@@ -417,6 +400,7 @@ final class SagaMachine {
         }
       }
     }
+    Deadlines.stageBegun(saga, model, sameTerms);
   }
 
   /** {@code counts} has the stage's calls so far, by step, service and action. */
@@ -514,6 +498,7 @@ final class SagaMachine {
               ? replyTo.done(saga.address, saga.result.length > 0 ? saga.result : Json.write(null))
               : replyTo.refused(saga.address, saga.reason));
     }
+    deferred.sendAgain(saga);
     store.retire(saga);
     context.counters.add(
         completed ? Counters.Count.SAGAS_COMPLETED : Counters.Count.SAGAS_COMPENSATED, 1);

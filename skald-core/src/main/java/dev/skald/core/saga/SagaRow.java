@@ -90,6 +90,9 @@ final class SagaRow implements Row {
   int failures;
   long retryAt;
 
+  /** The handlers' messages that wait for another build, if any. */
+  DeferredMessages.@Nullable Queue deferred;
+
   /** Whether it is on the list of stalled work. */
   boolean listed;
 
@@ -162,8 +165,18 @@ final class SagaRow implements Row {
     return new StepKey(nonce, branch);
   }
 
+  /**
+   * Whether a signal that has come, but could not yet be taken, keeps its time from running out.
+   */
+  boolean isHeld() {
+    return deferred != null && status != Status.COMPENSATING;
+  }
+
   /** Why it is stalled, or empty. */
   String stalled(boolean countingCalls) {
+    if (deferred != null && isHeld()) {
+      return deferred.reason();
+    }
     for (Branch branch : branches) {
       if (!branch.stall.isEmpty() && (countingCalls || branch.kind != Branch.Kind.CALL)) {
         return branch.stall;
@@ -174,6 +187,9 @@ final class SagaRow implements Row {
 
   /** When it next needs attention without any message, or 0. */
   long nextWake() {
+    if (isHeld()) {
+      return retryAt;
+    }
     long wake = status == Status.RUNNING ? deadline() : Long.MAX_VALUE;
     wake = stall.isEmpty() ? wake : Math.min(wake, retryAt);
     for (Branch branch : branches) {
@@ -219,6 +235,7 @@ final class SagaRow implements Row {
     hasCallback = in.bool();
     trace = in.string();
     namesCalls = in.remaining() > 0 && in.bool(); // From format 3.
+    deferred = in.remaining() > 0 ? DeferredMessages.Queue.read(in) : null;
     return this;
   }
 
@@ -243,8 +260,11 @@ final class SagaRow implements Row {
       branches.get(i).writeTo(out);
     }
     out.string(stall).varint(failures).varint(retryAt).bool(listed).bool(hasCallback).string(trace);
-    if (namesCalls) {
-      out.bool(true);
+    if (namesCalls || deferred != null) {
+      out.bool(namesCalls);
+    }
+    if (deferred != null) {
+      deferred.writeTo(out);
     }
   }
 

@@ -1,15 +1,24 @@
 package dev.skald.core.deploy;
 
+import dev.skald.core.wire.Format;
 import java.util.HexFormat;
 
 /** Names the pieces of an application that stored work can refer to. Operators see these names. */
 public final class Parts {
+  /** The manifests of earlier formats name no {@link #undo}. */
+  public static final int FIRST_FORMAT_WITH_UNDOS = Format.V3;
+
   private static final String ACTION = "action ";
 
   private Parts() {}
 
   public static String handler(String objectType, String name) {
     return "handler " + objectType + "." + name;
+  }
+
+  /** A step is a handler too, but a handler of that name need not be a step. */
+  public static String undo(String objectType, String step) {
+    return "undo of " + objectType + "." + step;
   }
 
   public static String action(String service, String name) {

@@ -67,7 +67,12 @@ public final class Catalog {
 
   private Manifest describe() {
     SortedSet<String> parts = new TreeSet<>();
-    handlers.values().forEach(handler -> parts.add(handler.part()));
+    for (Handler handler : handlers.values()) {
+      parts.add(handler.part());
+      if (handler.kind() == Handler.Kind.STEP || handler.kind() == Handler.Kind.STEP_WITH_RESULT) {
+        parts.add(Parts.undo(handler.owner(), handler.name()));
+      }
+    }
     actions.values().forEach(action -> parts.add(Parts.action(action.service(), action.name())));
     sagas.values().forEach(versions -> versions.values().forEach(plan -> parts.add(plan.part())));
     Schema schema = Schema.empty();

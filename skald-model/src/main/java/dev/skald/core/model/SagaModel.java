@@ -110,6 +110,13 @@ public final class SagaModel {
         .orElse(-1);
   }
 
+  /** Whether both plans wait for a signal of that name, and of one type. */
+  public boolean takesSameSignal(String name, SagaModel other) {
+    int own = signalStep(name);
+    int others = other.signalStep(name);
+    return own >= 0 && others >= 0 && step(own).signalType() == other.step(others).signalType();
+  }
+
   public Codec<Object> signalCodec(int step) {
     return signals.get(step);
   }

@@ -1,0 +1,97 @@
+package dev.skald.core.saga;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Format;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/**
+ * Keeps a handler's signal with its saga until a build that can judge it leads the shard. Later
+ * signals and cancels from handlers queue behind it, and the saga's time-outs wait for it.
+ */
+final class DeferredMessages {
+  /** One turn may have to send a whole queue on. */
+  private static final int MAX_BYTES = 1 << 20;
+
+  private static final int BYTES_PER_MESSAGE = 1024;
+
+  /** Follows the kinds of row that {@link SagaStore} has in the same table. */
+  private static final int KIND = 2;
+
+  /**
+   * A saga's queue, which has the numbers from {@code first} up to {@code end}.
+   *
+   * @param bytes of all that it has ever held
+   * @param reason why the first must wait
+   */
+  record Queue(int first, int end, int bytes, String reason) {
+    static Queue read(Input in) {
+      return new Queue(in.varint(), in.varint(), in.varint(), in.string());
+    }
+
+    void writeTo(Output out) {
+      out.varint(first).varint(end).varint(bytes).string(reason);
+    }
+  }
+
+  private final TurnContext context;
+  private final Outbox outbox;
+
+  DeferredMessages(TurnContext context, Outbox outbox) {
+    this.context = context;
+    this.outbox = outbox;
+  }
+
+  /** Says whether it could be kept. The caller saves the saga. */
+  boolean add(SagaRow saga, Envelope message, String reason) {
+    Queue queue = saga.deferred != null ? saga.deferred : new Queue(0, 0, 0, reason);
+    if (context.rows.format() < Format.V3 || queue.bytes > MAX_BYTES) {
+      return false;
+    }
+    Output stored = new Output(256);
+    message.writeTo(stored);
+    context.rows.put(key(saga, queue.end), new Row.Raw(stored.toBytes()));
+    int bytes = queue.bytes + stored.size() + BYTES_PER_MESSAGE;
+    saga.deferred = new Queue(queue.first, queue.end + 1, bytes, queue.reason);
+    waitLonger(saga);
+    return true;
+  }
+
+  void waitLonger(SagaRow saga) {
+    saga.retryAt = context.time.retryTime(++saga.failures);
+  }
+
+  Envelope first(SagaRow saga) {
+    Key key = key(saga, requireNonNull(saga.deferred).first);
+    return Envelope.read(new Input(context.rows.require(key, Row.Raw::read).bytes()));
+  }
+
+  void removeFirst(SagaRow saga) {
+    Queue queue = requireNonNull(saga.deferred);
+    context.rows.delete(key(saga, queue.first));
+    saga.deferred =
+        queue.first + 1 == queue.end
+            ? null
+            : new Queue(queue.first + 1, queue.end, queue.bytes, queue.reason);
+  }
+
+  /** The saga is ending, so any build can answer what is left. */
+  void sendAgain(SagaRow saga) {
+    while (saga.deferred != null) {
+      outbox.post(first(saga));
+      removeFirst(saga);
+    }
+  }
+
+  private static Key key(SagaRow saga, int number) {
+    return Key.of(
+        Table.SAGA_DETAIL.key().i32(saga.address.hash()).i64(saga.nonce).u8(KIND).varint(number));
+  }
+}
