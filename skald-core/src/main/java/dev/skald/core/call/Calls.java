@@ -16,6 +16,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -69,6 +70,7 @@ public final class Calls implements CallIntake {
 
   private final Context context;
   private final Map<String, Throttle> services = new LinkedHashMap<>();
+  private final Map<String, BodyBudget> bodies = new HashMap<>();
   private final Map<String, PermitServer> permitServers = new LinkedHashMap<>();
   private final Set<InFlightCall> flights = new LinkedHashSet<>();
   private final ArrayDeque<InFlightCall> ended = new ArrayDeque<>();
@@ -177,7 +179,8 @@ public final class Calls implements CallIntake {
     for (boolean any = true; any; ) {
       any = false;
       for (Throttle throttle : throttles) {
-        Throttle.Choice choice = context.hasRoom() ? throttle.next() : null;
+        Throttle.Choice choice =
+            context.hasRoom() && bodiesOf(throttle).hasRoom() ? throttle.next() : null;
         if (choice != null) {
           mark(choice, listener);
           any = true;
@@ -189,6 +192,10 @@ public final class Calls implements CallIntake {
       forgetRefusals(throttle.calls);
     }
     permitServers.values().forEach(PermitServer::deal);
+  }
+
+  private BodyBudget bodiesOf(Throttle throttle) {
+    return bodies.computeIfAbsent(throttle.service(), unused -> new BodyBudget(context.settings));
   }
 
   private void mark(Throttle.Choice choice, Listener listener) {
@@ -234,11 +241,13 @@ public final class Calls implements CallIntake {
             row,
             marked,
             ages.millisLeft(calls.name, call),
+            bodiesOf(throttle),
             ended::add,
             tasks::add);
     flight.prepare();
     calls.remove(from, choice.row());
     if (Outcomes.hasNoAttemptLeft(call, flight.policy())) {
+      flight.discard();
       outcomes.giveUp(calls, call, listener); // Another leader began its last attempt.
       return;
     }

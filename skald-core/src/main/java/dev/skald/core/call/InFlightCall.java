@@ -63,6 +63,8 @@ final class InFlightCall {
   private final Consumer<InFlightCall> onEnd;
   private final Consumer<Runnable> inNextTurn;
   private final Requests requests;
+  private final BodyBudget bodies;
+  private final BodyBudget.Share share;
   private final AttemptHandle attempt;
 
   /** Whether an earlier attempt, under any leader, may have been applied. */
@@ -96,6 +98,7 @@ final class InFlightCall {
       Key row,
       Call marked,
       long keyMillisLeft,
+      BodyBudget bodies,
       Consumer<InFlightCall> onEnd,
       Consumer<Runnable> inNextTurn) {
     this.context = context;
@@ -111,6 +114,8 @@ final class InFlightCall {
     call = marked;
     markedAt = context.loop.millis();
     keyEndsAt = markedAt + keyMillisLeft;
+    this.bodies = bodies;
+    share = bodies.open();
     requests = new Requests(marked);
     attempt = new AttemptHandle(this, requests, marked.history().attempts());
     ServiceModel model = context.env.catalog().service(throttle.service());
@@ -138,8 +143,21 @@ final class InFlightCall {
       policy = policy.withMaxAttempts(0);
       call = call.with(call.history().notBegun());
     }
+    if (request != null) {
+      charge(request);
+      share.complete();
+    }
     savedAtMark = requests.saved();
     call = call.with(call.history().sending(savedAtMark));
+  }
+
+  private void charge(Http.Request outgoing) {
+    share.add(outgoing.body() instanceof byte[] body ? body.length : 0);
+  }
+
+  /** It has been prepared, and will not be launched. */
+  void discard() {
+    share.close(false);
   }
 
   @SuppressWarnings("unchecked") // The catalog has checked the action against its service.
@@ -180,6 +198,11 @@ final class InFlightCall {
     deadline = context.loop.millis() + timeout() + DEADLINE_GRACE_MILLIS;
     if (error != null || heldUpSince(markedAt)) {
       end(null, error != null ? error : heldUp());
+      return;
+    }
+    if (request == null && bodies.overdrawn()) {
+      call = call.with(call.history().notBegun());
+      end(null, new NotSentException("the shard's other calls hold too much memory", null));
       return;
     }
     try {
@@ -276,6 +299,7 @@ final class InFlightCall {
    * Sends a request once all that {@link Requests} has saved is durable. Any thread may call it.
    */
   CompletionStage<Http.Response> sendOnceSaved(Http.Request outgoing) {
+    charge(outgoing);
     CompletableFuture<CompletionStage<Http.Response>> sent = new CompletableFuture<>();
     context.loop.execute(() -> inNextTurn.accept(() -> saveAndSend(outgoing, sent)));
     return sent.thenCompose(answer -> answer);
@@ -334,6 +358,7 @@ final class InFlightCall {
     if (!ended) {
       ended = true;
       attempt.close();
+      share.close(!attempt.sentNothing());
       value = result;
       error = thrown;
       onEnd.accept(this);

@@ -63,7 +63,7 @@ public sealed class BatchContext permits TurnContext {
     sweep = new Sweep(rows, state, shard);
     time = new ShardTime(replica.clock(), loop, state.time());
     slice = new TimeSlice(loop);
-    batch = new OpenBatch(loop, rows);
+    batch = new OpenBatch(loop, rows, settings);
     stalledWork = new StalledWork(rows, time::now);
     cuts = new Cuts(rows, this::beginCut);
     retentionMillis = settings.retention().toMillis();

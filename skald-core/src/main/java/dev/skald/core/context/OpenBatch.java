@@ -1,6 +1,7 @@
 package dev.skald.core.context;
 
 import dev.skald.core.port.Loop;
+import dev.skald.core.port.Settings;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Rows;
 import java.util.ArrayList;
@@ -17,14 +18,14 @@ public final class OpenBatch {
   /** New work stops here, so that an undo finds room even while commits are slow. */
   private static final int NEW_WORK_BYTES = MAX_BYTES / 2;
 
-  /** Answers are copied into frames at the commit, so one batch takes only so much of them. */
-  public static final int MAX_ANSWER_BYTES = 16 << 20;
-
   /**
    * While turns are waiting for the loop, a batch stays open for up to this long. A busy loop would
    * otherwise make many small commits, just when it can least afford them.
    */
   private static final long FILL_NANOS = 10_000_000;
+
+  /** Answers are copied into frames at the commit, so one batch takes only so much of them. */
+  public final int maxAnswerBytes;
 
   private final Loop loop;
   private final Rows rows;
@@ -36,7 +37,9 @@ public final class OpenBatch {
   /** Whether it already had something in it at the last tick. */
   private boolean stale;
 
-  OpenBatch(Loop loop, Rows rows) {
+  OpenBatch(Loop loop, Rows rows, Settings settings) {
+    // The checkpoint size stands in for this replica's share of the node's memory.
+    maxAnswerBytes = Math.clamp(settings.checkpointBytes(), 2 << 20, 16 << 20);
     this.loop = loop;
     this.rows = rows;
     openedAt = loop.nanos();
@@ -64,7 +67,7 @@ public final class OpenBatch {
   }
 
   public boolean hasRoomForAnswers() {
-    return answerBytes < MAX_ANSWER_BYTES;
+    return answerBytes < maxAnswerBytes;
   }
 
   public boolean hasRoomFor(WorkClass work) {

@@ -134,8 +134,7 @@ public final class Worker {
   /** Made on first use, because only the loop's own thread may draw its random numbers. */
   private Gateway gateway() {
     if (gateway == null) {
-      gateway =
-          new Gateway(loop, index, env.clusterMap(), env.leaders(), env.settings().retention());
+      gateway = new Gateway(loop, index, env.clusterMap(), env.leaders(), env.settings());
     }
     return gateway;
   }

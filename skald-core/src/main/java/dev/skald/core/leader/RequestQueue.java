@@ -3,7 +3,6 @@ package dev.skald.core.leader;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.OpenBatch;
 import dev.skald.core.model.Address;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.request.Request;
@@ -286,8 +285,8 @@ final class RequestQueue {
   private void run(Group group, int position) {
     Request request = group.requests.get(position);
     Address address = request instanceof Request.Addressed to ? to.address() : null;
-    if (group.answerBytes > OpenBatch.MAX_ANSWER_BYTES || group.isBlocked(address, position)) {
-      group.answer(position, group.answerBytes > OpenBatch.MAX_ANSWER_BYTES ? BUSY : BEHIND);
+    if (group.answerBytes > context.batch.maxAnswerBytes || group.isBlocked(address, position)) {
+      group.answer(position, group.answerBytes > context.batch.maxAnswerBytes ? BUSY : BEHIND);
       return;
     }
     try {

@@ -30,6 +30,14 @@ public interface Store {
   /** Takes rows in key order until it returns false. */
   interface RowVisitor {
     boolean visit(byte[] key, byte[] value);
+
+    /**
+     * Hears that the scan has stepped over some hundreds of deleted rows, and that every row before
+     * {@code reached} has been visited. Returns whether to go on.
+     */
+    default boolean passedDeleted(byte[] reached) {
+      return true;
+    }
   }
 
   /** Takes one change, whose key and value are parts of {@code bytes}. A length of -1 deletes. */

@@ -7,12 +7,12 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Loop;
+import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -91,6 +91,7 @@ public final class Gateway {
 
   private final Map<Integer, Destination> destinations = new LinkedHashMap<>();
 
+  private final HeldAnswers heldAnswers;
   private long tickedAt;
 
   // When this loop's last pause ended, and how long it was.
@@ -104,9 +105,10 @@ public final class Gateway {
   private long pendingBytes;
 
   /** {@code index} is the loop's number on its node. */
-  public Gateway(Loop loop, int index, ClusterMap clusterMap, Leaders leaders, Duration retention) {
+  public Gateway(Loop loop, int index, ClusterMap clusterMap, Leaders leaders, Settings settings) {
+    heldAnswers = new HeldAnswers(settings);
     this.loop = loop;
-    retentionMillis = retention.toMillis();
+    retentionMillis = settings.retention().toMillis();
     tickedAt = resumedAt = staleUntil = loop.millis();
     this.index = index;
     this.clusterMap = clusterMap;
@@ -132,7 +134,7 @@ public final class Gateway {
       }
     }
     List<RequestGroup> groups =
-        RequestGroup.byShard(clusterMap.topology(), requests, responses, now, done);
+        RequestGroup.byShard(clusterMap.topology(), requests, responses, heldAnswers, now, done);
     if (groups.isEmpty()) {
       done.accept(Arrays.asList(responses));
     }
@@ -217,7 +219,8 @@ public final class Gateway {
     }
     Response[] responses = new Response[whole.requests.size()];
     for (RequestGroup part :
-        RequestGroup.byShard(topology, whole.requests, responses, whole.submittedAt, whole.done)) {
+        RequestGroup.byShard(
+            topology, whole.requests, responses, heldAnswers, whole.submittedAt, whole.done)) {
       part.redirects = whole.redirects;
       part.heldMillis = whole.heldMillis;
       part.mayHaveRun = whole.mayHaveRun;

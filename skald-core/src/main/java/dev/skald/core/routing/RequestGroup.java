@@ -68,6 +68,7 @@ final class RequestGroup {
       Topology topology,
       List<Request> requests,
       Response[] responses,
+      HeldAnswers held,
       long submittedAt,
       Consumer<List<Response>> done) {
     Map<Integer, List<Integer>> positionsByShard = new LinkedHashMap<>();
@@ -78,6 +79,7 @@ final class RequestGroup {
       }
     }
     int[] unanswered = {positionsByShard.size()};
+    long[] heldBytes = {0};
     List<RequestGroup> groups = new ArrayList<>(positionsByShard.size());
     positionsByShard.forEach(
         (shard, positions) -> {
@@ -86,9 +88,12 @@ final class RequestGroup {
           Consumer<List<Response>> gather =
               answers -> {
                 for (int i = 0; i < answers.size(); i++) {
-                  responses[positions.get(i)] = answers.get(i);
+                  int position = positions.get(i);
+                  responses[position] = held.hold(part.get(i), answers.get(i), position == 0);
+                  heldBytes[0] += responses[position].body().length;
                 }
                 if (--unanswered[0] == 0) {
+                  held.release(heldBytes[0]);
                   done.accept(Arrays.asList(responses));
                 }
               };

@@ -18,6 +18,7 @@ public final class CommittedState {
   // What one scan may read from the store, whether or not it finds the keys that it wants.
   private static final int MOST_SCANNED_ROWS = 4096;
   private static final int MOST_SCANNED_BYTES = 4 << 20;
+  private static final int MOST_DELETED_STRETCHES = 64;
 
   private final Store store;
   private final ReadAhead ahead = new ReadAhead();
@@ -189,6 +190,7 @@ public final class CommittedState {
     private final Predicate<Key> hidden;
     private int rowsRead;
     private long bytesRead;
+    private int deletedStretches;
 
     Collector(FirstKeys keys, Predicate<Key> hidden) {
       this.keys = keys;
@@ -210,6 +212,15 @@ public final class CommittedState {
         return false;
       }
       return !keys.full();
+    }
+
+    @Override
+    public boolean passedDeleted(byte[] reached) {
+      if (++deletedStretches < MOST_DELETED_STRETCHES) {
+        return true;
+      }
+      keys.cutAt(new Key(reached));
+      return false;
     }
   }
 

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.port.Loop;
+import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.Leaders;
 import java.lang.reflect.Proxy;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -35,7 +35,7 @@ class ContactTest {
   @Test
   void aNodesOwnRefusalsAreNoSignOfALeader() {
     ClusterMap clusterMap = new ClusterMap(Topology.even(3, 1), List.of());
-    Gateway gateway = new Gateway(loop, 0, clusterMap, new Leaders(clusterMap), Duration.ofDays(1));
+    Gateway gateway = new Gateway(loop, 0, clusterMap, new Leaders(clusterMap), Settings.DEFAULT);
     Request large = Request.call("type", "key", "handler", new byte[Request.MAX_BODY], "");
     List<Response> answers = new ArrayList<>();
     while (answers.isEmpty()) {

@@ -312,7 +312,7 @@ public final class Api implements Router {
       if (batch.allowed().isEmpty()) {
         done.accept(batch.answer(List.of()));
       } else {
-        core.submit(batch.allowed(), responses -> done.accept(batch.answer(responses)));
+        core.gather(batch.allowed(), batch::answer, done);
       }
     };
   }
@@ -337,7 +337,7 @@ public final class Api implements Router {
 
   private Action pausing(Verb verb, String type, String handler) {
     Pausing all = new Pausing(topology.get(), verb, type, handler);
-    return (body, done) -> core.submit(all.requests, parts -> done.accept(all.answer(parts)));
+    return (body, done) -> core.gather(all.requests, all::answer, done);
   }
 
   private Action locate(Incoming in) {

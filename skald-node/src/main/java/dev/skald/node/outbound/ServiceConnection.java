@@ -37,7 +37,13 @@ abstract sealed class ServiceConnection permits Http1Connection, Http2Connection
       return;
     }
     requests++;
-    write(request);
+    try {
+      write(request);
+    } catch (RuntimeException unwritable) {
+      request.fail(unwritable);
+      retire();
+      ended();
+    }
   }
 
   /** A request has ended, and another may take its place. */

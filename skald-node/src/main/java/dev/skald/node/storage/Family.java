@@ -50,14 +50,20 @@ final class Family {
   boolean scan(byte[] from, byte[] to, boolean cache, Store.RowVisitor visitor)
       throws RocksDBException {
     try (Slice bound = new Slice(to);
-        ReadOptions options = new ReadOptions().setIterateUpperBound(bound).setFillCache(cache);
+        ReadOptions options =
+            Tombstones.pausing(new ReadOptions()).setIterateUpperBound(bound).setFillCache(cache);
         RocksIterator iterator = rocks.newIterator(handle, options)) {
-      for (iterator.seek(from); iterator.isValid(); iterator.next()) {
-        if (!visitor.visit(iterator.key(), iterator.value())) {
+      for (byte[] next = from; next != null; ) {
+        for (iterator.seek(next); iterator.isValid(); iterator.next()) {
+          if (!visitor.visit(iterator.key(), iterator.value())) {
+            return false;
+          }
+        }
+        next = Tombstones.pausedAt(iterator);
+        if (next != null && !visitor.passedDeleted(next)) {
           return false;
         }
       }
-      iterator.status();
       return true;
     }
   }

@@ -204,9 +204,17 @@ final class LiveDatabase {
   void scan(byte[] from, byte[] to, Store.RowVisitor visitor) {
     byte[][] visited = {null};
     Store.RowVisitor remembering =
-        (key, value) -> {
-          visited[0] = key;
-          return visitor.visit(key, value);
+        new Store.RowVisitor() {
+          @Override
+          public boolean visit(byte[] key, byte[] value) {
+            visited[0] = key;
+            return visitor.visit(key, value);
+          }
+
+          @Override
+          public boolean passedDeleted(byte[] reached) {
+            return visitor.passedDeleted(reached);
+          }
         };
     Function<Store.RowVisitor, Query<Boolean>> goOn =
         next ->

@@ -13,8 +13,10 @@ import org.rocksdb.Slice;
 
 /** Scans a range of several column families as one. For a key in several, the first added wins. */
 final class MergedScan implements AutoCloseable {
-  /** An iterator, and the key that it is at. */
-  private record Head(byte[] key, int rank, RocksIterator rows) {}
+  /**
+   * An iterator and the key that it is at, which has a row unless it has paused among tombstones.
+   */
+  private record Head(byte[] key, boolean hasRow, int rank, RocksIterator rows) {}
 
   private final byte[] from;
   private final Slice bound;
@@ -22,12 +24,14 @@ final class MergedScan implements AutoCloseable {
   private final List<RocksIterator> iterators = new ArrayList<>();
   private final PriorityQueue<Head> heads =
       new PriorityQueue<>(
-          Comparator.comparing(Head::key, Arrays::compareUnsigned).thenComparingInt(Head::rank));
+          Comparator.comparing(Head::key, Arrays::compareUnsigned)
+              .thenComparing(Head::hasRow)
+              .thenComparingInt(Head::rank));
 
   MergedScan(byte[] from, byte[] to) {
     this.from = from;
     bound = new Slice(to);
-    options = new ReadOptions().setIterateUpperBound(bound).setFillCache(false);
+    options = Tombstones.pausing(new ReadOptions()).setIterateUpperBound(bound).setFillCache(false);
   }
 
   /** The scan sees the family as it is now. */
@@ -43,6 +47,14 @@ final class MergedScan implements AutoCloseable {
     byte[] last = null;
     while (!heads.isEmpty()) {
       Head head = heads.remove();
+      if (!head.hasRow()) {
+        if (!visitor.passedDeleted(head.key())) {
+          return false;
+        }
+        head.rows().seek(head.key());
+        queue(head.rows(), head.rank());
+        continue;
+      }
       if (!Arrays.equals(head.key(), last) && !visitor.visit(head.key(), head.rows().value())) {
         return false;
       }
@@ -54,10 +66,9 @@ final class MergedScan implements AutoCloseable {
   }
 
   private void queue(RocksIterator rows, int rank) throws RocksDBException {
-    if (rows.isValid()) {
-      heads.add(new Head(rows.key(), rank, rows));
-    } else {
-      rows.status();
+    byte[] key = rows.isValid() ? rows.key() : Tombstones.pausedAt(rows);
+    if (key != null) {
+      heads.add(new Head(key, rows.isValid(), rank, rows));
     }
   }
 

@@ -47,6 +47,7 @@ class HostileAnswersTest extends ApiFixture {
     core = request -> ok("{\"objects\":[{");
 
     assertThat(ask("GET /v1/objects/doc", ADMIN, "").status()).isEqualTo(503);
+    assertThat(ask("GET /v1/admin/paused", ADMIN, "").status()).isEqualTo(503);
   }
 
   @Test
