@@ -25,6 +25,10 @@
 #define COMMIT_AFTER_END 14 /* The old group commits entries after its last batch. */
 #define ALWAYS_WAIVED 15    /* A split's child skips the guard even when the split is replayed. */
 #define PARENT_NOT_HELD 16  /* The parent checkpoints past a split at once. */
+#define OWN_PROOF_ALONE 17  /* A restarted replica's own exclusion is enough, whatever its peer has. */
+#define NO_OWN_PROOF 18     /* It never goes by its own exclusion, and so waits in vain. */
+#define LOW_NEWCOMERS 19    /* Only founders start above the old group's terms. */
+#define FORGOTTEN_MOVE 20   /* A member that has lost its map brings its term to the old group. */
 hidden byte FLAW;
 
 /* Bounds: the entries in a log, and the elections and restarts in a run. */
@@ -167,18 +171,37 @@ inline checkCaughtUp(n) {
   fi
 }
 
+/* After findExcluded(by): whether that log proves the member other than n and p to be out. */
+#define proves(by, n, p) \
+  (out != NOBODY && out != (n) && out != (p) && \
+   (changedAt <= r[by].commit || FLAW == UNCOMMITTED_PROOF))
+
 inline takeReport(n, p) {
-  findExcluded(p);
   r[n].floor = max(r[n].floor, r[p].term);
+  findEnd(n);
   if
-  :: FLAW == ONE_REPORT ||
-     (out != NOBODY && out != n && out != p &&
-         (changedAt <= r[p].commit || FLAW == UNCOMMITTED_PROOF)) ->
+  :: r[n].generation == 1 && end > 0 && FLAW != LOW_NEWCOMERS && FLAW != NO_TERM_GAP ->
+     r[n].floor = max(r[n].floor, NEXT_FLOOR)
+  :: else
+  fi;
+  findExcluded(n);
+  k = proves(n, n, p);
+  findExcluded(p);
+  if
+  :: FLAW == ONE_REPORT || proves(p, n, p) ->
      r[n].heard = bothPeers(n);
      r[n].bar = position(p)
   :: else ->
-     r[n].heard = r[n].heard | (1 << p);
-     r[n].bar = max(r[n].bar, position(p))
+     if
+     :: k && FLAW != NO_OWN_PROOF && (position(p) <= position(n) || FLAW == OWN_PROOF_ALONE) ->
+        r[n].heard = bothPeers(n);
+        r[n].bar = (FLAW == OWN_PROOF_ALONE -> max(position(n), position(p)) : position(n))
+     :: else ->
+        /* A sound disk that knows the third to be out does not wait for it on an old one's account. */
+        assert(!(k && spoilt == p && position(p) <= position(n)));
+        r[n].heard = r[n].heard | (1 << p);
+        r[n].bar = max(r[n].bar, position(p))
+     fi
   fi;
   if
   :: r[n].heard == bothPeers(n) ->
@@ -215,6 +238,7 @@ inline becomeLeader(n) {
   k = r[n].generation * 7 + r[n].term;
   assert((wonTerms & (1 << k)) == 0); /* A term has one leader. */
   wonTerms = wonTerms | (1 << k);
+  assert((r[n].term > NEXT_FLOOR) == r[n].generation); /* Two groups never share a term. */
   findEnd(n);
   if
   :: r[n].term > chosenTerm && (r[n].generation == 1 || end == 0) ->
@@ -426,6 +450,18 @@ end_:
      }
 
 #ifdef MOVE
+  /* A restart without the map. Having the last batch and a later term, it stays out of the old group. */
+  :: d_step {
+       restarts < RESTARTS && (spoilt == NOBODY || spoilt == n) && r[n].generation == 1 && n != 3 ->
+       spoilt = n;
+       findEnd(n);
+       if
+       :: end > 0 && r[n].term >= NEXT_FLOOR && FLAW != FORGOTTEN_MOVE
+       :: else -> r[n].generation = 0
+       fi;
+       restart(n)
+     }
+
   /* The newcomer counts as one of two holders only by saving its map, and then announces. */
   :: d_step {
        member(n, 1) && !announced && holds(NOBODY, n) &&

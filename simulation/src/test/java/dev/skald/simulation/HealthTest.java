@@ -49,12 +49,90 @@ class HealthTest {
 
   @Test
   void aWipedNodeThatHasNotHeardOfAMoveToItIsNotHealthy() {
-    playOnFiveNodes(true);
+    playOnFiveNodes(true, 0);
   }
 
   @Test
   void aNodeWithAnOldMapIsNotWhole() {
-    playOnFiveNodes(false);
+    playOnFiveNodes(false, 0);
+  }
+
+  @Test
+  void timeSpentCutOffDoesNotMakeAnOldMapTrusted() {
+    playOnFiveNodes(false, 5000);
+  }
+
+  @Test
+  void aReportFromBeforeAMoveDoesNotVouchForTheMapHoweverLateItArrives() {
+    Stage.play(
+        FIVE_NODES,
+        stage -> {
+          Node node = stage.cluster.node(4);
+          stage.time.runFor(2000);
+          stage.network.trap(frame -> frame.to() == 0 && frame.kind() == Frames.Kind.MAP_UPDATE);
+          Network.Trap reports =
+              stage.network.trap(
+                  frame -> frame.kind() == Frames.Kind.HEARTBEAT && frame.from() == 1);
+          stage.network.trap(frame -> frame.kind() == Frames.Kind.RELAY);
+          stage.await(() -> !reports.caught().isEmpty());
+          stage.leader(1).host().carryOut(new Order(UPPER, 0, List.of(1, 2, 4)));
+          stage.await(() -> stage.cluster.topology().shardOf(UPPER).isOn(4));
+          stage.time.runFor(200);
+          stage.network.trap(frame -> frame.to() == 4 && frame.from() != 0);
+          node.crash();
+          node.disk().wipe();
+          node.start();
+          stage.time.runFor(500);
+
+          stage.network.deliver(reports.caught().getFirst());
+
+          assertThat(stage.time.runUntil(node::saysWhole, 5000)).isFalse();
+        });
+  }
+
+  @Test
+  void aNodeThatAwaitsASnapshotIsNotHealthyAndNoPeerIsSafeToStop() {
+    Stage.play(
+        1,
+        stage -> {
+          Node node = stage.cluster.node(2);
+          Runnable mend = stage.network.isolate(List.of(2));
+          stage.time.runFor(11_000);
+          stage.append("t", 1, 800); // More than any simulated log retains.
+          Network.Trap chunks =
+              stage.network.trap(frame -> frame.to() == 2 && frame.bytes().length > 1000);
+          mend.run();
+          stage.await(() -> !chunks.caught().isEmpty());
+          stage.time.runFor(100);
+
+          for (int i = 0; i < 40; i++) {
+            assertThat(node.saysHealthy()).isFalse();
+            assertThat(node.host().steady()).isFalse();
+            assertThat(stage.cluster.nodes()).noneMatch(each -> each.host().health().safeToStop());
+            stage.time.runFor(100);
+          }
+
+          chunks.open();
+          stage.await(() -> node.host().steady() && node.host().health().safeToStop());
+        });
+  }
+
+  @Test
+  void aNodeThatFailsToKeepUpWithTheLogIsNotSteady() {
+    Stage.play(
+        1,
+        stage -> {
+          Node node = stage.cluster.node(2);
+          Network.Trap entries =
+              stage.network.trap(frame -> frame.to() == 2 && frame.bytes().length > 70);
+          stage.append("t", 1, 3);
+          stage.time.runFor(1500);
+
+          assertThat(stage.time.runUntil(node.host()::steady, 3000)).isFalse();
+
+          entries.open();
+          assertThat(stage.time.runUntil(node.host()::steady, 3000)).isTrue();
+        });
   }
 
   @Test
@@ -173,7 +251,7 @@ class HealthTest {
   }
 
   /** Of two shards, node 3 is founded with the upper, and is then given the lower. */
-  private static void playOnFiveNodes(boolean wiped) {
+  private static void playOnFiveNodes(boolean wiped, long cutOffMillis) {
     Stage.play(
         FIVE_NODES,
         stage -> {
@@ -192,8 +270,11 @@ class HealthTest {
           } else {
             node.disk().restore(before);
           }
+          Runnable mend = stage.network.isolate(List.of(3));
           node.start();
           tell(stage, node, UPPER);
+          stage.time.runFor(cutOffMillis);
+          mend.run();
 
           assertUnhealthyUntilOpened(stage, node, trap, wiped);
         });

@@ -71,6 +71,9 @@ class MovingTest {
           stage.cluster.node(2).losePower();
           stage.network.trap(frame -> frame.from() == 4 && frame.kind() == Frames.Kind.HEARTBEAT);
           gossip.open();
+          // Its unanswered reports may have turned it to the dead node, whose detection is not
+          // timed here.
+          stage.cluster.node(4).suspect(2);
           assertThat(stage.cluster.node(4).host().clusterMap().topology().shardOf(0).epoch())
               .isZero();
           long start = stage.time.micros();
@@ -318,6 +321,63 @@ class MovingTest {
           mendBystander.run();
           assertThat(stage.marks("t")).isEqualTo(Stage.upTo(6));
           stage.finish();
+        });
+  }
+
+  @Test
+  void aGroupWithNoFounderStillStartsAboveTheOldOnesTerms() {
+    List<Integer> terms = new ArrayList<>();
+    for (int moment = 0; moment < 20; moment++) {
+      long delayMicros = moment * 700L;
+      Stage.play(
+          LAYOUT,
+          moment,
+          stage -> {
+            stage.append("t", 1, 3);
+            List<Node> all = stage.cluster.nodes();
+            strikeDuringMove(
+                stage, List.of(0, 1, 3), delayMicros, () -> all.forEach(Node::losePower));
+            all.forEach(Node::start);
+            stage.append("t", 4, 4);
+            if (shard(stage).generation() == 1) {
+              terms.add(stage.cluster.status(stage.leader(0)).getFirst().term());
+            }
+          });
+    }
+    assertThat(terms).isNotEmpty().allMatch(term -> term > 10_000);
+  }
+
+  @Test
+  void aFounderThatLosesItsMapKeepsTheNewTermsFromTheOldGroup() {
+    play(
+        stage -> {
+          Node founder = stage.cluster.node(0);
+          Node leaver = stage.cluster.node(2);
+          Runnable mend = foundWithoutNode1(stage);
+          founder.losePower();
+          founder.disk().putMap(new byte[] {1, 2, 3});
+          Runnable mendOthers = stage.network.isolate(List.of(3, 4));
+          Network.Trap news =
+              stage.network.trap(
+                  frame -> frame.from() == 0 && frame.kind() != Frames.Kind.REPLICATION);
+          leaver.losePower();
+          leaver.start();
+          Network.Trap asked = stage.network.trap(frame -> frame.from() == 2 && frame.to() == 0);
+          Network.Trap apart = stage.network.trap(frame -> frame.from() == 1 && frame.to() == 2);
+          stage.time.runFor(300);
+          mend.run();
+          founder.start();
+          asked.caught().forEach(stage.network::deliver);
+          stage.time.runFor(50);
+          apart.open();
+          stage.time.runFor(3000);
+
+          assertThat(stage.cluster.status(leaver)).allMatch(replica -> replica.term() < 10_000);
+
+          asked.open();
+          news.open();
+          mendOthers.run();
+          assertThat(stage.marks("t")).isEqualTo(Stage.upTo(6));
         });
   }
 

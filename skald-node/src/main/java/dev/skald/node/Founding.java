@@ -3,7 +3,6 @@ package dev.skald.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.shard.ShardStatus;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.http.Answer;
@@ -12,10 +11,12 @@ import dev.skald.node.storage.FoundingFile;
 import dev.skald.node.storage.FoundingFile.State;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -34,19 +35,18 @@ final class Founding {
   /** The question for a node's {@link State}. A ticket may follow, for the node to take first. */
   private static final String QUESTION = "found ";
 
+  /** Long enough for a cluster that runs on other nodes to call on its silent founders. */
+  private static final Duration LISTENING = Duration.ofSeconds(4);
+
   private final Node node;
   private final NodeConfig config;
   private final FoundingFile file;
-  private final Runnable restart;
 
   /** Make it before the node opens its storage. */
-  Founding(Node node, NodeConfig config, Runnable restart) {
+  Founding(Node node, NodeConfig config) {
     this.node = node;
     this.config = config;
-    this.restart = restart;
-    List<Integer> shards =
-        config.topology().shardsOn(config.node()).stream().map(ShardSpec::id).toList();
-    file = FoundingFile.prepare(config.data(), config.clusterIdentity(), config.node(), shards);
+    file = FoundingFile.prepare(config.data());
     if (waiting()) {
       LOG.warn(ADVICE);
     }
@@ -59,10 +59,22 @@ final class Founding {
 
   /** Call it every so often. */
   void check() {
+    if (waiting() && node.healthy()) {
+      recordJoining();
+    } else if (file.due()) {
+      var unused = node.host.found().thenAcceptAsync(this::recordIf, OffLoop.THREADS);
+    }
+  }
+
+  private void recordIf(boolean durable) {
+    if (durable) {
+      recordJoining();
+    }
+  }
+
+  private void recordJoining() {
     try {
-      if (waiting() && node.healthy()) {
-        file.joined();
-      }
+      file.joined();
     } catch (IOException e) {
       LOG.warn("Could not record that this node has joined its cluster: {}", e.toString());
     }
@@ -84,7 +96,7 @@ final class Founding {
     try {
       if (file.take(ticket)) {
         LOG.info("Founding this node's replicas, as an operator has asked");
-        restart.run();
+        check();
       }
     } catch (IOException e) {
       LOG.error("Could not save the ticket that founds this node", e);
@@ -102,11 +114,37 @@ final class Founding {
     if (config.node() >= config.founders()) {
       return completedFuture(alreadyFounded(config.name()));
     }
-    return CompletableFuture.supplyAsync(this::askFounders, OffLoop.THREADS);
+    return CompletableFuture.supplyAsync(() -> askAll(""), OffLoop.THREADS)
+        .thenCompose(
+            first ->
+                first.stream().allMatch(state -> state.filter(Founding::blank).isPresent())
+                    ? askAgainLater(first)
+                    : CompletableFuture.supplyAsync(() -> conclude(first), OffLoop.THREADS));
   }
 
-  private Answer askFounders() {
-    List<Optional<State>> answers = askAll("");
+  private static boolean blank(State state) {
+    return !state.id().isEmpty() && state.ticket().isEmpty();
+  }
+
+  /**
+   * Empty founders prove nothing, since the cluster may have moved to nodes that they never knew.
+   */
+  private CompletableFuture<Answer> askAgainLater(List<Optional<State>> first) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          List<Optional<State>> second = askAll("");
+          boolean replaced =
+              !second.equals(first)
+                  && second.stream().allMatch(state -> state.filter(Founding::blank).isPresent());
+          return replaced
+              ? Answer.problem(503, "A node has only just started with a new disk; try again")
+              : conclude(second);
+        },
+        CompletableFuture.delayedExecutor(
+            LISTENING.toMillis(), TimeUnit.MILLISECONDS, OffLoop.THREADS));
+  }
+
+  private Answer conclude(List<Optional<State>> answers) {
     List<State> states = answers.stream().flatMap(Optional::stream).toList();
     String ticket =
         states.stream().map(State::ticket).filter(t -> !t.isEmpty()).findFirst().orElse("");
@@ -121,9 +159,9 @@ final class Founding {
       }
       ticket = states.stream().map(State::id).collect(Collectors.joining(" "));
     }
-    answers = askAll(ticket);
-    return answers.contains(Optional.<State>empty())
-        ? unreachable(answers)
+    List<Optional<State>> takers = askAll(ticket);
+    return takers.contains(Optional.<State>empty())
+        ? unreachable(takers)
         : Answer.json(Map.of("founded", true));
   }
 

@@ -76,7 +76,7 @@ final class Node {
   private volatile boolean stopping;
 
   /** Adds to the front of {@code cleanUp} how to stop each part, even if a later one fails. */
-  Node(NodeConfig config, App app, Deque<Runnable> cleanUp, Runnable restart) {
+  Node(NodeConfig config, App app, Deque<Runnable> cleanUp) {
     this.config = config;
     this.app = app;
     NodeConfig.Http http = config.http();
@@ -91,7 +91,7 @@ final class Node {
     cleanUp.push(() -> meters.join().close());
     Tls.checkPeerCertificate(config); // Before an empty data folder is claimed for this identity.
     CompletableFuture<Tls.Peers> peers = meanwhile(() -> Tls.peers(config));
-    founding = new Founding(this, config, restart);
+    founding = new Founding(this, config);
     NodeStorage storage = openStorage(config);
     cleanUp.push(storage::close);
     Tls.Peers peerTls = resultOf(peers);
@@ -353,6 +353,11 @@ final class Node {
       } else {
         host.worker(loop).receive(sender, frame);
       }
+    }
+
+    @Override
+    public List<byte[]> greeting() {
+      return List.of(host.clusterMap().introducing(config.node()).toFrame());
     }
 
     @Override

@@ -42,32 +42,14 @@ public final class Skald implements AutoCloseable {
 
   private final Deque<Runnable> cleanUp = new ArrayDeque<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
-  private volatile Node node;
+  private final Node node;
 
   private Skald(NodeConfig config, App app) {
     try {
-      node = new Node(config, app, cleanUp, this::restartSoon);
+      node = new Node(config, app, cleanUp);
     } catch (RuntimeException | Error e) {
       close();
       throw e;
-    }
-  }
-
-  /**
-   * Founding replaces the storage under a node, so the node stops and starts within its process.
-   */
-  private void restartSoon() {
-    Thread.ofPlatform().name("skald-restart").daemon(false).start(this::restart);
-  }
-
-  private synchronized void restart() {
-    if (!closed.isDone()) {
-      try {
-        stop();
-        node = new Node(node.config, node.app, cleanUp, this::restartSoon);
-      } catch (RuntimeException | Error e) {
-        Node.halt(e);
-      }
     }
   }
 
@@ -171,14 +153,10 @@ public final class Skald implements AutoCloseable {
   /** Hands leadership over, lets open requests finish briefly, and stops. */
   @Override
   public synchronized void close() {
-    stop();
-    closed.complete(null);
-  }
-
-  private void stop() {
     while (!cleanUp.isEmpty()) {
       cleanUp.pop().run();
     }
+    closed.complete(null);
   }
 
   private static void warnOfLargeHeap(Memory memory) {

@@ -2,6 +2,7 @@ package dev.skald.cli.ops;
 
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
+import java.time.Duration;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
@@ -12,9 +13,13 @@ import tools.jackson.databind.JsonNode;
       "It changes nothing in a cluster that has been founded. It is safe to repeat."
     })
 final class FoundCommand extends ClusterCommand {
+  /** The nodes first listen for a cluster that runs elsewhere. */
+  private static final Duration LISTENING = Duration.ofSeconds(5);
+
   @Override
   JsonNode ask(Transport cluster) {
-    JsonNode answer = cluster.send(HttpCall.of("POST", "v1", "admin", "found")).join();
+    JsonNode answer =
+        cluster.send(HttpCall.of("POST", "v1", "admin", "found").withHold(LISTENING)).join();
     cluster.send(HttpCall.of("GET", "health")).join();
     return answer;
   }

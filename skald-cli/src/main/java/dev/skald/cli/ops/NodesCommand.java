@@ -35,7 +35,7 @@ class NodesCommand extends ClusterCommand {
             "OF ALL DATA",
             node -> String.format(Locale.ROOT, "%.1f%%", 100 * node.path("share").asDouble())));
     int orders = answer.path("orders").size();
-    String progress = orders > 0 ? orders + " changing" : "waiting for reports";
+    String progress = orders > 0 ? orders + " changing" : "waiting for reports or to try again";
     screen.line(
         answer.path("shards").asInt()
             + " shards, "
@@ -44,6 +44,13 @@ class NodesCommand extends ClusterCommand {
     int crowded = answer.path("crowdedShards").asInt();
     if (crowded > 0) {
       screen.line(crowded + " have two replicas on one machine or in one zone.");
+    }
+    for (JsonNode node : answer.path("nodes")) {
+      if (node.path("passedOver").asBoolean()) {
+        screen.line(
+            "A copy to %s got nowhere, and was given up. Check its disk, and that its peers reach %s."
+                .formatted(node.path("name").asString(), node.path("peer").asString()));
+      }
     }
     if (answer.path("rebuildsHeld").asBoolean()) {
       screen.line("Too many nodes are silent to rebuild any unasked. See: skald remove-node");

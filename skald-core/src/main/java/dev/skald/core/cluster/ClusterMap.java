@@ -98,6 +98,16 @@ public final class ClusterMap {
     return new MapUpdate(holders, List.of(shard));
   }
 
+  /** What a node with no map needs in order to answer {@code node}, and to find the directory. */
+  public MapUpdate introducing(int node) {
+    MapUpdate directory = about(0);
+    return new MapUpdate(
+        Stream.concat(Stream.ofNullable(nodes.get(node)), directory.nodes().stream())
+            .distinct()
+            .toList(),
+        directory.shards());
+  }
+
   private synchronized boolean merge(MapUpdate update) {
     List<NodeSpec> later = new ArrayList<>();
     for (NodeSpec node : update.nodes()) {

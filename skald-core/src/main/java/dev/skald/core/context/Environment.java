@@ -8,7 +8,12 @@ import dev.skald.core.port.Observer;
 import dev.skald.core.port.Settings;
 import dev.skald.core.routing.Leaders;
 
-/** What all the shards of a node share. Any thread may use it. */
+/**
+ * What all the shards of a node share. Any thread may use it.
+ *
+ * @param run names this run of the node's process, and so the origin of its loops' clocks. It is
+ *     random, and 0 only outside a cluster.
+ */
 public record Environment(
     int node,
     ClusterMap clusterMap,
@@ -18,7 +23,22 @@ public record Environment(
     Leaders leaders,
     RejoinPacer rejoinPacer,
     SlowCode slowCode,
-    Observer observer) {
+    Observer observer,
+    long run) {
+
+  /** For a leader that runs outside any cluster. */
+  public Environment(
+      int node,
+      ClusterMap clusterMap,
+      Catalog catalog,
+      Settings settings,
+      Growth growth,
+      Leaders leaders,
+      RejoinPacer rejoinPacer,
+      SlowCode slowCode,
+      Observer observer) {
+    this(node, clusterMap, catalog, settings, growth, leaders, rejoinPacer, slowCode, observer, 0);
+  }
 
   /** The latest known. A later call may give another. */
   public Topology topology() {

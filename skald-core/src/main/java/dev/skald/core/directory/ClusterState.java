@@ -4,6 +4,7 @@ import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,9 @@ import java.util.Set;
  * @param dead those that neither it nor their peers have heard for so long that they are replaced
  * @param led the shards whose leaders have just reported
  * @param heats how many times its share of the work each hot shard does, by id
+ * @param cutOff by shard, a member that its leader has not heard for so long that it is replaced
+ * @param givenUp the orders that have lately got nowhere, and are not repeated yet
+ * @param passedOver the nodes that those were to give a copy, which get one only as a last resort
  */
 record ClusterState(
     Topology topology,
@@ -23,7 +27,10 @@ record ClusterState(
     Set<Integer> live,
     Set<Integer> dead,
     Set<Integer> led,
-    Map<Integer, Integer> heats) {
+    Map<Integer, Integer> heats,
+    Map<Integer, Integer> cutOff,
+    Set<Order> givenUp,
+    Set<Integer> passedOver) {
 
   /** More than this share of the nodes silent at once is an outage, not a failed machine. */
   private static final int MASS_LOSS_DIVISOR = 5;
@@ -38,10 +45,23 @@ record ClusterState(
     return takes(node) && !nodes.get(node).leadsNothing();
   }
 
-  /** Whether so many nodes are silent that rebuilding them would do more harm than waiting. */
+  /** Whether the replica of {@code shard} on {@code node} has been silent for too long. */
+  boolean lost(ShardSpec shard, int node) {
+    return dead.contains(node) || Integer.valueOf(node).equals(cutOff.get(shard.id()));
+  }
+
+  /**
+   * Whether so many nodes with replicas are silent that rebuilding them would do more harm than
+   * waiting.
+   */
   boolean massLoss() {
     List<NodeSpec> active = nodes.stream().filter(node -> node.state() == State.ACTIVE).toList();
-    long silent = active.stream().filter(node -> !live.contains(node.id())).count();
+    Set<Integer> holders = new HashSet<>();
+    topology.shards().forEach(shard -> holders.addAll(shard.nodes()));
+    long silent =
+        active.stream()
+            .filter(node -> !live.contains(node.id()) && holders.contains(node.id()))
+            .count();
     return silent > Math.max(1, active.size() / MASS_LOSS_DIVISOR);
   }
 

@@ -1,5 +1,6 @@
 package dev.skald.core.directory;
 
+import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
@@ -11,6 +12,7 @@ import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,8 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The directory, as run by the leader of the first shard. Only the {@link MetadataStore} is stored.
- * Who is alive and what has been ordered start afresh with each leader, which can only delay a
- * move.
+ * The {@link Census} and what has been ordered start afresh with each leader, which can only delay
+ * a move.
  */
 public final class Directory {
   /** The shard whose Raft group holds it. No split or move ever changes this id. */
@@ -37,8 +39,11 @@ public final class Directory {
   private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
   private static final long PLAN_MILLIS = 200;
 
-  /** A node or a shard that has not been heard of for this long is given no orders. */
-  private static final long SILENCE_MILLIS = 3 * Heartbeater.HEARTBEAT_MILLIS + 500;
+  /** A node that has missed a report may have lost its map, and is told where the directory is. */
+  private static final long MISSED_MILLIS = 3 * Heartbeater.HEARTBEAT_MILLIS / 2;
+
+  /** Every cluster that has a directory was founded with at least these nodes. */
+  private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
 
   /** Longer than a leader acts on an order that is no longer repeated. */
   private static final long LAPSE_MILLIS = 7000;
@@ -50,34 +55,30 @@ public final class Directory {
   /** In hashes. It keeps a cluster to at most 131,072 shards, whatever an operator asks. */
   private static final int NARROWEST_TO_SPLIT = Topology.HASHES >> 16;
 
-  private record Report(int leader, long at) {}
-
   /** A run of a node's process, and when it was first heard of. */
   private record Run(long id, long heardAt) {}
 
   private final Context context;
   private final MetadataStore metadata;
   private final Builds builds;
-  private final long openedAt;
-  private final Map<Integer, Long> heardAt = new HashMap<>();
-
-  /** When each node was last known to be running, by its own word or a peer's. */
-  private final Map<Integer, Long> aliveAt = new HashMap<>();
-
+  private final Census census;
+  private final Setbacks setbacks = new Setbacks();
   private final Map<Integer, Long> neededAt = new HashMap<>();
-  private final Map<Integer, Report> reports = new HashMap<>();
   private final Map<Integer, Run> runs = new HashMap<>();
   private final Map<Integer, Order> orders = new TreeMap<>();
   private final Heat heat = new Heat();
   private @Nullable Topology recorded;
   private @Nullable ClusterState planned;
   private long plannedAt;
+  private long calledAt;
 
   public Directory(Context context) {
     this.context = context;
     metadata = new MetadataStore(context);
     builds = new Builds(context);
-    openedAt = plannedAt = context.loop.millis();
+    census =
+        new Census(context.loop, context.env.run(), context.env.growth().rebuildAfter().toMillis());
+    calledAt = plannedAt = context.loop.millis();
     if (metadata.nodes().isEmpty() && context.shard.nodes().size() > 1) {
       context.env.clusterMap().nodes().forEach(founder -> metadata.put(founder.in(State.ACTIVE)));
     }
@@ -89,16 +90,20 @@ public final class Directory {
   public void receive(int sender, Input frame) {
     Heartbeat heartbeat = Heartbeat.read(frame);
     long now = context.loop.millis();
-    heardAt.put(sender, now);
-    aliveAt.put(sender, now);
-    heartbeat.peers().forEach(peer -> aliveAt.put(peer, now));
+    census.take(sender, heartbeat, stamps());
     NodeSpec node = metadata.node(sender);
-    if (node != null && node.state() == State.JOINING) {
+    // A node that has had no answer may be out of reach, and could take no copy.
+    if (node != null && node.state() == State.JOINING && heartbeat.version() > 0) {
       LOG.info("{} has joined the cluster.", node.name());
       metadata.put(node.in(State.ACTIVE));
     }
     context.env.clusterMap().learn(new MapUpdate(List.of(), heartbeat.led()));
-    heartbeat.led().forEach(shard -> reports.put(shard.id(), new Report(sender, now)));
+    for (int i = 0; i < Math.min(heartbeat.led().size(), heartbeat.groups().size()); i++) {
+      Order order = orders.get(heartbeat.led().get(i).id());
+      if (order != null && heartbeat.groups().get(i).copying()) {
+        setbacks.advanced(order);
+      }
+    }
     for (int i = 0; i < Math.min(heartbeat.led().size(), heartbeat.loads().size()); i++) {
       heat.report(heartbeat.led().get(i).id(), heartbeat.loads().get(i));
     }
@@ -126,12 +131,12 @@ public final class Directory {
     long since =
         runs.merge(node, new Run(run, now), (known, next) -> known.id() == run ? known : next)
             .heardAt();
-    return context.env.topology().shards().stream().allMatch(shard -> reported(shard, since));
+    return context.env.topology().shards().stream().allMatch(shard -> census.knows(shard, since));
   }
 
-  private boolean reported(ShardSpec shard, long since) {
-    Report report = reports.get(shard.id());
-    return report != null && report.at() >= since;
+  /** Whether nodes date their reports, and say how their groups stand. */
+  private boolean stamps() {
+    return context.rows.format() >= Format.V3;
   }
 
   private void tell(
@@ -142,7 +147,14 @@ public final class Directory {
     }
     HeartbeatReply heartbeatReply =
         new HeartbeatReply(
-            context.env.node(), seen, metadata.publishedVersion(), vouchedRun, update, its, reply);
+            context.env.node(),
+            seen,
+            metadata.publishedVersion(),
+            vouchedRun,
+            update,
+            its,
+            reply,
+            stamps() ? census.stamp() : null);
     context.loop.send(node, heartbeatReply.toFrame());
   }
 
@@ -158,7 +170,8 @@ public final class Directory {
     }
     ClusterState state = state(context.loop.millis());
     plan(state);
-    return Response.ok(Json.write(Overview.of(state, List.copyOf(orders.values()), ready())));
+    return Response.ok(
+        Json.write(Overview.of(state, List.copyOf(orders.values()), census.ready())));
   }
 
   private Response runOnBuilds(Request.Cluster request) throws Failure {
@@ -171,7 +184,7 @@ public final class Directory {
     builds.update(mayLead(state));
     boolean alone = metadata.nodes().isEmpty();
     Set<Integer> live = alone ? mayLead(state) : state.live();
-    boolean allFound = alone || ready() || live.containsAll(mayLead(state));
+    boolean allFound = alone || census.ready() || live.containsAll(mayLead(state));
     return Response.ok(Json.write(builds.view(allFound ? live : null)));
   }
 
@@ -217,7 +230,7 @@ public final class Directory {
     }
     // Any other order for the shard is planned afresh for the halves.
     orders.put(shard.id(), order);
-    int leader = Objects.requireNonNull(reports.get(shard.id())).leader();
+    int leader = census.leaderOf(shard.id());
     tell(leader, metadata.publishedVersion(), 0, List.of(order), BuildReport.Reply.NOTHING);
   }
 
@@ -225,6 +238,9 @@ public final class Directory {
     long now = context.loop.millis();
     if (now - plannedAt >= PLAN_MILLIS) {
       plannedAt = now;
+      if (stamps()) {
+        setbacks.stalled(orders.values(), now).forEach(order -> giveUp(order, now));
+      }
       ClusterState state = state(now);
       builds.update(mayLead(state));
       if (!metadata.nodes().isEmpty()) {
@@ -232,36 +248,59 @@ public final class Directory {
         removeEmptied(state.topology(), now);
       }
     }
+    if (now - calledAt >= Heartbeater.HEARTBEAT_MILLIS) {
+      calledAt = now;
+      callOnTheSilent();
+    }
   }
 
-  /** Whether every live node has had time to find this leader. */
-  private boolean ready() {
-    return context.loop.millis() - openedAt >= SILENCE_MILLIS;
+  private void giveUp(Order order, long now) {
+    LOG.warn(
+        "{} has got nowhere for {} s, and is given up for now.",
+        order,
+        Setbacks.PATIENCE_MILLIS / 1000);
+    orders.remove(order.shard());
+    ShardSpec shard = context.env.topology().shardOf(order.shard());
+    setbacks.giveUp(order, order.nodes().stream().filter(node -> !shard.isOn(node)).toList(), now);
+  }
+
+  /**
+   * A node with an empty disk knows only those that are older than itself, which may all have gone.
+   * Founding needs every founder, so it is enough that one of them hears of this cluster.
+   */
+  private void callOnTheSilent() {
+    ClusterMap map = context.env.clusterMap();
+    boolean foundersGone = FOUNDERS.stream().allMatch(map::isRemoved);
+    for (NodeSpec node : metadata.nodes()) {
+      boolean wanted =
+          node.state() != State.REMOVED || (foundersGone && node.id() == FOUNDERS.getFirst());
+      if (wanted && census.unheardFor(node.id()) >= MISSED_MILLIS) {
+        context.loop.send(node.id(), map.introducing(node.id()).toFrame());
+      }
+    }
   }
 
   private ClusterState state(long now) {
     Set<Integer> live = new HashSet<>();
     Set<Integer> dead = new HashSet<>();
-    long rebuildAfter = context.env.growth().rebuildAfter().toMillis();
     for (NodeSpec node : metadata.nodes()) {
-      long silence = now - aliveAt.getOrDefault(node.id(), openedAt);
-      Long heard = heardAt.get(node.id());
-      if (silence >= Math.max(SILENCE_MILLIS, rebuildAfter)) {
+      if (census.dead(node.id())) {
         dead.add(node.id());
-      } else if (heard != null && now - heard < SILENCE_MILLIS) {
+      } else if (census.live(node.id())) {
         live.add(node.id());
       }
     }
-    Set<Integer> led = new HashSet<>();
-    reports.forEach(
-        (shard, report) -> {
-          if (now - report.at() < SILENCE_MILLIS) {
-            led.add(shard);
-          }
-        });
     Topology topology = context.env.topology();
     return new ClusterState(
-        topology, List.copyOf(metadata.nodes()), live, dead, led, heat.of(topology.shards(), now));
+        topology,
+        List.copyOf(metadata.nodes()),
+        live,
+        dead,
+        census.led(),
+        heat.of(topology.shards(), now),
+        census.cutOff(),
+        setbacks.givenUp(),
+        setbacks.passedOver());
   }
 
   private void plan(ClusterState state) {
@@ -269,7 +308,7 @@ public final class Directory {
       recorded = state.topology();
       recorded.shards().forEach(metadata::offer);
     }
-    if (!ready() || state.equals(planned)) {
+    if (!census.ready() || state.equals(planned)) {
       return;
     }
     planned = state;
@@ -278,9 +317,8 @@ public final class Directory {
         new Rebalancer(state, orders.values(), context.env.growth().shardsPerNode());
     for (Order order : planner.plan()) {
       orders.put(order.shard(), order);
-      Report report = Objects.requireNonNull(reports.get(order.shard()));
       tell(
-          report.leader(),
+          census.leaderOf(order.shard()),
           metadata.publishedVersion(),
           0,
           List.of(order),
@@ -297,7 +335,7 @@ public final class Directory {
     List<NodeSpec> leaving =
         metadata.nodes().stream().filter(node -> node.state() == State.LEAVING).toList();
     for (NodeSpec node : leaving) {
-      long quietFrom = neededAt.getOrDefault(node.id(), openedAt) + LAPSE_MILLIS;
+      long quietFrom = neededAt.getOrDefault(node.id(), census.openedAt()) + LAPSE_MILLIS;
       if (topology.shards().stream().allMatch(shard -> isClear(shard, node.id(), quietFrom))) {
         LOG.info("{} holds no replica, and is removed from the cluster.", node.name());
         metadata.put(node.in(State.REMOVED));
@@ -306,6 +344,6 @@ public final class Directory {
   }
 
   private boolean isClear(ShardSpec shard, int node, long since) {
-    return !shard.nodes().contains(node) && reported(shard, since);
+    return !shard.nodes().contains(node) && census.knows(shard, since);
   }
 }

@@ -5,6 +5,7 @@ import dev.skald.core.frame.Frames;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each node tells the directory once a second.
@@ -14,6 +15,8 @@ import java.util.List;
  * @param led the shards that it leads
  * @param loads how many turns each of those ran in the last second
  * @param peers the nodes that its replicas have heard from since its last report
+ * @param stamp the least that the directory's clock can read, once it has sent a reading
+ * @param groups one for each of {@code led} if there is a stamp, and otherwise none
  */
 record Heartbeat(
     long version,
@@ -21,7 +24,9 @@ record Heartbeat(
     List<ShardSpec> led,
     List<Long> loads,
     List<Integer> peers,
-    BuildReport build) {
+    BuildReport build,
+    @Nullable Stamp stamp,
+    List<GroupReport> groups) {
   static Heartbeat read(Input in) {
     return new Heartbeat(
         in.varlong(),
@@ -29,7 +34,9 @@ record Heartbeat(
         in.list(ShardSpec::read),
         in.list(Input::varlong),
         in.list(Input::varint),
-        BuildReport.read(in));
+        BuildReport.read(in),
+        in.remaining() > 0 ? Stamp.read(in) : null,
+        in.remaining() > 0 ? in.list(GroupReport::read) : List.of());
   }
 
   byte[] toFrame() {
@@ -40,6 +47,11 @@ record Heartbeat(
     loads.forEach(out::varint);
     out.varint(peers.size());
     peers.forEach(out::varint);
-    return build.writeTo(out).toBytes();
+    build.writeTo(out);
+    if (stamp != null) {
+      stamp.writeTo(out).varint(groups.size());
+      groups.forEach(group -> group.writeTo(out));
+    }
+    return out.toBytes();
   }
 }

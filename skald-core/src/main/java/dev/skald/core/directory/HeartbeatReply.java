@@ -5,6 +5,7 @@ import dev.skald.core.frame.Frames;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to a {@link Heartbeat}.
@@ -13,6 +14,7 @@ import java.util.List;
  * @param vouchedRun a run of the receiver, if the update has every shard that it was given before
  *     that began, or else 0
  * @param update all that the directory recorded after version {@code after}, up to {@code upTo}
+ * @param stamp from the directory itself, from format 3
  */
 record HeartbeatReply(
     int leader,
@@ -21,7 +23,8 @@ record HeartbeatReply(
     long vouchedRun,
     MapUpdate update,
     List<Order> orders,
-    BuildReport.Reply builds) {
+    BuildReport.Reply builds,
+    @Nullable Stamp stamp) {
   static HeartbeatReply read(Input in) {
     return new HeartbeatReply(
         in.varint() - 1,
@@ -30,7 +33,8 @@ record HeartbeatReply(
         in.varlong(),
         MapUpdate.read(in),
         in.list(Order::read),
-        BuildReport.Reply.read(in));
+        BuildReport.Reply.read(in),
+        in.remaining() > 0 ? Stamp.read(in) : null);
   }
 
   byte[] toFrame() {
@@ -39,6 +43,7 @@ record HeartbeatReply(
         .writeTo(out.varint(leader + 1L).varint(after).varint(upTo).varint(vouchedRun))
         .varint(orders.size());
     orders.forEach(order -> order.writeTo(out));
-    return builds.writeTo(out).toBytes();
+    builds.writeTo(out);
+    return (stamp == null ? out : stamp.writeTo(out)).toBytes();
   }
 }

@@ -1,7 +1,6 @@
 package dev.skald.core.directory;
 
 import dev.skald.core.cluster.NodeSpec;
-import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Environment;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.LeaderClient;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a node's heartbeats to the directory, and takes in the replies. It runs on the loop that
@@ -33,8 +33,8 @@ public final class Heartbeater {
 
   /** What it needs from its node. */
   public interface Owner {
-    /** The load of each shard that the node leads, and that is not about to regroup, by id. */
-    Map<Integer, Long> loads();
+    /** Each shard that the node leads, and that is not about to regroup, by id. */
+    Map<Integer, Leadership> leaderships();
 
     void carryOut(Order order);
 
@@ -58,11 +58,12 @@ public final class Heartbeater {
   private final LeaderClient directory;
   private int unanswered;
   private int firstHeartbeats = MOST_FIRST_HEARTBEATS;
-  private long run;
   private volatile boolean vouched;
   private boolean polling;
   private int extraReports;
   private boolean manifestWanted;
+  private @Nullable Stamp stamp;
+  private long stampArrivedAt;
 
   public Heartbeater(Environment env, Loop loop, Owner owner) {
     this.env = env;
@@ -74,7 +75,6 @@ public final class Heartbeater {
   /** A cluster of one node has no use for a directory. */
   public void start() {
     if (holders().size() > 1) {
-      run = loop.random().nextLong() | 1;
       tick();
     } else {
       vouched = true;
@@ -137,10 +137,18 @@ public final class Heartbeater {
     byte[] manifest = manifestWanted ? env.catalog().manifest().toJson() : Bytes.EMPTY;
     BuildReport build =
         new BuildReport(env.catalog().digest(), manifest, env.clusterMap().agreement().revision());
-    Map<Integer, Long> loads = owner.loads();
-    List<ShardSpec> led = loads.keySet().stream().map(env.topology()::shardOf).toList();
+    Map<Integer, Leadership> leaderships = owner.leaderships();
+    long now = loop.millis();
     Heartbeat heartbeat =
-        new Heartbeat(version, vouched ? 0 : run, led, List.copyOf(loads.values()), peers, build);
+        new Heartbeat(
+            version,
+            vouched ? 0 : env.run(),
+            leaderships.keySet().stream().map(env.topology()::shardOf).toList(),
+            leaderships.values().stream().map(Leadership::load).toList(),
+            peers,
+            build,
+            stamp == null ? null : stamp.plus(now - stampArrivedAt),
+            leaderships.values().stream().map(led -> GroupReport.of(led.standing(), now)).toList());
     loop.send(node, heartbeat.toFrame());
   }
 
@@ -157,7 +165,8 @@ public final class Heartbeater {
                 0,
                 env.clusterMap().about(Directory.SHARD),
                 List.of(),
-                BuildReport.Reply.NOTHING)
+                BuildReport.Reply.NOTHING,
+                null)
             .toFrame());
   }
 
@@ -167,6 +176,8 @@ public final class Heartbeater {
     if (heartbeatReply.leader() == node) {
       env.leaders().answered(Directory.SHARD, node);
       unanswered = 0;
+      stamp = heartbeatReply.stamp();
+      stampArrivedAt = loop.millis();
       manifestWanted = heartbeatReply.builds().wantsManifest();
       if (heartbeatReply.builds().agreement() != null) {
         env.clusterMap().learn(heartbeatReply.builds().agreement());
@@ -174,7 +185,7 @@ public final class Heartbeater {
       if (heartbeatReply.after() <= version) {
         version = Math.max(version, heartbeatReply.upTo());
       }
-      if (!vouched && heartbeatReply.vouchedRun() == run) {
+      if (!vouched && heartbeatReply.vouchedRun() == env.run()) {
         vouched = true;
         firstHeartbeats = Math.min(firstHeartbeats, FIRST_HEARTBEATS_AFTERWARDS);
         loop.schedule(INFORMED_MILLIS, owner::informed);

@@ -24,6 +24,7 @@ public record Overview(
    * One node, in order of id.
    *
    * @param leads how many shards prefer it as their leader
+   * @param passedOver whether a copy to it has lately got nowhere
    * @param share the fraction of all hashes of which it holds a copy
    */
   public record Node(
@@ -38,6 +39,7 @@ public record Overview(
       int replicas,
       int leads,
       boolean leadsNothing,
+      boolean passedOver,
       double share) {}
 
   static Overview of(ClusterState state, List<Order> orders, boolean planning) {
@@ -58,7 +60,11 @@ public record Overview(
         state.nodes().stream()
             .map(n -> describe(n, state, replicas[n.id()], leads[n.id()], shares[n.id()]))
             .toList();
-    boolean settled = planning && orders.isEmpty() && state.led().size() == shards.size();
+    boolean settled =
+        planning
+            && orders.isEmpty()
+            && state.givenUp().isEmpty()
+            && state.led().size() == shards.size();
     return new Overview(
         settled, planning && state.massLoss(), shards.size(), crowded, nodes, orders);
   }
@@ -77,6 +83,7 @@ public record Overview(
         replicas,
         leads,
         node.leadsNothing(),
+        state.passedOver().contains(node.id()),
         share);
   }
 }

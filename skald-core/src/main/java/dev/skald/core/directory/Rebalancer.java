@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses the next few orders, most urgent first. A node's load is the range of hashes that it
@@ -27,6 +28,9 @@ final class Rebalancer {
   private final ClusterState state;
   private final int shardsPerNode;
   private final List<Integer> takers;
+
+  /** The takers that have not lately failed to take a copy. */
+  private final List<Integer> proven;
 
   /** A few takers of each zone, among which is one of the best separated from any shard. */
   private final List<Integer> specimens;
@@ -52,6 +56,7 @@ final class Rebalancer {
     this.shardsPerNode = shardsPerNode;
     int nodes = state.nodes().size();
     takers = IntStream.range(0, nodes).filter(state::takes).boxed().toList();
+    proven = takers.stream().filter(node -> !state.passedOver().contains(node)).toList();
     specimens = specimens();
     held = new long[nodes];
     leading = new long[nodes];
@@ -65,7 +70,7 @@ final class Rebalancer {
 
   private List<Integer> specimens() {
     Map<String, Map<String, List<Integer>>> zones = new TreeMap<>();
-    for (int taker : takers) {
+    for (int taker : proven) {
       NodeSpec node = state.nodes().get(taker);
       zones
           .computeIfAbsent(node.zone(), zone -> new TreeMap<>())
@@ -89,7 +94,7 @@ final class Rebalancer {
     return fresh;
   }
 
-  /** Rebuilds the replicas of dead nodes, and then empties the nodes that an operator has named. */
+  /** Rebuilds the replicas that are lost, and then empties the nodes that an operator has named. */
   private void evacuate() {
     boolean rebuilding = !state.massLoss();
     for (boolean lostOnly : List.of(true, false)) {
@@ -97,11 +102,16 @@ final class Rebalancer {
         for (int node : shard.nodes()) {
           boolean unwanted =
               switch (state.nodes().get(node).state()) {
-                case JOINING, ACTIVE -> rebuilding && state.dead().contains(node);
+                case JOINING, ACTIVE -> rebuilding && state.lost(shard, node);
                 case DRAINING, LEAVING, REMOVED -> true;
               };
-          if (unwanted && !(lostOnly && state.live().contains(node))) {
-            rehome(shard, node, Integer.MAX_VALUE);
+          boolean silent = state.lost(shard, node) || !state.live().contains(node);
+          if (unwanted && (silent || !lostOnly)) {
+            if (proven.stream().anyMatch(taker -> fits(shard, node, taker))) {
+              rehome(shard, node, Integer.MAX_VALUE);
+            } else {
+              moveToEmptiest(shard, node, takers.stream());
+            }
           }
         }
       }
@@ -127,17 +137,29 @@ final class Rebalancer {
     }
     int least =
         specimens.stream()
-            .filter(node -> !shard.nodes().contains(node))
+            .filter(node -> fits(shard, leaver, node))
             .mapToInt(node -> state.clashes(shard, leaver, node))
             .min()
             .orElse(0);
     if (least <= mostClashes) {
-      takers.stream()
-          .filter(node -> idle(node) && !shard.nodes().contains(node))
-          .filter(node -> state.clashes(shard, leaver, node) == least)
-          .min(Comparator.comparingLong(node -> held[node]))
-          .ifPresent(node -> move(shard, leaver, node));
+      moveToEmptiest(
+          shard,
+          leaver,
+          proven.stream().filter(node -> state.clashes(shard, leaver, node) == least));
     }
+  }
+
+  private void moveToEmptiest(ShardSpec shard, int leaver, Stream<Integer> candidates) {
+    candidates
+        .filter(node -> idle(node) && fits(shard, leaver, node))
+        .min(Comparator.comparingLong(node -> held[node]))
+        .ifPresent(node -> move(shard, leaver, node));
+  }
+
+  private boolean fits(ShardSpec shard, int leaver, int newcomer) {
+    return !shard.nodes().contains(newcomer)
+        && (state.givenUp().isEmpty()
+            || !state.givenUp().contains(moving(shard, leaver, newcomer)));
   }
 
   /** Halves the widest shards. Holders split for at most as many again, and then spread out. */
@@ -161,7 +183,7 @@ final class Rebalancer {
     state.nodes().forEach(node -> byNode.add(new ArrayList<>()));
     free().forEach(shard -> shard.nodes().forEach(node -> byNode.get(node).add(shard)));
     List<Integer> byLoad =
-        takers.stream().sorted(Comparator.comparingLong(node -> held[node])).toList();
+        proven.stream().sorted(Comparator.comparingLong(node -> held[node])).toList();
     long narrowest =
         state.topology().shards().stream().mapToLong(Rebalancer::width).min().orElse(0);
     for (int light : byLoad) {
@@ -225,15 +247,21 @@ final class Rebalancer {
   }
 
   private void move(ShardSpec shard, int leaver, int newcomer) {
-    List<Integer> next = new ArrayList<>(shard.nodes());
-    next.set(next.indexOf(leaver), newcomer);
     if (allowance > 0 && idle(newcomer) && idle(source(shard))) {
-      issue(new Order(shard.id(), shard.epoch(), next));
+      issue(moving(shard, leaver, newcomer));
     }
   }
 
+  private static Order moving(ShardSpec shard, int leaver, int newcomer) {
+    List<Integer> next = new ArrayList<>(shard.nodes());
+    next.set(next.indexOf(leaver), newcomer);
+    return new Order(shard.id(), shard.epoch(), next);
+  }
+
   private void issue(Order order) {
-    if (!ordered.contains(order.shard()) && state.allows(order)) {
+    if (!ordered.contains(order.shard())
+        && state.allows(order)
+        && !state.givenUp().contains(order)) {
       fresh.add(order);
       count(order);
     }

@@ -23,7 +23,7 @@ public final class NodeHealth {
   /**
    * How long a saved map waits for the directory's confirmation, which needs every shard to have a
    * leader. Meanwhile the peers of any replica that the map lacks call on this node, and so tell
-   * it.
+   * it. They can't while it is cut off, so the wait begins when it first reaches a leader.
    */
   private static final long CONFIRMATION_MILLIS = 3000;
 
@@ -32,13 +32,14 @@ public final class NodeHealth {
   private final int node;
   private final ClusterMap clusterMap;
   private final BooleanSupplier mapConfirmed;
-  private final long trustsMapAt;
+  private final boolean hadMap;
   private final AtomicReferenceArray<Report> reports;
 
   // These belong to the first loop.
   private final Loop loop;
   private final Contact contact;
   private final Slowness slowness;
+  private long trustsMapAt = Long.MAX_VALUE;
 
   private volatile boolean alive = true;
   private volatile boolean trustsMap;
@@ -57,7 +58,7 @@ public final class NodeHealth {
     this.mapConfirmed = mapConfirmed;
     loop = loops.getFirst();
     long now = loop.millis();
-    trustsMapAt = hadMap ? now + CONFIRMATION_MILLIS : Long.MAX_VALUE;
+    this.hadMap = hadMap;
     contact = new Contact(loop);
     slowness = new Slowness(now);
     reports = new AtomicReferenceArray<>(loops.size());
@@ -75,9 +76,12 @@ public final class NodeHealth {
     }
     alive = now - oldest < STUCK_MILLIS;
     if (index == 0) {
-      trustsMap = now >= trustsMapAt;
       inContact =
           contact.check(count(ReplicaHealth::led) > 0, clusterMap.topology().shards(), gateway);
+      if (hadMap && inContact) {
+        trustsMapAt = Math.min(trustsMapAt, now + CONFIRMATION_MILLIS);
+      }
+      trustsMap = now >= trustsMapAt;
       judgePace(now);
     }
   }
@@ -115,9 +119,11 @@ public final class NodeHealth {
     return mapConfirmed.getAsBoolean() && holdsItsShards();
   }
 
-  /** Whether it is whole and each replica hears its leader, so that a peer may be stopped. */
+  /**
+   * Whether it is whole and each replica keeps up with its leader, so that a peer may be stopped.
+   */
   public boolean steady() {
-    return whole() && inContact && all(ReplicaHealth::led);
+    return whole() && inContact && all(replica -> replica.led() && replica.level());
   }
 
   /** Whether each of its shards could go on without it. */

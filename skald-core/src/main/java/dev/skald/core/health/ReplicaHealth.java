@@ -9,14 +9,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sound whether it holds all that it should, and can take more
  * @param led whether it knows its leader, and counts in its group's quorums
+ * @param level whether it keeps up with what its leader commits
  * @param allInSync whether the other two members could go on without it
  * @param lag how its leader finds it, or null unless it is a follower that has caught up
  */
 public record ReplicaHealth(
-    ShardSpec group, boolean sound, boolean led, boolean allInSync, @Nullable Lag lag) {
+    ShardSpec group,
+    boolean sound,
+    boolean led,
+    boolean level,
+    boolean allInSync,
+    @Nullable Lag lag) {
+
+  /** One that is level. */
+  public ReplicaHealth(
+      ShardSpec group, boolean sound, boolean led, boolean allInSync, @Nullable Lag lag) {
+    this(group, sound, led, true, allInSync, lag);
+  }
+
+  /** The same, but failing to keep up, whatever its leader last said. */
+  public ReplicaHealth trailing() {
+    return new ReplicaHealth(group, sound, led, false, false, lag);
+  }
 
   /** A replica that is being replaced. */
   public static ReplicaHealth absent(ShardSpec group) {
-    return new ReplicaHealth(group, false, false, false, null);
+    return new ReplicaHealth(group, false, false, false, false, null);
   }
 }

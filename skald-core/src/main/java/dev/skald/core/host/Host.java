@@ -6,6 +6,7 @@ import dev.skald.core.context.Environment;
 import dev.skald.core.context.RejoinPacer;
 import dev.skald.core.context.SlowCode;
 import dev.skald.core.directory.Heartbeater;
+import dev.skald.core.directory.Leadership;
 import dev.skald.core.directory.Order;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.health.NodeHealth;
@@ -69,7 +70,8 @@ public final class Host {
             new Leaders(clusterMap),
             new RejoinPacer(),
             new SlowCode(),
-            observer);
+            observer,
+            loops.getFirst().random().nextLong() | 1);
     SavedMap map =
         new SavedMap(
             clusterMap,
@@ -148,6 +150,21 @@ public final class Host {
     onEachLoop(worker -> worker.shards().assumeLost(node));
   }
 
+  /**
+   * An operator's word that the cluster is new. It founds only the replicas that have nothing, so
+   * it may be repeated, and says whether they are durable yet.
+   */
+  public CompletableFuture<Boolean> found() {
+    CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
+    for (Worker worker : workers) {
+      all =
+          all.thenCombine(
+              CompletableFuture.supplyAsync(worker.shards()::found, worker::execute),
+              Boolean::logicalAnd);
+    }
+    return all;
+  }
+
   /** Starts handing every shard's leadership to other nodes, before a stop. */
   public void retire() {
     onEachLoop(Worker::retire);
@@ -213,10 +230,10 @@ public final class Host {
 
   private final class HeartbeatersOwner implements Heartbeater.Owner {
     @Override
-    public Map<Integer, Long> loads() {
-      Map<Integer, Long> loads = new TreeMap<>();
-      workers.forEach(worker -> loads.putAll(worker.shards().loads()));
-      return loads;
+    public Map<Integer, Leadership> leaderships() {
+      Map<Integer, Leadership> all = new TreeMap<>();
+      workers.forEach(worker -> all.putAll(worker.shards().leaderships()));
+      return all;
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.skald.core.log;
 
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
-import dev.skald.core.wire.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -54,8 +53,8 @@ public final class WriteAheadLog {
       throws IOException {
     List<Write> founding = new ArrayList<>();
     for (int shard : shards) {
-      founding.add(Write.term(shard, 1, Log.NO_VOTE));
-      founding.add(Write.entry(shard, new Log.Entry(1, 1, 0, Bytes.EMPTY), 0));
+      founding.add(Write.term(shard, Log.FOUNDING_ENTRY.term(), Log.NO_VOTE));
+      founding.add(Write.entry(shard, Log.FOUNDING_ENTRY, 0));
     }
     int block = disk.blockSize();
     Segment segment = SegmentPool.createFirst(disk, random.nextLong());

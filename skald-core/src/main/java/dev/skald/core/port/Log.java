@@ -1,5 +1,6 @@
 package dev.skald.core.port;
 
+import dev.skald.core.wire.Bytes;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public interface Log {
   /** The vote of a replica that has not voted in its term. */
   int NO_VOTE = -1;
+
+  /** The first entry of a shard that its cluster is founded with. */
+  Entry FOUNDING_ENTRY = new Entry(1, 1, 0, Bytes.EMPTY);
 
   /** The most bytes in an entry's payload. */
   int MAX_PAYLOAD = 16 << 20;

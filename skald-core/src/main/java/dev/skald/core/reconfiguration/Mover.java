@@ -15,9 +15,6 @@ public final class Mover {
   /** An order lapses unless the directory repeats it within this time. */
   private static final long ORDER_MILLIS = 5000;
 
-  /** More terms than the old group could run through with no member knowing that it has ended. */
-  private static final int OLD_GROUP_TERMS = 10_000;
-
   private final Context context;
   private final Replica replica;
   private final Reconfiguration reconfiguration;
@@ -89,7 +86,8 @@ public final class Mover {
         && founders.size() == nodes.size()
         && nodes.stream().allMatch(node -> node == context.env.node() || replica.inStep(node))) {
       closing = true;
-      context.rows.put(Placement.KEY, new Placement(moved, term + OLD_GROUP_TERMS, founders));
+      context.rows.put(
+          Placement.KEY, new Placement(moved, term + Replica.TERMS_BETWEEN_GROUPS, founders));
     } else {
       reconfiguration.poll(nodes);
     }

@@ -52,6 +52,7 @@ public final class Reconfiguration {
   private final Set<Integer> openRequests = new HashSet<>();
 
   private @Nullable Placement next;
+  private int leastTerm;
   private long endedAt;
   private long invitedAt;
   private boolean announced;
@@ -65,6 +66,7 @@ public final class Reconfiguration {
     this.replica = replica;
     this.incarnation = incarnation;
     invitedAt = loop.millis() - INVITATION_MILLIS;
+    replica.onRecovered(this::recovered);
   }
 
   /** Lets every replica know the last batch without looking into each. */
@@ -83,15 +85,46 @@ public final class Reconfiguration {
 
   /** Ends the group if {@code state} holds its last batch. */
   public void inspect(CommittedState state) {
-    Placement row = Placement.after(group, state);
-    if (row != null) {
+    Placement row = Placement.in(state);
+    leastTerm = Math.max(leastTerm, floorIn(row));
+    if (row != null && row.ends(group)) {
       next = row;
       endedAt = loop.millis();
-      replica.end(state.applied(), row.floor());
+      // Only a node that has lost its map can be further on. Every term that it has is another
+      // group's.
+      boolean justEnded = row.floor() > 0 && row.spec().generation() == group.generation() + 1;
+      replica.end(state.applied(), justEnded ? row.floor() : 1);
       if (replica.leader() == env.node()) {
         tick();
       }
     }
+  }
+
+  /**
+   * Looks for last batches in a log that has been replayed, which need not know that they
+   * committed. Returns the least term of this group, which must be above those of the one before
+   * it.
+   */
+  private int recovered(List<Log.Entry> unapplied) {
+    int least = leastTerm;
+    for (Log.Entry entry : unapplied) {
+      Placement row = isMarked(entry.payload()) ? Placement.in(unmark(entry.payload())) : null;
+      least = Math.max(least, floorIn(row));
+      if (row != null && row.ends(group) && log.term() >= row.floor()) {
+        // This node was in the next group, and has lost its map.
+        replica.end(entry.index(), row.floor());
+        announce(row.spec());
+      }
+    }
+    return least;
+  }
+
+  private int floorIn(@Nullable Placement row) {
+    return row != null
+            && row.spec().id() == group.id()
+            && row.spec().generation() == group.generation()
+        ? row.floor()
+        : 0;
   }
 
   /** Whether the last batch has committed, so that nothing more may be proposed. */

@@ -30,6 +30,12 @@ final class FollowerProgress {
   /** or has been sent none for this long. */
   private static final long GATHER_MILLIS = 20;
 
+  /** Longer than between two of the node's reports to the directory. */
+  private static final long COPYING_MILLIS = 2500;
+
+  /** A follower that fetches more snapshots than this in a row is getting nowhere. */
+  private static final int MOST_SNAPSHOTS = 3;
+
   /** A message that awaits its answer. A heartbeat's {@code lastIndex} is 0. */
   private record Sent(long round, long lastIndex, long nanos) {}
 
@@ -37,10 +43,15 @@ final class FollowerProgress {
   final Latency latency;
   private final ReplicaContext context;
   private final int term;
+
+  /** The first entry that it was to be sent. */
+  private final long termStart;
+
   private final RaftLog log;
   private final LogCache cache;
   private final AppendEncoder encoder;
   private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
+  private final Pursuit pursuit;
   private @Nullable SnapshotSender snapshot;
   private long next;
   private long match;
@@ -51,6 +62,15 @@ final class FollowerProgress {
   private long staleRound = RaftMessage.NO_ROUND;
 
   private long answeredRound = RaftMessage.NO_ROUND;
+
+  /** A round that is yet to be answered, if any, and when it was sent. */
+  private long timedRound = RaftMessage.NO_ROUND;
+
+  private long timedRoundSentAt;
+  private long confirmedAt;
+  private long gainedAt;
+  private long foundAt;
+  private int snapshotsFetched;
   private int appendsInFlight;
   private long entriesSentAt;
   private boolean gathering;
@@ -78,6 +98,11 @@ final class FollowerProgress {
     next = cache.last().index();
     heardAt = context.now();
     entriesSentAt = heardAt;
+    confirmedAt = Long.MIN_VALUE;
+    gainedAt = heardAt - COPYING_MILLIS;
+    foundAt = heardAt - Timing.EXCLUSION;
+    pursuit = new Pursuit(next, heardAt);
+    termStart = next;
   }
 
   /** How far the follower has synced this leader's log. Falls if the follower loses its disk. */
@@ -94,14 +119,33 @@ final class FollowerProgress {
     return heard && heardWithin(Timing.MISSED_BEATS);
   }
 
+  long heardAt() {
+    return heardAt;
+  }
+
+  /** When a message was sent that it has answered in this term. */
+  long confirmedAt() {
+    return confirmedAt;
+  }
+
   /** Its connection has broken. */
   void suspect() {
     suspected = true;
   }
 
+  /** It has answered the other follower. */
+  void found() {
+    foundAt = context.now();
+  }
+
+  /** Whether the two followers are in touch, and so could go on without the leader. */
+  boolean answersTheOther() {
+    return context.now() - foundAt < Timing.EXCLUSION;
+  }
+
   /** Whether it has been silent for long enough to be left out. */
   boolean gone() {
-    return !heardWithin(suspected ? Timing.MISSED_BEATS : Timing.EXCLUSION);
+    return !heardWithin(suspected ? Timing.MISSED_BEATS : Timing.EXCLUSION) && !answersTheOther();
   }
 
   /** The latest round that it has answered in this term. */
@@ -126,8 +170,33 @@ final class FollowerProgress {
     return reluctant;
   }
 
+  /** Whether it is in touch, takes entries, and holds all that was committed a moment ago. */
+  boolean level() {
+    return !full
+        && snapshot == null
+        && heardWithin(Timing.TRANSFER)
+        && pursuit.level(context.now());
+  }
+
+  /** Whether it has been level for long enough to be as close behind as it gets. */
+  boolean settled() {
+    return pursuit.settled(context.now());
+  }
+
+  /** Whether it is level, and would campaign if asked. */
   boolean electable() {
-    return electable && !full && heardWithin(Timing.TRANSFER);
+    return electable && level();
+  }
+
+  /** Whether it is behind, and has just been getting closer. */
+  boolean copying() {
+    return !level() && context.now() - gainedAt < COPYING_MILLIS;
+  }
+
+  private void gained() {
+    if (snapshotsFetched <= MOST_SNAPSHOTS) {
+      gainedAt = context.now();
+    }
   }
 
   /** Whether the follower needs an entry that is neither readable nor in a checkpoint. */
@@ -143,6 +212,9 @@ final class FollowerProgress {
       full = false;
       send();
     }
+    if (reply.round() == RaftMessage.NO_ROUND && reply.full() && snapshotsFetched > 0) {
+      gained(); // It is installing one.
+    }
     if (reply.round() <= staleRound || index > cache.last().index()) {
       return;
     }
@@ -152,6 +224,11 @@ final class FollowerProgress {
     if (index > match) {
       match = index;
       lastHint = -1;
+      gained();
+    }
+    pursuit.note(match, Math.max(termStart, log.committed()), context.now());
+    if (pursuit.level(context.now())) {
+      snapshotsFetched = 0;
     }
     boolean partly = false;
     while (!unanswered.isEmpty() && unanswered.element().round() <= reply.round()) {
@@ -178,7 +255,10 @@ final class FollowerProgress {
     long hint = Math.min(reply.hint(), next - 1);
     resting = hint == lastHint;
     lastHint = hint;
-    match = Math.min(match, hint);
+    if (hint < match) {
+      match = hint;
+      pursuit.fellBack(context.now());
+    }
     full = false;
     electable = false;
     goOnAfter(hint);
@@ -190,11 +270,17 @@ final class FollowerProgress {
     suspected = false;
     heardAt = context.now();
     answeredRound = Math.max(answeredRound, round);
+    if (timedRound != RaftMessage.NO_ROUND && round >= timedRound) {
+      confirmedAt = timedRoundSentAt;
+      timedRound = RaftMessage.NO_ROUND;
+    }
   }
 
   void pulled(Pull pull) {
     if (snapshot != null) {
+      snapshotsFetched += snapshot.pulled() ? 0 : 1;
       snapshot.serve(pull);
+      gained();
     }
   }
 
@@ -335,6 +421,10 @@ final class FollowerProgress {
   private void transmit(AppendEncoder.Frame frame) {
     lastRound = frame.round();
     sentAt = context.now();
+    if (timedRound == RaftMessage.NO_ROUND) {
+      timedRound = lastRound;
+      timedRoundSentAt = sentAt;
+    }
     context.loop.send(peer, frame.bytes());
   }
 }

@@ -3,8 +3,10 @@ package dev.skald.core.replication;
 import static dev.skald.core.replication.Replica.NOBODY;
 
 import dev.skald.core.replication.RaftMessage.Lagging;
+import dev.skald.core.replication.RaftMessage.Seek;
 import dev.skald.core.replication.RaftMessage.TimeoutNow;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -32,8 +34,10 @@ final class LeaderState {
   /** The log is no longer kept for a follower that has been silent this long. */
   private static final long PIN_MILLIS = 10_000;
 
-  /** A little over the tick of those who ask whether a follower has just answered. */
-  private static final long JUST_NOW_MILLIS = 30;
+  /**
+   * A little over a heartbeat, or members at different distances might never all qualify at once.
+   */
+  private static final long JUST_NOW_MILLIS = Timing.TICK + 30;
 
   private static final long NO_READ = Long.MAX_VALUE;
 
@@ -93,8 +97,26 @@ final class LeaderState {
   boolean inStep(int node) {
     FollowerProgress progress = progress(node);
     return progress.heardWithin(JUST_NOW_MILLIS)
-        && (isLearner(node) ? !progress.full() : progress.electable() && counts(progress))
-        && progress.match() >= Math.max(firstIndex, log.last().index() - CLOSE_BEHIND);
+        && (isLearner(node) ? progress.level() : progress.electable() && counts(progress))
+        && (progress.match() >= log.last().index() - CLOSE_BEHIND || progress.settled());
+  }
+
+  Standing standing() {
+    long confirmedAt = Long.MIN_VALUE;
+    int quietest = NOBODY;
+    long heardAt = context.now();
+    boolean copying = learner != null && learner.copying();
+    for (FollowerProgress follower : followers) {
+      if (counts(follower)) {
+        confirmedAt = Math.max(confirmedAt, follower.confirmedAt());
+      }
+      if (follower.heardAt() < heardAt) {
+        quietest = follower.peer;
+        heardAt = follower.heardAt();
+      }
+      copying |= follower.copying();
+    }
+    return new Standing(confirmedAt, copying, quietest, heardAt);
   }
 
   /** Whether either follower could go on with the other, were this leader to stop. */
@@ -210,7 +232,9 @@ final class LeaderState {
   /** A member that answers is taken back at once, since until then it can stand in for nobody. */
   private void takeBackIfHeard() {
     int excluded = log.inSync.excluded();
-    if (context.peers.contains(excluded) && progress(excluded).answering() && mayChangeSet()) {
+    if (context.peers.contains(excluded)
+        && (progress(excluded).answering() || progress(excluded).answersTheOther())
+        && mayChangeSet()) {
       LOG.info("Shard {}: n{} is back, and counts again.", context.spec.id(), excluded + 1);
       log.append(term, log.inSync.entry(excluded, false));
     }
@@ -250,6 +274,12 @@ final class LeaderState {
 
   private void compare(FollowerProgress follower, FollowerProgress other) {
     excludeIfSilent(follower, other);
+    if (!follower.heardWithin(JUST_NOW_MILLIS)
+        && other.answering()
+        && context.format >= Format.V3) {
+      // If only the link has failed, leaving it out would make the shard depend on this leader.
+      context.send(other.peer, new Seek(follower.peer));
+    }
     Lag lag = lag(follower, other);
     if (lag != Lag.NONE) {
       context.send(follower.peer, new Lagging(term, lag == Lag.MUCH));

@@ -7,12 +7,14 @@ import dev.skald.core.replication.RaftMessage.AppendAccepted;
 import dev.skald.core.replication.RaftMessage.AppendEntries;
 import dev.skald.core.replication.RaftMessage.AppendRejected;
 import dev.skald.core.replication.RaftMessage.Chunk;
+import dev.skald.core.replication.RaftMessage.Found;
 import dev.skald.core.replication.RaftMessage.Lagging;
 import dev.skald.core.replication.RaftMessage.Offer;
 import dev.skald.core.replication.RaftMessage.Probe;
 import dev.skald.core.replication.RaftMessage.Pull;
 import dev.skald.core.replication.RaftMessage.Report;
 import dev.skald.core.replication.RaftMessage.RequestVote;
+import dev.skald.core.replication.RaftMessage.Seek;
 import dev.skald.core.replication.RaftMessage.SteppedDown;
 import dev.skald.core.replication.RaftMessage.TimeoutNow;
 import dev.skald.core.replication.RaftMessage.Vote;
@@ -50,7 +52,9 @@ final class MessageCodec {
     OFFER,
     PULL,
     CHUNK,
-    LAGGING
+    LAGGING,
+    SEEK,
+    FOUND
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -99,6 +103,8 @@ final class MessageCodec {
           put(start(out, Kind.REPORT).i64(m.nonce()).i32(m.term()), m.last())
               .varint(m.excluded() + 1);
       case Lagging m -> start(out, Kind.LAGGING).i32(m.term()).bool(m.much());
+      case Seek m -> start(out, Kind.SEEK).varint(m.member());
+      case Found m -> start(out, Kind.FOUND).varint(m.member());
       case Offer m -> {
         put(start(out, Kind.OFFER).i32(m.term()).i64(m.id()), m.position());
         out.varint(m.parts().size());
@@ -125,6 +131,8 @@ final class MessageCodec {
           case PROBE -> new Probe(in.i64());
           case REPORT -> new Report(in.i64(), term(in), position(in), in.varint() - 1);
           case LAGGING -> new Lagging(term(in), in.bool());
+          case SEEK -> new Seek(in.varint());
+          case FOUND -> new Found(in.varint());
           case OFFER -> new Offer(term(in), number(in), position(in), parts(in));
           case PULL -> pull(in);
           case CHUNK -> chunk(in);

@@ -6,7 +6,9 @@ import dev.skald.core.port.Log;
 import dev.skald.core.replication.RaftMessage.AppendAccepted;
 import dev.skald.core.replication.RaftMessage.AppendEntries;
 import dev.skald.core.replication.RaftMessage.AppendRejected;
+import dev.skald.core.replication.RaftMessage.Found;
 import dev.skald.core.replication.RaftMessage.RequestVote;
+import dev.skald.core.replication.RaftMessage.Seek;
 import dev.skald.core.replication.RaftMessage.SteppedDown;
 import dev.skald.core.replication.RaftMessage.TimeoutNow;
 import dev.skald.core.replication.RaftMessage.Vote;
@@ -46,6 +48,8 @@ final class Raft {
   private @Nullable LeaderState leaderState;
 
   // What a follower knows of its leader.
+  private final Pursuit pursuit;
+  private boolean trailing;
   private long leadersCommitted;
   private boolean leaderSawAllInSync;
   private long leaderHeardAt;
@@ -64,6 +68,7 @@ final class Raft {
     votedFor = context.log.vote();
     leaderHeardAt = context.now() - Timing.NEXT_LEADER;
     timer = new ElectionTimer(context, wake);
+    pursuit = new Pursuit(0, context.now());
     becomeFollower(Math.max(guard.floor(), log.last().term()));
   }
 
@@ -93,6 +98,11 @@ final class Raft {
 
   boolean behind() {
     return leadersCommitted - log.last().index() > FAR_BEHIND;
+  }
+
+  /** Whether it was failing to keep up when it last heard a leader. */
+  boolean trailing() {
+    return trailing && role != Role.LEADER;
   }
 
   /** While frozen for a snapshot's installation, it takes no entries and does not campaign. */
@@ -179,9 +189,11 @@ final class Raft {
     } else {
       log.gate.send(from, new AppendRejected(term, request.round(), log.hint(request.previous())));
     }
+    pursuit.note(log.committed(), request.committed(), context.now());
+    trailing = !pursuit.level(context.now());
     long waited = log.gate.waitedMillis();
-    if (waited >= Timing.TICK && waited < Timing.STUCK_SYNC) {
-      // Promises nothing, but keeps a slow sync from looking like a dead follower.
+    if (frozen || (waited >= Timing.TICK && waited < Timing.STUCK_SYNC)) {
+      // Promises nothing, but keeps a slow sync or a long installation from looking like a failure.
       context.send(
           from, new AppendAccepted(term, RaftMessage.NO_ROUND, 0, refusedEntries, false, true));
     }
@@ -259,6 +271,24 @@ final class Raft {
       abandonedTerm = term;
       becomeFollower(term);
       timer.hurry(0);
+    }
+  }
+
+  void onSeek(int from, Seek seek) {
+    if (seek.member() == context.node) {
+      if (guard.caughtUp() && context.log.trouble() == null) {
+        log.gate.send(from, new Found(context.node));
+      }
+    } else if (from == leader && context.peers.contains(seek.member())) {
+      context.send(seek.member(), seek);
+    }
+  }
+
+  void onFound(int from, Found found) {
+    if (leaderState != null && context.peers.contains(found.member())) {
+      leaderState.progress(found.member()).found();
+    } else if (from == found.member() && context.peers.contains(leader)) {
+      context.send(leader, found);
     }
   }
 

@@ -63,6 +63,12 @@ sealed interface RaftMessage {
   /** The follower answers more slowly than the other does: see {@link Lag}. */
   record Lagging(int term, boolean much) implements RaftMessage {}
 
+  /** A leader that can't hear {@code member} asks the other follower, who passes it on. */
+  record Seek(int member) implements RaftMessage {}
+
+  /** Answers a {@link Seek}, by the same way: {@code member} is running, and could vote. */
+  record Found(int member) implements RaftMessage {}
+
   /** A replica that has just started asks what its peer has. */
   record Probe(long nonce) implements RaftMessage {}
 

@@ -9,18 +9,21 @@ import dev.skald.core.replication.RaftMessage.AppendAccepted;
 import dev.skald.core.replication.RaftMessage.AppendEntries;
 import dev.skald.core.replication.RaftMessage.AppendRejected;
 import dev.skald.core.replication.RaftMessage.Chunk;
+import dev.skald.core.replication.RaftMessage.Found;
 import dev.skald.core.replication.RaftMessage.Lagging;
 import dev.skald.core.replication.RaftMessage.Offer;
 import dev.skald.core.replication.RaftMessage.Probe;
 import dev.skald.core.replication.RaftMessage.Pull;
 import dev.skald.core.replication.RaftMessage.Report;
 import dev.skald.core.replication.RaftMessage.RequestVote;
+import dev.skald.core.replication.RaftMessage.Seek;
 import dev.skald.core.replication.RaftMessage.SteppedDown;
 import dev.skald.core.replication.RaftMessage.TimeoutNow;
 import dev.skald.core.replication.RaftMessage.Vote;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,7 @@ public final class RaftReplica implements Replica {
   private final RestartGuard guard;
   private final Startup startup;
   private final SnapshotInstaller snapshots;
+  private ToIntFunction<List<Log.Entry>> leastTerm = unapplied -> 0;
   private @Nullable Raft raft;
   private long applied;
   private long checkpointed;
@@ -76,6 +80,16 @@ public final class RaftReplica implements Replica {
     announceCommit();
   }
 
+  @Override
+  public void onRecovered(ToIntFunction<List<Log.Entry>> leastTerm) {
+    this.leastTerm = leastTerm;
+  }
+
+  @Override
+  public void setFormat(int format) {
+    context.format = format;
+  }
+
   private void announceCommit() {
     LeaderState leading = leaderState();
     if (leading != null) {
@@ -98,6 +112,7 @@ public final class RaftReplica implements Replica {
             owner,
             from,
             result -> {
+              guard.raiseFloor(leastTerm.applyAsInt(result.rest()));
               startup.recovered(open(result));
               settle();
             })
@@ -207,13 +222,18 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public boolean trailing() {
+    return behind() || (raft != null && raft.trailing());
+  }
+
+  @Override
   public boolean fetching() {
     return installing() || snapshots.flowing();
   }
 
   @Override
   public boolean caughtUp() {
-    return guard.caughtUp();
+    return guard.caughtUp() && !(raft != null && snapshots.awaited(raft));
   }
 
   @Override
@@ -251,6 +271,12 @@ public final class RaftReplica implements Replica {
   public boolean inStep(int node) {
     LeaderState leading = leaderState();
     return leading != null && hears(node) && leading.inStep(node);
+  }
+
+  @Override
+  public @Nullable Standing standing() {
+    LeaderState leading = leaderState();
+    return leading == null ? null : leading.standing();
   }
 
   @Override
@@ -346,6 +372,8 @@ public final class RaftReplica implements Replica {
       case Vote m -> joined.onVote(from, m);
       case TimeoutNow m -> joined.onTimeoutNow(from, m);
       case SteppedDown m -> joined.onSteppedDown(from, m);
+      case Seek m -> joined.onSeek(from, m);
+      case Found m -> joined.onFound(from, m);
       case Lagging m -> {
         if (m.term() == joined.term()) {
           lag = m.much() ? Lag.MUCH : Lag.SOME;

@@ -1,8 +1,12 @@
 package dev.skald.core.replication;
 
+import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's member of one shard's Raft group, whose members never change. On a node outside the
@@ -11,6 +15,9 @@ import dev.skald.core.wire.Output;
 public interface Replica {
   /** The value of {@link #leader} when none is known. */
   int NOBODY = -1;
+
+  /** More terms than a group could run through with no member knowing that it has ended. */
+  int TERMS_BETWEEN_GROUPS = 10_000;
 
   /** What a replica needs from its shard. The shard may call the replica back from any of these. */
   interface Owner {
@@ -70,11 +77,19 @@ public interface Replica {
   void waiveGuard(int floor);
 
   /**
-   * The group's work ends with the entry at {@code index}, which has been applied. No later entry
-   * will be applied or said to be committed, and at the term {@code floor} the replica falls
-   * silent.
+   * The group's work ends with the entry at {@code index}, which has committed. No later entry will
+   * be applied or said to be committed, and at the term {@code floor} the replica falls silent.
    */
   void end(long index, int floor);
+
+  /**
+   * Call it before {@link #start}. Once the log has been replayed, {@code leastTerm} is given the
+   * entries that are not known to have committed, and says what term the replica must start from.
+   */
+  void onRecovered(ToIntFunction<List<Log.Entry>> leastTerm);
+
+  /** Says which format version the cluster has agreed on. Until then it sends only the oldest. */
+  void setFormat(int format);
 
   /** Whether the entry at {@code position} was certainly not committed when this replica began. */
   boolean predates(Position position);
@@ -90,6 +105,9 @@ public interface Replica {
 
   /** Whether this replica leads, and {@code node} has just answered and is close behind. */
   boolean inStep(int node);
+
+  /** Null unless this replica leads. */
+  @Nullable Standing standing();
 
   /** Whether a snapshot is replacing the store. */
   boolean installing();
@@ -123,10 +141,16 @@ public interface Replica {
   /** Whether it lacks more of its leader's log than is usually on the way. */
   boolean behind();
 
+  /** Whether it is behind, or has failed to keep up with the commits that it has heard of. */
+  boolean trailing();
+
   /** Whether a snapshot is arriving, or being installed. */
   boolean fetching();
 
-  /** Whether this replica has synced all that it may have acknowledged before it started. */
+  /**
+   * Whether this replica has synced all that it may have acknowledged before it started, and needs
+   * no snapshot.
+   */
   boolean caughtUp();
 
   /** Whether the other two have left this replica out, and are yet to take it back. */

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * does not campaign.
  *
  * <p>One peer's report is enough if it proves that the other is left out, since that peer has then
- * had a part in every election and commit. The full argument is in docs/replication.md.
+ * had a part in every election and commit. So is one that is no further on than this replica's own
+ * log, if that proves it, since the other's return would be in the peer's log. The full argument is
+ * in docs/replication.md.
  */
 final class RestartGuard {
   /** More terms than a lost peer could have run through unnoticed. */
@@ -36,6 +38,13 @@ final class RestartGuard {
   /** The least that a peer has reported along with proof that the other is left out. */
   private @Nullable Position sufficient;
 
+  /** As {@link #reported}, without what is only assumed. */
+  private final Map<Integer, Position> answered = new TreeMap<>();
+
+  /** Where this replica's own log ended at the start, and whom it proved to be left out. */
+  private Position ownLast = Position.NONE;
+
+  private int ownExcluded = Replica.NOBODY;
   private final Set<Integer> lost = new TreeSet<>();
   private int floor;
   private boolean guessing;
@@ -62,6 +71,25 @@ final class RestartGuard {
     if (report.excluded() != peer && peers.contains(report.excluded())) {
       sufficient = sufficient == null ? report.last() : least(sufficient, report.last());
     }
+    answered.merge(peer, report.last(), RestartGuard::least);
+    useOwnProof();
+  }
+
+  /** Takes in this replica's own log, once that has been read. */
+  void recovered(Position last, int excluded) {
+    ownLast = last;
+    ownExcluded = excluded;
+    useOwnProof();
+  }
+
+  private void useOwnProof() {
+    answered.forEach(
+        (peer, last) -> {
+          boolean otherIsOut = ownExcluded != peer && peers.contains(ownExcluded);
+          if (!informed() && otherIsOut && last.compareTo(ownLast) <= 0) {
+            sufficient = ownLast;
+          }
+        });
   }
 
   private static Position least(Position a, Position b) {
@@ -70,8 +98,13 @@ final class RestartGuard {
 
   /** The group is newer than this process, so there is nothing that it could have forgotten. */
   void waive(int leastTerm) {
-    floor = Math.max(floor, leastTerm);
+    raiseFloor(leastTerm);
     peers.forEach(peer -> reported.put(peer, Position.NONE));
+  }
+
+  /** Call it only before the replica has joined its group. */
+  void raiseFloor(int leastTerm) {
+    floor = Math.max(floor, leastTerm);
   }
 
   /** Whether an entry there was uncommitted at the start, since a peer would have had it. */
@@ -118,7 +151,7 @@ final class RestartGuard {
     return peers.stream().filter(peer -> !reported.containsKey(peer)).toList();
   }
 
-  /** Fixed once {@link #informed}. */
+  /** Fixed once the replica has joined its group. */
   int floor() {
     return guessing ? floor + LOST_PEER_TERMS : floor;
   }

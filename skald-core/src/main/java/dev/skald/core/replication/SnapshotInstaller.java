@@ -16,6 +16,9 @@ final class SnapshotInstaller {
   private final Runnable installed;
   private @Nullable SnapshotReceiver incoming;
 
+  /** Where the latest snapshot that it needed ends. */
+  private long neededIndex;
+
   /** When {@code installed} runs, the member is closed, and another must start from the store. */
   SnapshotInstaller(ReplicaContext context, BooleanSupplier mayFetch, Runnable installed) {
     this.context = context;
@@ -30,6 +33,7 @@ final class SnapshotInstaller {
         || raft.log.has(offer.position())) {
       return;
     }
+    neededIndex = offer.position().index();
     if (incoming != null) {
       if (offer.term() == incoming.offer.term() && offer.id() <= incoming.offer.id()) {
         return;
@@ -52,6 +56,11 @@ final class SnapshotInstaller {
     if (incoming != null) {
       incoming.tick();
     }
+  }
+
+  /** Whether the member lacks what it has been offered, even if it has yet to begin fetching. */
+  boolean awaited(Raft raft) {
+    return raft.log.committed() < neededIndex;
   }
 
   /** Whether a snapshot is arriving, and has not stalled. */

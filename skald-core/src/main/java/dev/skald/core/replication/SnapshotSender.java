@@ -26,6 +26,7 @@ final class SnapshotSender {
   private Store.@Nullable Export export;
   private long activeAt;
   private int reads;
+  private boolean pulled;
   private boolean closed;
 
   SnapshotSender(ReplicaContext context, int peer, int term, long id) {
@@ -68,7 +69,13 @@ final class SnapshotSender {
     return !closed;
   }
 
+  /** Whether the follower has asked for any chunk. */
+  boolean pulled() {
+    return pulled;
+  }
+
   void serve(Pull pull) {
+    pulled = true;
     if (export == null || pull.id() != id || reads == MAX_READS) {
       return;
     }

@@ -28,7 +28,10 @@ final class Startup {
   /** The log has been replayed, so peers that were given an upper bound can have the truth. */
   void recovered(RaftLog log) {
     recovered = log;
-    answeredEarly.forEach((peer, probe) -> context.send(peer, report(probe, null)));
+    guard.recovered(log.last(), log.inSync.provenOut());
+    if (!context.outlived()) {
+      answeredEarly.forEach((peer, probe) -> context.send(peer, report(probe, null)));
+    }
     answeredEarly.clear();
   }
 
@@ -38,6 +41,7 @@ final class Startup {
     // A lone member with an empty log has nobody to recover from, and must not start afresh.
     if (start == null
         || !guard.informed()
+        || context.outlived()
         || (context.peers.isEmpty() && start.last().index() == 0)) {
       return null;
     }
@@ -53,8 +57,14 @@ final class Startup {
 
   /** Answers a peer that has started. {@code raft} is null until this replica has joined. */
   void answer(int peer, Probe probe, @Nullable Raft raft) {
-    context.send(peer, report(probe, raft));
-    if (raft == null && recovered == null) {
+    boolean replaying = raft == null && recovered == null;
+    // Had the node lost its map, such a term could belong to a later group. The log will tell.
+    boolean doubtful =
+        context.log.term() - context.store.position().term() >= Replica.TERMS_BETWEEN_GROUPS;
+    if (!(replaying && doubtful)) {
+      context.send(peer, report(probe, raft));
+    }
+    if (replaying) {
       answeredEarly.put(peer, probe);
     }
     if (guard.unheard().contains(peer) && probedBack.add(peer)) {

@@ -20,6 +20,9 @@ final class Timing {
   /** The silence after which a leader leaves a follower out of the group's quorums. */
   static final long EXCLUSION = 1500;
 
+  /** A member that lacks what was committed this long ago is behind. */
+  static final long KEEPING_UP = 1000;
+
   /** How long a hand-over may take before the leader simply steps down. */
   static final long TRANSFER = 300;
 

@@ -4,6 +4,7 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Environment;
 import dev.skald.core.directory.Directory;
+import dev.skald.core.directory.Leadership;
 import dev.skald.core.directory.Order;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.health.ReplicaHealth;
@@ -39,7 +40,7 @@ public final class ShardRunner {
 
   // For other threads, as of the last tick.
   private volatile int leading;
-  private volatile Map<Integer, Long> loads = Map.of();
+  private volatile Map<Integer, Leadership> leaderships = Map.of();
 
   /** It runs the shards that the {@code saved} map puts on this node, in a slot that it owns. */
   public ShardRunner(
@@ -73,6 +74,15 @@ public final class ShardRunner {
   /** Takes the upper half of a split, with a copy of its parent's store if one could be made. */
   public void adopt(SplitChild child, Store.@Nullable Export copy) {
     replicas.childBootstrap().take(child, copy);
+  }
+
+  /** Founds the replicas that have nothing, and says whether that is durable yet. */
+  public boolean found() {
+    boolean durable = true;
+    for (ShardSupervisor supervisor : replicas.all()) {
+      durable &= supervisor.found();
+    }
+    return durable;
   }
 
   /** Some frame has come from {@code node}. */
@@ -154,15 +164,16 @@ public final class ShardRunner {
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
     int led = 0;
     List<ReplicaHealth> members = new ArrayList<>();
-    Map<Integer, Long> taking = new TreeMap<>();
+    Map<Integer, Leadership> taking = new TreeMap<>();
     for (ShardSupervisor supervisor : replicas.all()) {
       supervisor.tick(willingness);
       led += supervisor.test(Shard::leads) ? 1 : 0;
       if (supervisor.spec().isOn(env.node())) {
         members.add(supervisor.health());
       }
-      if (supervisor.test(Shard::takesOrders)) {
-        taking.put(supervisor.spec().id(), supervisor.load());
+      Leadership leadership = supervisor.leadership();
+      if (leadership != null) {
+        taking.put(supervisor.spec().id(), leadership);
       }
       if (secondEnds) {
         supervisor.endSecond();
@@ -172,7 +183,7 @@ public final class ShardRunner {
       replicas.tidy();
     }
     leading = led;
-    loads = taking;
+    leaderships = taking;
     return members;
   }
 
@@ -181,9 +192,9 @@ public final class ShardRunner {
     return leading;
   }
 
-  /** The load of each shard that it leads and that is not about to regroup. Any thread may ask. */
-  public Map<Integer, Long> loads() {
-    return loads;
+  /** Each shard that it leads and that is not about to regroup, by id. Any thread may ask. */
+  public Map<Integer, Leadership> leaderships() {
+    return leaderships;
   }
 
   /** Acts on the directory's order, if it leads that shard. */

@@ -4,6 +4,7 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.Workload;
+import dev.skald.core.directory.Leadership;
 import dev.skald.core.health.ReplicaHealth;
 import dev.skald.core.port.BeyondRepairException;
 import dev.skald.core.port.DamagedException;
@@ -13,6 +14,7 @@ import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
 import dev.skald.core.reconfiguration.SplitChild;
 import dev.skald.core.replication.Replica;
+import dev.skald.core.replication.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +129,21 @@ final class ShardSupervisor {
     }
   }
 
+  /**
+   * Gives a founding shard's replica its first entry, unless it has taken any part in the shard.
+   * Returns whether all that its log was given is durable.
+   */
+  boolean found() {
+    boolean untouched = log.term() == 0 && log.lastIndex() == 0 && store.position().index() == 0;
+    if (untouched && shard != null && spec().epoch() == 0 && spec.isOn(env.node())) {
+      stopReplica();
+      log.saveTerm(Log.FOUNDING_ENTRY.term(), Log.NO_VOTE);
+      log.append(Log.FOUNDING_ENTRY, 0);
+      open(false);
+    }
+    return shard != null && log.synced() >= log.written();
+  }
+
   /** Runs {@code action} on the replica, unless it is being replaced. */
   void with(Consumer<Shard> action) {
     test(
@@ -157,17 +174,22 @@ final class ShardSupervisor {
     if (pending != null) {
       follow(pending);
     }
+    with(open -> open.replica().setFormat(env.clusterMap().agreement().format()));
     with(open -> open.tick(willingness));
   }
 
   /** Call it at each tick, on a voting member. */
   ReplicaHealth health() {
-    return shard == null || pending != null ? ReplicaHealth.absent(spec()) : shard.health();
+    if (shard == null || pending != null) {
+      return ReplicaHealth.absent(spec());
+    }
+    return shard.replica().trailing() ? shard.health().trailing() : shard.health();
   }
 
-  /** How many turns it ran in the last second. */
-  long load() {
-    return counters.load();
+  /** What to tell the directory, or null unless it leads and its group is not about to end. */
+  @Nullable Leadership leadership() {
+    Standing standing = shard != null && shard.takesOrders() ? shard.replica().standing() : null;
+    return standing == null ? null : new Leadership(counters.load(), standing);
   }
 
   void endSecond() {

@@ -22,13 +22,23 @@ public record Placement(ShardSpec spec, int floor, List<Long> founders) implemen
     return row == null || row.spec().id() != founding.id() ? founding : row.spec();
   }
 
-  /** The committed row that ends {@code group}, if there is one. */
-  public static @Nullable Placement after(ShardSpec group, CommittedState state) {
+  /** Whether it names a later Raft group of that shard. */
+  public boolean ends(ShardSpec group) {
+    return spec.id() == group.id() && spec.generation() > group.generation();
+  }
+
+  public static @Nullable Placement in(CommittedState state) {
     Input stored = state.get(KEY);
-    Placement row = stored == null ? null : read(stored);
-    return row != null && row.spec.id() == group.id() && row.spec.generation() > group.generation()
-        ? row
-        : null;
+    return stored == null ? null : read(stored);
+  }
+
+  /** The row that a batch writes, if any. */
+  public static @Nullable Placement in(byte[] batch) {
+    ChangeIndex changes = new ChangeIndex(0, 0);
+    changes.add(batch, 0, batch.length);
+    ChangeIndex.Change change = changes.find(KEY);
+    Input written = change == null ? null : change.value();
+    return written == null ? null : read(written);
   }
 
   public static void put(Rows rows, ShardSpec spec) {

@@ -118,7 +118,10 @@ class RebalancerTest {
         nodes.stream().map(NodeSpec::id).collect(toSet()),
         Set.of(),
         topology.shards().stream().map(ShardSpec::id).collect(toSet()),
-        heats);
+        heats,
+        Map.of(),
+        Set.of(),
+        Set.of());
   }
 
   private static List<NodeSpec> nodes(int count, IntFunction<String> machine) {

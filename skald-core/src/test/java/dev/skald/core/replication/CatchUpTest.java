@@ -99,6 +99,43 @@ class CatchUpTest {
   }
 
   @Test
+  void aFollowerThatAwaitsASnapshotCannotStandInForAnother() {
+    trimWhileNode2IsAway();
+    group.lose = packet -> packet.message() instanceof Chunk;
+    for (int i = 0; i < 300; i++) {
+      group.pass(10);
+      assertThat(group.runs()).noneMatch(run -> run.replica.allInSync());
+    }
+
+    group.isolate(1);
+    group.run(0).replica.suspect(1);
+    group.pass(600);
+    assertThat(group.run(0).replica.describe()).doesNotContain("n2 left out");
+
+    group.heal();
+    group.lose = packet -> false;
+    group.await(12_000, () -> group.level() && group.run(2).replica.allInSync());
+  }
+
+  @Test
+  void aFollowerThatFallsEverFurtherBehindIsNotInSyncThoughItAnswers() {
+    long from = group.micros();
+    group.lose =
+        packet -> {
+          if (packet.to() == 2) {
+            group.after((group.micros() - from) / 2000, () -> group.deliver(packet));
+          }
+          return packet.to() == 2;
+        };
+    for (int i = 0; i < 20; i++) {
+      group.commit(1, 8);
+      group.pass(400);
+    }
+    assertThat(group.run(0).replica.describe()).doesNotContain("left out");
+    assertThat(group.run(0).replica.allInSync()).isFalse();
+  }
+
+  @Test
   void bothEndsGiveUpAnAbandonedSnapshot() {
     trimWhileNode2IsAway();
     group.await(500, () -> group.run(2).replica.describe().startsWith("receiving a snapshot"));

@@ -7,6 +7,8 @@ import dev.skald.core.replication.RaftMessage.Report;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two members go on without a dead third, through restarts of their own. */
 class ExclusionTest {
@@ -58,6 +60,36 @@ class ExclusionTest {
     group.await(300, group::level);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,true", "0,false", "1,true", "1,false"})
+  void bothSurvivorsMayRestartAtOnceThoughOneDiskIsOldOrEmpty(int spoilt, boolean empty) {
+    Machine.Backup disk = empty ? Machine.Backup.empty() : group.machine(spoilt).backUp();
+    leaveOut(2);
+    group.commit(20, 8);
+    group.pass(200);
+    long committed = group.committed();
+    group.kill(1 - spoilt);
+    group.restart(spoilt, disk);
+    group.start(1 - spoilt);
+    group.await(2000, group::level);
+    assertThat(group.leader().applied.index()).isGreaterThan(committed);
+  }
+
+  @Test
+  void anOldDiskThatLeavesAMemberOutIsNoProofOnceThatHasReturned() {
+    leaveOut(2);
+    Machine.Backup old = group.machine(0).backUp();
+    group.start(2);
+    group.pass(500);
+    group.isolate(1);
+    group.commit(5, 8);
+    group.kill(2);
+    group.heal();
+    group.restart(0, old);
+    group.pass(5000);
+    assertThat(group.run(0).replica.describe()).isEqualTo("waiting to hear from [n3]");
+  }
+
   @Test
   void aMemberWhoseConnectionBrokeIsLeftOutSoonerUnlessItAnswers() {
     group.run(0).replica.suspect(1);
@@ -67,6 +99,36 @@ class ExclusionTest {
     group.restart(1, Machine.Backup.empty());
     group.await(500, group::level);
     assertThat(group.committed()).as("the first two, the exclusion and one after it").isEqualTo(4);
+  }
+
+  @Test
+  void aMemberThatOnlyTheLeaderCannotReachStillStandsInForIt() {
+    group.cut[0][2] = group.cut[2][0] = true;
+    group.run(0).replica.suspect(2);
+    group.pass(5000);
+    group.commit(5, 8);
+    group.kill(0);
+    group.await(2000, () -> group.leader() != null);
+    group.commit(1, 8);
+  }
+
+  @Test
+  void aMemberThatIsOutIsTakenBackOnceTheOtherFollowerReachesIt() {
+    group.isolate(2);
+    group.pass(3000);
+    assertThat(group.run(0).replica.describe()).endsWith("with n3 left out");
+    group.cut[1][2] = group.cut[2][1] = false;
+    group.pass(1000);
+    group.kill(0);
+    group.await(2000, () -> group.leader() != null);
+    group.commit(1, 8);
+  }
+
+  @Test
+  void aMemberThatSpeaksButHearsNobodyIsLeftOut() {
+    group.cut[0][2] = group.cut[1][2] = true;
+    group.pass(2000);
+    assertThat(group.run(0).replica.describe()).endsWith("with n3 left out");
   }
 
   @Test

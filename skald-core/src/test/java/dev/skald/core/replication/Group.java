@@ -2,6 +2,7 @@ package dev.skald.core.replication;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Position;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
@@ -99,6 +100,7 @@ final class Group {
 
   void start(int node) {
     runs[node] = new Run(this, node);
+    runs[node].replica.setFormat(Format.newest());
     runs[node].replica.start();
   }
 

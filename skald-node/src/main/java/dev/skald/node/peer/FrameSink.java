@@ -1,5 +1,7 @@
 package dev.skald.node.peer;
 
+import java.util.List;
+
 /** Where a node's frames end up. */
 public interface FrameSink {
   /** The loop that takes this frame. It throws if the frame has no valid header. */
@@ -7,6 +9,11 @@ public interface FrameSink {
 
   /** Called on that loop. */
   void receive(int loop, int sender, byte[] frame);
+
+  /** What each new connection carries first, since a peer that lost its map can't dial back. */
+  default List<byte[]> greeting() {
+    return List.of();
+  }
 
   /** A connection to this node broke or was refused. Called on any loop. */
   void suspect(int node);

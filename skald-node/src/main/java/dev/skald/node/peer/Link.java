@@ -135,6 +135,7 @@ final class Link {
       quick = from == quick ? null : quick;
       closed(current);
       current = from;
+      port.transport.sink.greeting().forEach(this::add);
       flush();
     }
     if (recovered) {
@@ -156,6 +157,9 @@ final class Link {
   }
 
   private void warn(String reason) {
+    if (port.transport.removed(node)) {
+      return;
+    }
     var member = port.transport.member(node);
     port.transport.warn(
         node, "Can't reach " + member.name() + " at " + member.peer() + ": " + reason);

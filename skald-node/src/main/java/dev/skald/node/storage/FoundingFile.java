@@ -1,11 +1,8 @@
 package dev.skald.node.storage;
 
-import dev.skald.core.log.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
-import java.util.List;
 import java.util.UUID;
 
 /**
@@ -41,21 +38,12 @@ public final class FoundingFile {
     state = State.parse(Folders.exists(file) ? Files.readString(file) : "");
   }
 
-  /** Call it before the folder is opened. It founds {@code shards} if a ticket has been taken. */
-  public static FoundingFile prepare(
-      Path dataDir, String clusterId, int node, List<Integer> shards) {
+  /** Call it before the folder is opened. */
+  public static FoundingFile prepare(Path dataDir) {
     try (DataFolder folder = DataFolder.lock(dataDir)) {
       FoundingFile founding = new FoundingFile(dataDir.resolve(NAME));
       if (folder.isEmpty()) {
         founding.save(new State(UUID.randomUUID().toString(), ""));
-      } else if (founding.unfounded() && !founding.state.ticket.isEmpty()) {
-        folder.claim(clusterId, node); // Refuses another node's folder.
-        for (Path made : List.of(folder.log(), folder.stores(), folder.map())) {
-          Folders.delete(made);
-        }
-        folder.claim(clusterId, node);
-        WriteAheadLog.format(new FileDisk(folder.log()), shards, new SecureRandom());
-        founding.save(new State("", founding.state.ticket));
       }
       return founding;
     } catch (IOException e) {
@@ -71,7 +59,13 @@ public final class FoundingFile {
     return !state.id.isEmpty();
   }
 
-  /** Returns whether the ticket lists this folder, which is then founded at its next start. */
+  /** Whether it has taken a ticket, and its replicas are yet to be founded. */
+  public boolean due() {
+    State now = state;
+    return !now.id.isEmpty() && !now.ticket.isEmpty();
+  }
+
+  /** Returns whether the ticket lists this folder, whose founding is then {@link #due}. */
   public synchronized boolean take(String ticket) throws IOException {
     boolean listed = unfounded() && state.ticket.isEmpty() && ticket.contains(state.id);
     if (listed) {
@@ -80,10 +74,10 @@ public final class FoundingFile {
     return listed;
   }
 
-  /** The node has copied its shards from its peers, so no ticket may ever reset it. */
+  /** The node has founded its shards or copied them from its peers, and takes no more tickets. */
   public synchronized void joined() throws IOException {
-    if (unfounded() && state.ticket.isEmpty()) {
-      save(new State("", ""));
+    if (unfounded()) {
+      save(new State("", state.ticket));
     }
   }
 

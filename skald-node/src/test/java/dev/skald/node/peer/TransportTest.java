@@ -85,6 +85,20 @@ class TransportTest {
   }
 
   @Test
+  void eachNewConnectionCarriesTheGreeting() throws Exception {
+    Peer a = start(0);
+    a.greeting = List.of(frame(42, 4));
+    Peer b = start(1);
+    connect(a, b);
+    eventually(() -> assertThat(b.numbers()).contains(42));
+
+    b.loops.close();
+    Peer again = start(1);
+    connect(a, again);
+    eventually(() -> assertThat(again.numbers()).contains(42));
+  }
+
+  @Test
   void theLargestFrameArrivesWhole() throws Exception {
     Peer a = start(0);
     Peer b = start(1);
@@ -310,6 +324,7 @@ class TransportTest {
     final Queue<Integer> suspects = new ConcurrentLinkedQueue<>();
     final ClusterMap clusterMap;
     final Transport transport;
+    volatile List<byte[]> greeting = List.of();
 
     Peer(NodeConfig config) {
       clusterMap = config.clusterMap();
@@ -332,6 +347,11 @@ class TransportTest {
     @Override
     public void receive(int loop, int sender, byte[] frame) {
       received.add(new Received(sender, frame, loops.all.get(loopFor(frame)).inEventLoop()));
+    }
+
+    @Override
+    public List<byte[]> greeting() {
+      return greeting;
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.skald.node.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.log.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,29 +14,35 @@ class FoundingFileTest {
 
   /** What a node does as it starts. */
   private FoundingFile start(String volume) throws IOException {
-    FoundingFile file = FoundingFile.prepare(temp.resolve(volume), "c", 0, List.of(0));
+    FoundingFile file = FoundingFile.prepare(temp.resolve(volume));
     try (DataFolder folder = DataFolder.lock(temp.resolve(volume))) {
       folder.claim("c", 0);
     }
     return file;
   }
 
-  private boolean hasLog(String volume) throws IOException {
-    return WriteAheadLog.exists(new FileDisk(temp.resolve(volume).resolve("log")));
+  @Test
+  void aTicketIsDueUntilTheFolderHasJoinedWhateverRestartsComeBetween() throws IOException {
+    String ticket = "other " + start("a").state().id();
+    assertThat(start("a").due()).isFalse();
+    assertThat(start("a").take(ticket)).isTrue();
+    assertThat(start("a").due()).isTrue();
+
+    start("a").joined();
+
+    assertThat(start("a").state()).isEqualTo(new FoundingFile.State("", ticket));
+    assertThat(start("a").take(ticket)).isFalse();
+    assertThat(start("a").due()).isFalse();
   }
 
   @Test
-  void aTicketFoundsTheFolderOnceWhateverRestartsComeBetween() throws IOException {
-    String ticket = "other " + start("a").state().id();
-    assertThat(start("a").take(ticket)).isTrue();
-    assertThat(hasLog("a")).isFalse();
+  void aLateTicketDeletesNothingThatTheFolderHasTakenFromItsPeers() throws IOException {
+    String ticket = start("a").state().id();
+    Path data = Files.createFile(temp.resolve("a/stores/copied"));
 
-    assertThat(start("a").state()).isEqualTo(new FoundingFile.State("", ticket));
-    assertThat(hasLog("a")).isTrue();
-
-    Path data = Files.createFile(temp.resolve("a/stores/written-since"));
-    assertThat(start("a").take(ticket)).isFalse();
+    start("a").take(ticket);
     start("a");
+
     assertThat(data).exists();
   }
 

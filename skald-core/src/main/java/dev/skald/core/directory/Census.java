@@ -1,0 +1,128 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.port.Loop;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** What one leader of the directory has heard of the nodes and the shards, and when. */
+final class Census {
+  /** A node or a shard that has not been heard of for this long is given no orders. */
+  static final long SILENCE_MILLIS = 3 * Heartbeater.HEARTBEAT_MILLIS + 500;
+
+  private record Report(int leader, long at) {}
+
+  private final Loop loop;
+  private final long rebuildAfter;
+  private final long openedAt;
+  private final long clock;
+  private final Map<Integer, Long> heardAt = new HashMap<>();
+
+  /** When each node was last known to be running, by its own word or a peer's. */
+  private final Map<Integer, Long> aliveAt = new HashMap<>();
+
+  /** Since when some shard's leader has missed each node, which may be before this opened. */
+  private final Map<Integer, Long> missedSince = new HashMap<>();
+
+  private final Map<Integer, Report> reports = new HashMap<>();
+
+  /** By shard, a moment at which it was as its leader has reported, or in an earlier epoch. */
+  private final Map<Integer, Long> currentAt = new HashMap<>();
+
+  private final Map<Integer, Integer> cutOff = new HashMap<>();
+
+  Census(Loop loop, long clock, long rebuildAfter) {
+    this.loop = loop;
+    this.rebuildAfter = Math.max(SILENCE_MILLIS, rebuildAfter);
+    openedAt = loop.millis();
+    this.clock = clock;
+  }
+
+  long openedAt() {
+    return openedAt;
+  }
+
+  Stamp stamp() {
+    return new Stamp(clock, loop.millis());
+  }
+
+  /** Unless stamps are in use, a report must be taken to be as new as its arrival. */
+  void take(int sender, Heartbeat heartbeat, boolean stamped) {
+    long now = loop.millis();
+    heardAt.put(sender, now);
+    aliveAt.put(sender, now);
+    heartbeat.peers().forEach(peer -> aliveAt.put(peer, now));
+    Stamp stamp = heartbeat.stamp();
+    for (int i = 0; i < heartbeat.led().size(); i++) {
+      int shard = heartbeat.led().get(i).id();
+      reports.put(shard, new Report(sender, now));
+      cutOff.remove(shard);
+      if (!stamped) {
+        currentAt.put(shard, now);
+      } else if (stamp != null && i < heartbeat.groups().size()) {
+        take(shard, heartbeat.groups().get(i), stamp, now);
+      }
+    }
+  }
+
+  private void take(int shard, GroupReport group, Stamp stamp, long now) {
+    if (stamp.clock() == clock) {
+      currentAt.merge(shard, Math.min(now, stamp.millis()) - group.age(), Math::max);
+    }
+    missedSince.merge(group.quietest(), now - group.silence(), Math::min);
+    if (group.silence() >= rebuildAfter) {
+      cutOff.put(shard, group.quietest());
+    }
+  }
+
+  /** Whether every live node has had time to find this leader. */
+  boolean ready() {
+    return loop.millis() - openedAt >= SILENCE_MILLIS;
+  }
+
+  /** How long {@code node} has not reported to this leader. */
+  long unheardFor(int node) {
+    return loop.millis() - heardAt.getOrDefault(node, openedAt);
+  }
+
+  boolean live(int node) {
+    return heardAt.containsKey(node) && unheardFor(node) < SILENCE_MILLIS;
+  }
+
+  /** Whether nobody has heard {@code node} for so long that it is replaced. */
+  boolean dead(int node) {
+    long unheardSince = Math.min(openedAt, missedSince.getOrDefault(node, openedAt));
+    return ready() && loop.millis() - aliveAt.getOrDefault(node, unheardSince) >= rebuildAfter;
+  }
+
+  /** The shards whose leaders have just reported. */
+  Set<Integer> led() {
+    long now = loop.millis();
+    Set<Integer> led = new HashSet<>();
+    reports.forEach(
+        (shard, report) -> {
+          if (now - report.at() < SILENCE_MILLIS) {
+            led.add(shard);
+          }
+        });
+    return led;
+  }
+
+  /** See {@link ClusterState#cutOff}. */
+  Map<Integer, Integer> cutOff() {
+    return Map.copyOf(cutOff);
+  }
+
+  /** Of a shard that has reported. */
+  int leaderOf(int shard) {
+    return Objects.requireNonNull(reports.get(shard)).leader();
+  }
+
+  /** Whether the shard's reports cover every change that it had made by {@code moment}. */
+  boolean knows(ShardSpec shard, long moment) {
+    return currentAt.getOrDefault(shard.id(), Long.MIN_VALUE) >= moment;
+  }
+}

@@ -1,0 +1,32 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.replication.Standing;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/**
+ * A leader's {@link Standing}, as a {@link Heartbeat} carries it.
+ *
+ * @param age how long before the heartbeat it certainly still led, in milliseconds
+ * @param silence how long the quietest follower has been silent, in milliseconds
+ */
+record GroupReport(long age, boolean copying, int quietest, long silence) {
+  /** The age of a leadership that no follower has confirmed. */
+  private static final long OLDEST = 1L << 40;
+
+  static GroupReport of(Standing standing, long now) {
+    return new GroupReport(
+        now - Math.clamp(standing.confirmedAt(), now - OLDEST, now),
+        standing.copying(),
+        standing.quietest(),
+        Math.max(0, now - standing.heardAt()));
+  }
+
+  static GroupReport read(Input in) {
+    return new GroupReport(in.varlong(), in.bool(), in.varint() - 1, in.varlong());
+  }
+
+  void writeTo(Output out) {
+    out.varint(age).bool(copying).varint(quietest + 1L).varint(silence);
+  }
+}
