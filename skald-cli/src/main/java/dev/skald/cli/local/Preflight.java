@@ -19,6 +19,9 @@ import tools.jackson.databind.JsonNode;
 final class Preflight implements UpgradeCheck.Cluster {
   private static final Duration POLL = Duration.ofMillis(250);
 
+  /** An operator who will wait only briefly for stored work has not said that a JVM is as quick. */
+  private static final long LEAST_START_MILLIS = 60_000;
+
   private static final String NEEDS_A_STOP =
       "These nodes run Skald 0.1.0, which can't run beside a later release. Run skald down, then this command, then skald up";
 
@@ -41,7 +44,7 @@ final class Preflight implements UpgradeCheck.Cluster {
             .redirectOutput(log.toFile())
             .start();
     try {
-      process.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      process.waitFor(Math.max(timeout.toMillis(), LEAST_START_MILLIS), TimeUnit.MILLISECONDS);
     } finally {
       process.destroyForcibly();
     }
