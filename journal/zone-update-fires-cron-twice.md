@@ -10,7 +10,7 @@ puts the schedule off, and the next occurrence is sought from the new instant.
 Rows of formats 1 and 2 have no offset. If such a row's instant is one that its cron does not name, it stands for the nearest that it does, and for an earlier one only within a day. We first
 meant to use that rule alone, with no new field. But it can't see the change for `0 8,9 * * *`, whose old 09:00 is the new 08:00. That remains for the one occurrence that an older release stored.
 
-**Cost.** Four bytes for each cron, and a look at the zone's rules for each firing.
+**Cost.** Five bytes for each cron, and a look at the zone's rules for each firing.
 
 **Tests.** `OccurrencesTest.anOccurrenceKeepsItsLocalTimeWhenTheRulesOfItsZoneChange` and `theOffsetIsStoredFromFormatThreeOn`. They were written with the fix, since a JVM has only one set of rules.
 The tester's script, which swaps the rules between restarts, failed before it.

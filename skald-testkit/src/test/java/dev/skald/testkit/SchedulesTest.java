@@ -107,6 +107,22 @@ class SchedulesTest {
   }
 
   @Test
+  void anOutageIsRememberedWhileTheHandlerGoesOnFailing() {
+    long start = every(Duration.ofSeconds(10), Duration.ofSeconds(86_445));
+    assertThat(ticksAt(start + 5_000)).isZero();
+
+    cluster.nodes().forEach(Node::losePower);
+    cluster.time().runFor(86_400_000);
+    cluster.nodes().forEach(Node::start);
+    assertThat(ticksAt(start + 86_430_000)).isZero();
+    cluster.nodes().forEach(Node::losePower);
+    cluster.nodes().forEach(Node::start);
+
+    // One for the day, and each of the twenty since.
+    assertThat(ticksAt(start + 86_605_000)).isEqualTo(21);
+  }
+
+  @Test
   void occurrencesMissedInAnOutageFireAsOne() {
     long start = every(Duration.ofSeconds(10), Duration.ZERO);
     assertThat(ticksAt(start + 15_000)).isEqualTo(1);

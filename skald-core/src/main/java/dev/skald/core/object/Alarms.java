@@ -49,7 +49,14 @@ final class Alarms {
     }
   }
 
-  private void fire(ScheduleBook.Timer timer, Schedule schedule) {
+  private Schedule withAnyOutage(Schedule schedule) {
+    return context.time.wasInOutage(schedule.due())
+        ? schedule.afterOutage(context.time.resumedAt())
+        : schedule;
+  }
+
+  private void fire(ScheduleBook.Timer timer, Schedule stored) {
+    Schedule schedule = withAnyOutage(stored);
     ObjectRow object = ObjectRow.load(context.rows, timer.object());
     if (object.life != timer.life()) {
       schedules.replace(timer, schedule, null);
@@ -126,13 +133,13 @@ final class Alarms {
    * a failing handler, fires by itself.
    */
   private @Nullable Schedule following(Schedule schedule, Recurrence recurrence, long occurrence) {
-    boolean outage = context.time.wasInOutage(schedule.due());
-    boolean missed = outage && schedule.occurrence() >= schedule.due();
-    long next =
-        Occurrences.next(recurrence, occurrence, missed ? context.time.resumedAt() : occurrence);
-    // Those that were waiting when an outage began keep their place, which marks that beginning.
-    long notBefore = outage && !missed ? schedule.due() : context.passed();
-    return next == Occurrences.NEVER ? null : schedule.forOccurrence(recurrence, next, notBefore);
+    Schedule.Outage outage = schedule.outage();
+    long after =
+        outage != null && schedule.occurrence() >= outage.from() ? outage.until() : occurrence;
+    long next = Occurrences.next(recurrence, occurrence, after);
+    return next == Occurrences.NEVER
+        ? null
+        : schedule.forOccurrence(recurrence, next, context.passed());
   }
 
   private static Entry entry(
@@ -152,7 +159,8 @@ final class Alarms {
         new ScheduleBook.Timer(object, ObjectRow.load(context.rows, object).life, name);
     Schedule schedule = schedules.get(timer);
     if (schedule != null && schedule.failures() > 0) {
-      schedules.replace(timer, schedule, schedule.dueAt(context.passed(), schedule.failures()));
+      schedules.replace(
+          timer, schedule, withAnyOutage(schedule).dueAt(context.passed(), schedule.failures()));
     }
   }
 }

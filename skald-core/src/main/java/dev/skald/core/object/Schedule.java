@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param occurrence the time that it is firing for
  * @param due when to try it, which is later after a failure or behind another occurrence
  * @param offset a cron's offset from UTC at that occurrence, from format 3 on
+ * @param outage one whose occurrences have yet to fire, from format 3 on
  */
 record Schedule(
     String handler,
@@ -29,8 +30,12 @@ record Schedule(
     long occurrence,
     long due,
     int failures,
-    @Nullable ZoneOffset offset)
+    @Nullable ZoneOffset offset,
+    @Nullable Outage outage)
     implements Row {
+  /** A time in which the schedule's shard was down. */
+  record Outage(long from, long until) {}
+
   private static final int ONCE = 0;
   private static final int EVERY = 1;
   private static final int CRON = 3;
@@ -47,7 +52,14 @@ record Schedule(
           rule.u8(CRON).string(cron.expression()).string(cron.zone().getId());
     }
     return new Schedule(
-        handler, body, rule.toBytes(), first, first, 0, Occurrences.offsetAt(recurrence, first));
+        handler,
+        body,
+        rule.toBytes(),
+        first,
+        first,
+        0,
+        Occurrences.offsetAt(recurrence, first),
+        null);
   }
 
   static Schedule read(Input in) {
@@ -58,7 +70,8 @@ record Schedule(
         in.varlong(),
         in.varlong(),
         in.varint(),
-        in.remaining() > 0 ? readOffset(in) : null);
+        in.remaining() > 0 && in.bool() ? readOffset(in) : null,
+        in.remaining() > 0 ? new Outage(in.varlong(), in.varlong()) : null);
   }
 
   private static ZoneOffset readOffset(Input in) {
@@ -109,31 +122,46 @@ record Schedule(
   @Override
   public void writeTo(Output out) {
     out.string(handler).bytes(body).raw(rule).varint(occurrence).varint(due).varint(failures);
-    if (offset != null) {
-      out.i32(offset.getTotalSeconds());
+    if (offset != null || outage != null) {
+      out.bool(offset != null);
+      if (offset != null) {
+        out.i32(offset.getTotalSeconds());
+      }
+      if (outage != null) {
+        out.varint(outage.from).varint(outage.until);
+      }
     }
   }
 
   /** The same occurrence, to be tried at another time. */
   Schedule dueAt(long time, int failures) {
-    return new Schedule(handler, body, rule, occurrence, time, failures, offset);
+    return new Schedule(handler, body, rule, occurrence, time, failures, offset, outage);
   }
 
-  /** Another occurrence. If it has passed, {@code notBefore} is its place among those due. */
-  Schedule forOccurrence(Recurrence recurrence, long next, long notBefore) {
+  /** Notes that its shard was down from its due time until then. Of two, the longer is kept. */
+  Schedule afterOutage(long until) {
+    return outage != null && outage.until - outage.from >= until - due
+        ? this
+        : new Schedule(
+            handler, body, rule, occurrence, due, failures, offset, new Outage(due, until));
+  }
+
+  /** Another occurrence. One that has passed queues behind the schedules that are due already. */
+  Schedule forOccurrence(Recurrence recurrence, long next, long passed) {
     return new Schedule(
         handler,
         body,
         rule,
         next,
-        Math.max(next, notBefore),
+        Math.max(next, passed),
         0,
-        Occurrences.offsetAt(recurrence, next));
+        Occurrences.offsetAt(recurrence, next),
+        outage != null && next <= outage.until ? outage : null);
   }
 
   Schedule inFormat(int format) {
-    return format >= Format.V3 || offset == null
+    return format >= Format.V3
         ? this
-        : new Schedule(handler, body, rule, occurrence, due, failures, null);
+        : new Schedule(handler, body, rule, occurrence, due, failures, null, null);
   }
 }
