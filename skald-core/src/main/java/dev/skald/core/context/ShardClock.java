@@ -158,7 +158,7 @@ public final class ShardClock {
         0, median(loop.wallMillis(), freshReading(peers[0], at), freshReading(peers[1], at)));
   }
 
-  /** A time that no majority's clocks have passed: the median of three, or the later of two. */
+  /** A time that no majority's clocks have passed: the median of three, or one of two. */
   public long now() {
     long at = loop.millis();
     long own = loop.wallMillis();
@@ -170,8 +170,25 @@ public final class ShardClock {
     long ceiling =
         older >= at - CEILING_MILLIS
             ? median(own, at + peers[0].mostAhead, at + peers[1].mostAhead)
-            : Math.max(own, at + newer.mostAhead);
+            : ofTwo(own, newer, at);
     return Math.abs(ceiling - own) <= TOLERANCE_MILLIS ? own : ceiling;
+  }
+
+  /**
+   * The later of two clocks, unless it has gone further since they last agreed than time can have.
+   * It is then the wrong one, so the other is right.
+   */
+  private long ofTwo(long own, Peer peer, long at) {
+    long peerCeiling = at + peer.mostAhead;
+    if (Math.abs(own - peerCeiling) > Stopwatch.SLACK_MILLIS) {
+      long possible = agreed + longestSince(agreedAt);
+      if (own > possible && peerCeiling <= possible) {
+        return peerCeiling;
+      } else if (peer.reading > possible && own <= possible) {
+        return own;
+      }
+    }
+    return Math.max(own, peerCeiling);
   }
 
   /**

@@ -10,8 +10,10 @@ import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test is run with each node as the leader. */
 class ShardClockTest {
@@ -100,6 +102,41 @@ class ShardClockTest {
       assertThat(clocks[leader].longestSince(start)).isEqualTo(time - began + MINUTE);
       errors[wrong] = 0;
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aClockThatHasLeaptAheadOfTheOnlyOtherIsNotFollowed(int leader) {
+    int peer = (leader + 1) % 3;
+    for (int wrong : new int[] {leader, peer}) {
+      start(leader);
+      talk(leader, peer);
+      errors[wrong] = DAY;
+      for (int hours = 0; hours < 3; hours++) {
+        talk(leader, peer);
+        assertThat(clocks[leader].now()).isBetween(time, time + 2);
+        time += 60 * MINUTE;
+      }
+      errors[wrong] = 0;
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A leader that has only ever seen two clocks that disagree follows the later")
+  void aClockThatWasFastBeforeItsLeaderBeganIsNotFollowed() {
+    errors[1] = DAY;
+    talk(0, 1);
+    assertThat(clocks[0].now()).isBetween(time, time + 2);
+  }
+
+  @Test
+  @ExpectedToFail("A machine that was suspended takes its peers' old readings for fresh ones")
+  void aLeaderThatWasSuspendedIsNotBehindBeforeItHearsFromAPeer() {
+    talk(0, 1);
+    talk(0, 2);
+    sleep(MINUTE, 0);
+    errors[0] -= MINUTE;
+    assertThat(clocks[0].now()).isGreaterThanOrEqualTo(time - 10);
   }
 
   /** A machine that is suspended loses the time on both of its clocks. One that sleeps does not. */
