@@ -30,9 +30,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
@@ -175,6 +177,9 @@ class RestoreTest {
             .saga(BUY)
             .saga(LINGER)
             .saga(VISIT)
+            .saga(
+                Saga.of(
+                    "fill", Basket.class, plan -> plan.step("pay", (in, done) -> new Till.Pay())))
             .service(Service.of("till", Till.class, new Till(keys, troubles)));
     Cluster started = new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), seed, null, backup);
     started.time().runUntil(started::healthy, 60_000);
@@ -242,6 +247,22 @@ class RestoreTest {
 
     assertThat(visitAndPress("b", "a")).isEqualTo(before);
     assertThat(before.values().stream().flatMap(List::stream)).hasSize(6).doesNotHaveDuplicates();
+  }
+
+  record Basket(Set<String> items) {}
+
+  @Test
+  void aRepeatWhoseSetIsInAnotherOrderGetsItsOldKey() throws IOException {
+    Snapshot backup = backUp();
+    Set<String> charged = new HashSet<>();
+    for (List<String> items : List.of(List.of("a", "b"), List.of("b", "a"))) {
+      ask(Request.start("fill", "f", Json.write(Map.of("items", items)), 5000));
+      assertThat(status("fill", "f")).isEqualTo("completed");
+      charged.addAll(keys);
+      restoreAndRelease(backup, Duration.ofMinutes(1));
+    }
+
+    assertThat(charged).hasSize(1);
   }
 
   private Map<String, List<String>> visitAndPress(String... ids) {

@@ -2,8 +2,6 @@ package dev.skald.core.context;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import org.jspecify.annotations.Nullable;
@@ -75,15 +73,6 @@ public final class Failure extends Exception {
           ResultCode.FAILED, what + " has " + json.length + " bytes, and the limit is " + limit);
     }
     return json;
-  }
-
-  /** The fingerprint of a client's body, which must be JSON. */
-  public static long fingerprint(byte[] body) throws Failure {
-    try {
-      return Json.fingerprint(body);
-    } catch (BadJsonException bad) {
-      throw new Failure(ResultCode.INVALID, String.valueOf(bad.getMessage()));
-    }
   }
 
   public String reason() {

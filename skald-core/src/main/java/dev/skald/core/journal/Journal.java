@@ -17,13 +17,14 @@ import dev.skald.core.wire.Output;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and pages through the journals of one shard. */
 public final class Journal {
   private static final int MAX_PAGE_BYTES = 4 << 20;
 
-  /** How much is read in search of a cursor that has no valid signature. */
+  /** How much is read in search of an entry. */
   private static final int MAX_SEARCHED_BYTES = 8 << 20;
 
   /** What reading a block costs at the least, in bytes. */
@@ -144,6 +145,19 @@ public final class Journal {
       throw new MalformedException("no entry of this journal is there");
     }
     return at;
+  }
+
+  /** The body of the newest such entry from {@code from} back, or null if none is near and kept. */
+  public byte @Nullable [] bodyOf(Address owner, Head from, Predicate<Entry> wanted) {
+    Reader reader = new Reader(owner);
+    for (Head at = from; at.number() > 0 && reader.blockBytes <= MAX_SEARCHED_BYTES; ) {
+      StoredEntry stored = reader.read(at);
+      if (stored != null && wanted.test(stored.entry())) {
+        return stored.entry().body();
+      }
+      at = stored == null ? Head.NONE : stored.previous();
+    }
+    return null;
   }
 
   /** Reads one owner's entries, which often share a block. */

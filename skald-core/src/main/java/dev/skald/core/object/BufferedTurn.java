@@ -40,6 +40,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,7 @@ final class BufferedTurn implements Turn<Object> {
   private boolean storesResult;
   private @Nullable TurnEntries entries;
   private @Nullable Key request;
-  private long requestFingerprint;
+  private LongSupplier requestContents = () -> 0;
   private @Nullable Map<ActionModel, Integer> callCounts;
 
   /** What a newer build had added to the state, and to the entries that this turn has read. */
@@ -204,9 +205,9 @@ final class BufferedTurn implements Turn<Object> {
   /**
    * Says which client's request it handles, so that a repeat after a restore gets the same keys.
    */
-  BufferedTurn answering(@Nullable Key row, long fingerprint) {
+  BufferedTurn answering(@Nullable Key row, LongSupplier contents) {
     request = row;
-    requestFingerprint = fingerprint;
+    requestContents = contents;
     return this;
   }
 
@@ -214,11 +215,11 @@ final class BufferedTurn implements Turn<Object> {
     if (request == null) {
       return context.loop.random().nextLong();
     } else if (!context.namesCalls()) {
-      return context.nonce(request, requestFingerprint + effects.size());
+      return context.nonce(request, requestContents.getAsLong() + effects.size());
     }
     callCounts = callCounts == null ? new IdentityHashMap<>(2) : callCounts;
     int earlier = callCounts.merge(action, 1, Integer::sum) - 1;
-    long nonce = context.nonce(request, requestFingerprint);
+    long nonce = context.nonce(request, requestContents.getAsLong());
     return context.nonces.forCall(nonce, "", action.service(), action.name(), earlier);
   }
 

@@ -9,10 +9,14 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.RequestBody;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.journal.Entry;
+import dev.skald.core.journal.Head;
+import dev.skald.core.journal.Journal;
+import dev.skald.core.json.Codec;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
 import dev.skald.core.model.ObjectModel;
@@ -25,29 +29,41 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients' calls and reads, and remembers each answer under its idempotency key. */
 final class ClientCalls {
   private static final Response NO_RESULT = Response.ok(new JsonObject().toBytes());
 
-  private record Remembered(long expiresAt, long fingerprint, Response response) implements Row {
+  /**
+   * @param entry the end of the object's journal just after the call. It is stored from format 3.
+   */
+  private record Remembered(long expiresAt, long fingerprint, Response response, Head entry)
+      implements Row {
     static Remembered read(Input in) {
-      return new Remembered(in.i64(), in.i64(), Response.read(in));
+      return new Remembered(
+          in.i64(), in.i64(), Response.read(in), in.remaining() > 0 ? Head.read(in) : Head.NONE);
     }
 
     @Override
     public void writeTo(Output out) {
       response.writeTo(out.i64(expiresAt).i64(fingerprint));
+      if (entry.number() > 0) {
+        entry.writeTo(out);
+      }
     }
   }
 
   private final TurnContext context;
+  private final Journal journal;
   private final Turns turns;
 
-  ClientCalls(TurnContext context, Turns turns) {
+  ClientCalls(TurnContext context, Journal journal, Turns turns) {
+    this.journal = journal;
     this.context = context;
     this.turns = turns;
   }
@@ -55,21 +71,42 @@ final class ClientCalls {
   /** The key is checked first, since a build that lacks the handler must still answer a repeat. */
   Response call(Address address, Request.Call request) throws Failure {
     if (request.idempotencyKey().isEmpty()) {
-      return run(address, request, null, 0);
+      return run(address, request, null, () -> 0);
     }
     Key key = keyOf(address, request.idempotencyKey());
-    long fingerprint = Failure.fingerprint(request.body()) + request.handler().hashCode();
+    RequestBody body = RequestBody.fromClient(context, address, request.handler(), request.body());
     Remembered earlier = recall(key);
     if (earlier != null) {
-      if (earlier.fingerprint() != fingerprint) {
+      if (!body.repeats(
+          earlier.fingerprint(), codecOf(request), () -> firstBody(request, earlier))) {
         throw new Failure(
             ResultCode.CONFLICT, "that idempotency key was used for another call to this object");
       }
       return earlier.response();
     }
-    Response response = run(address, request, key, fingerprint);
-    context.rows.put(key, new Remembered(context.expiry(), fingerprint, response));
+    Response response = run(address, request, key, body::forNonce);
+    Head entry = context.rows.format() >= Format.V3 ? journalOf(address) : Head.NONE;
+    context.rows.put(key, new Remembered(context.expiry(), body.fingerprint(), response, entry));
     return response;
+  }
+
+  private @Nullable Codec<Object> codecOf(Request.Call request) {
+    ObjectModel model = context.catalog.object(request.address().type());
+    Handler handler = model == null ? null : model.handler(request.handler());
+    return handler == null || !handler.exposed() ? null : handler.codec();
+  }
+
+  private byte @Nullable [] firstBody(Request.Call repeat, Remembered first) {
+    return journal.bodyOf(
+        repeat.address(),
+        first.entry().number() > 0 ? first.entry() : journalOf(repeat.address()),
+        entry ->
+            entry.key().equals(repeat.idempotencyKey())
+                && entry.message().equals(repeat.handler()));
+  }
+
+  private Head journalOf(Address object) {
+    return ObjectRow.load(context.rows, object).journal;
   }
 
   private @Nullable Remembered recall(Key key) {
@@ -78,7 +115,8 @@ final class ClientCalls {
   }
 
   /** {@code key} is the row that will remember the answer, if the call has an idempotency key. */
-  private Response run(Address address, Request.Call request, @Nullable Key key, long fingerprint)
+  private Response run(
+      Address address, Request.Call request, @Nullable Key key, LongSupplier contents)
       throws Failure {
     ObjectModel model = ObjectEngine.model(context, address);
     Handler handler = model.handler(request.handler());
@@ -111,7 +149,7 @@ final class ClientCalls {
               object,
               handler,
               (state, turn) ->
-                  invoke(handler, message.value(), state, turn.answering(key, fingerprint)));
+                  invoke(handler, message.value(), state, turn.answering(key, contents)));
       if (turns.sendsToCongested(done)) {
         throw new Failure(ResultCode.BUSY, "it sends to an object that is too far behind");
       }

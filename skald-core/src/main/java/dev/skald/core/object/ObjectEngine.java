@@ -49,7 +49,7 @@ public final class ObjectEngine {
     Parking parking = new Parking(context);
     StepKeys stepKeys = new StepKeys(context);
     Turns turns = new Turns(context, journal, outbox, calls, schedules, purger, stepKeys, slow);
-    clients = new ClientCalls(context, turns);
+    clients = new ClientCalls(context, journal, turns);
     steps = new Steps(context, turns, outbox, stepKeys, parking);
     events = new Events(context, turns, outbox, refused, slow, spacing, parking, steps);
     alarms = new Alarms(context, turns, schedules, slow, spacing);

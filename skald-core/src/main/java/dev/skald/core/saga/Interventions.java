@@ -5,10 +5,10 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.RequestBody;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.json.Json;
-import dev.skald.core.json.Migrations;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.Request;
@@ -32,6 +32,7 @@ final class Interventions {
   private final SagaMachine machine;
   private final Outbox outbox;
   private final RefusedMessages refused;
+  private final SagaRepeats repeats;
   private final DeferredMessages deferred;
 
   Interventions(
@@ -40,7 +41,9 @@ final class Interventions {
       Planner planner,
       SagaMachine machine,
       Outbox outbox,
-      RefusedMessages refused) {
+      RefusedMessages refused,
+      SagaRepeats repeats) {
+    this.repeats = repeats;
     this.context = context;
     this.store = store;
     this.planner = planner;
@@ -55,7 +58,7 @@ final class Interventions {
     signal(
         saga,
         request.name(),
-        Failure.fingerprint(request.body()),
+        RequestBody.fromClient(context, saga.address, "", request.body()),
         Entry.client(request.caller()),
         (plan, step) ->
             context
@@ -137,7 +140,7 @@ final class Interventions {
       signal(
           existing(message.saga()),
           message.name(),
-          Json.fingerprint(Migrations.untagged(message.value())),
+          RequestBody.fromHandler(context, message.saga(), message.value()),
           message.from().toString(),
           (plan, step) -> valueOf(message, plan));
       confirm(message.saga(), message.replyTo());
@@ -199,11 +202,11 @@ final class Interventions {
   }
 
   /** Takes each signal once. A repeat succeeds whatever has become of the saga since. */
-  private void signal(SagaRow saga, String name, long fingerprint, String sender, Value value)
+  private void signal(SagaRow saga, String name, RequestBody body, String sender, Value value)
       throws Failure {
     SagaRow.Signal earlier = saga.signal(name);
     if (earlier != null) {
-      if (earlier.fingerprint() != fingerprint) {
+      if (!repeats.ofSignal(body, saga, earlier, planOf(saga))) {
         throw new Failure(ResultCode.CONFLICT, "that signal has come already, with another body");
       }
       return;
@@ -212,9 +215,7 @@ final class Interventions {
       throw new Failure(
           ResultCode.CONFLICT, "the saga is " + saga.status.label + ": " + saga.reason);
     }
-    // An ended saga no longer knows its version.
-    SagaModel plan =
-        saga.ended() ? context.catalog.saga(saga.address.type()) : planner.planOf(saga);
+    SagaModel plan = planOf(saga);
     if (plan == null && !saga.ended()) {
       throw new Failure(ResultCode.UNKNOWN, Planner.lacking(saga));
     }
@@ -226,7 +227,13 @@ final class Interventions {
     if (saga.ended() || saga.hasPassed(step, plan.step(step).stage())) {
       throw new Failure(ResultCode.CONFLICT, "the saga has gone on without that signal");
     }
-    machine.signal(saga, new SagaRow.Signal(step, name, fingerprint), value.of(plan, step), sender);
+    machine.signal(
+        saga, new SagaRow.Signal(step, name, body.fingerprint()), value.of(plan, step), sender);
+  }
+
+  /** An ended saga no longer knows its version. */
+  private @Nullable SagaModel planOf(SagaRow saga) {
+    return saga.ended() ? context.catalog.saga(saga.address.type()) : planner.planOf(saga);
   }
 
   private void cancel(SagaRow saga, String sender) throws Failure {

@@ -11,6 +11,7 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.RequestBody;
 import dev.skald.core.context.Scan;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
@@ -50,6 +51,7 @@ public final class SagaEngine {
   private final Waiters waiters;
   private final SagaMachine machine;
   private final SagaAdmission admission;
+  private final SagaRepeats repeats;
   private final Interventions interventions;
   private final PublishedResults published;
 
@@ -69,7 +71,8 @@ public final class SagaEngine {
     admission = new SagaAdmission(planner, outbox, calls);
     machine =
         new SagaMachine(context, store, planner, admission, outbox, calls, waiters::answerAll);
-    interventions = new Interventions(context, store, planner, machine, outbox, refused);
+    repeats = new SagaRepeats(store, journal);
+    interventions = new Interventions(context, store, planner, machine, outbox, refused, repeats);
     published = new PublishedResults(context, planner);
   }
 
@@ -80,7 +83,7 @@ public final class SagaEngine {
     if (model != null && !model.saga().exposed()) {
       throw Interventions.notOpen(address);
     }
-    long fingerprint = Failure.fingerprint(request.body());
+    RequestBody body = RequestBody.fromClient(context, address, "", request.body());
     SagaRow saga = store.load(address);
     if (saga == null) {
       // Only now, since a build that lacks the type must still answer a repeat truly.
@@ -90,7 +93,7 @@ public final class SagaEngine {
       model = startable(model);
       UserCode.Parsed<Object> input =
           context.user.parse(address, model.input(), request.body(), Request.MAX_BODY);
-      saga = store.draft(address, model.terms(), fingerprint);
+      saga = draft(address, model.terms(), body);
       saga.trace = request.trace();
       admission.check(saga, model, input.value());
       machine.start(
@@ -99,11 +102,17 @@ public final class SagaEngine {
           new SagaStore.Origin(input.json(), null),
           input.value());
 
-    } else if (saga.fingerprint != fingerprint) {
+    } else if (!repeats.ofStart(body, saga, model)) {
       throw new Failure(ResultCode.CONFLICT, "a saga with that id was started with another body");
     }
     int waitMillis = published.needsAttention(saga) ? 0 : request.waitMillis();
     report(saga, waitMillis, ResultCode.ACCEPTED, answer);
+  }
+
+  private SagaRow draft(Address address, SagaModel.Terms terms, RequestBody body) {
+    SagaRow saga = store.draft(address, terms, body.forNonce());
+    saga.fingerprint = body.fingerprint();
+    return saga;
   }
 
   private SagaModel startable(SagaModel highest) throws Failure {
@@ -117,9 +126,8 @@ public final class SagaEngine {
   /** Starts a saga for a handler, unless the id is taken. */
   public void start(Envelope.Start start) {
     if (store.load(start.saga()) == null) {
-      SagaRow saga =
-          store.draft(
-              start.saga(), start.terms(), Json.fingerprint(Migrations.untagged(start.input())));
+      RequestBody body = RequestBody.fromHandler(context, start.saga(), start.input());
+      SagaRow saga = draft(start.saga(), start.terms(), body);
       machine.start(
           saga,
           start.from().toString(),

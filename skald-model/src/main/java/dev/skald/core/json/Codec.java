@@ -277,6 +277,15 @@ public final class Codec<T> {
     RoundTrip.requireStaysSorted(initialState, fromStore(toStore(initialState)));
   }
 
+  /** Whether {@code stored} is {@code value} to this build. One that it can't read is not. */
+  public boolean holds(byte[] stored, @Nullable T value) {
+    try {
+      return RoundTrip.same(value, fromStore(stored));
+    } catch (UnreadableException another) {
+      return false;
+    }
+  }
+
   /** Writes a value that only goes to a client. */
   public byte[] write(@Nullable T value) {
     return shown == null ? Json.write(value) : Json.validText(shown.write(value));

@@ -196,7 +196,7 @@ public final class Json {
     }
   }
 
-  private static byte[] orEmptyObject(byte[] json) {
+  static byte[] orEmptyObject(byte[] json) {
     boolean hasMark =
         json.length >= 3
             && json[0] == (byte) 0xEF

@@ -56,6 +56,10 @@ final class RoundTrip {
     require(new RoundTrip(false).compare(value, back));
   }
 
+  static boolean same(@Nullable Object value, @Nullable Object other) {
+    return new RoundTrip(false).compare(value, other) == null;
+  }
+
   static void requireStaysSorted(Object value, Object back) {
     require(new RoundTrip(true).compare(value, back));
   }

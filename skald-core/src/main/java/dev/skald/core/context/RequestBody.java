@@ -1,0 +1,90 @@
+package dev.skald.core.context;
+
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.BodyDigest;
+import dev.skald.core.json.Codec;
+import dev.skald.core.json.Json;
+import dev.skald.core.json.Migrations;
+import dev.skald.core.model.Address;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.wire.Format;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The body of a call, a start or a signal, which tells its repeat from another use of its key. */
+public final class RequestBody {
+  private final TurnContext context;
+  private final Address owner;
+  private final String handler;
+  private final byte[] json;
+
+  /** What formats 1 and 2 store. */
+  private final long weak;
+
+  /** 0 until it is needed. A turn asks once for each of its calls. */
+  private long loose;
+
+  private RequestBody(TurnContext context, Address owner, String handler, byte[] json) {
+    this.context = context;
+    this.owner = owner;
+    this.handler = handler;
+    this.json = json;
+    weak = Json.fingerprint(json) + handler.hashCode();
+  }
+
+  /** {@code handler} is empty for a saga. Fails unless the body is JSON. */
+  public static RequestBody fromClient(
+      TurnContext context, Address owner, String handler, byte[] json) throws Failure {
+    try {
+      return new RequestBody(context, owner, handler, json);
+    } catch (BadJsonException bad) {
+      throw new Failure(ResultCode.INVALID, String.valueOf(bad.getMessage()));
+    }
+  }
+
+  /** What a handler has sent to a saga. */
+  public static RequestBody fromHandler(TurnContext context, Address saga, byte[] stored) {
+    return new RequestBody(context, saga, "", Migrations.untagged(stored));
+  }
+
+  /** What to store, for {@link #repeats}. */
+  public long fingerprint() {
+    return context.rows.format() >= Format.V3 ? BodyDigest.exact(handler, json) : weak;
+  }
+
+  /**
+   * What the keys of its outside calls are made from, so that its repeat after a restore gets the
+   * same ones. The form goes with the shard's secret, which a backup of any age holds.
+   */
+  public long forNonce() {
+    if (!context.namesCalls()) {
+      return weak;
+    }
+    loose = loose == 0 ? BodyDigest.loose(handler, json) : loose;
+    return loose;
+  }
+
+  /**
+   * Whether it is the request that was stored with that fingerprint. Other JSON can be the same
+   * value, as when a set is written in another order or a field has been added since. Only the
+   * values can show that, so it is taken for another request once the first body is no longer kept.
+   *
+   * @param codec null if this build has none for it
+   * @param first gives the first request's body as it was stored, or null
+   */
+  public boolean repeats(
+      long fingerprint, @Nullable Codec<Object> codec, Supplier<byte @Nullable []> first)
+      throws Failure {
+    if (fingerprint == weak || fingerprint == BodyDigest.exact(handler, json)) {
+      return true;
+    }
+    byte[] stored = codec == null ? null : first.get();
+    if (codec == null || stored == null || stored.length == 0) {
+      return false;
+    }
+    CodeName code = new CodeName(owner.type(), handler);
+    Object value = context.user.parse(owner, code, codec, json, Request.MAX_BODY).value();
+    return context.user.runFirmly(owner, code, () -> codec.holds(stored, value));
+  }
+}

@@ -1,0 +1,134 @@
+package dev.skald.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Command;
+import dev.skald.api.Exposed;
+import dev.skald.api.Reply;
+import dev.skald.api.Saga;
+import dev.skald.api.Turn;
+import dev.skald.core.json.Json;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A repeat is the same value under the same key, however it is written. */
+class SameValueTest {
+  public record Till(int payments) {
+    @Exposed
+    public record Pay(Set<Set<String>> tags, List<Integer> lines, Optional<String> note)
+        implements Command<Till, Integer> {
+      @Override
+      public Reply<Till, Integer> apply(Till till, Turn<Till> turn) {
+        return turn.reply(new Till(till.payments + 1), till.payments + 1);
+      }
+    }
+  }
+
+  private static final String FIRST = "{'tags':[['a','b'],['c']],'lines':[1,2]}";
+
+  private final Cluster cluster =
+      new Cluster(
+          App.named("tills")
+              .object("till", new Till(0))
+              .saga(
+                  Saga.of(
+                      "order",
+                      Till.Pay.class,
+                      plan -> plan.awaitSignal("go", Till.Pay.class, Duration.ofDays(1)))),
+          new Layout(1, 1, 1, Settings.DEFAULT),
+          1,
+          null);
+
+  @BeforeEach
+  void start() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.time().runFor(3000);
+  }
+
+  private Response call(String body) {
+    return ask(Request.call("till", "t", "pay", json(body), "key"));
+  }
+
+  private Response startOrder(String body) {
+    return ask(Request.start("order", "o", json(body), 0));
+  }
+
+  private Response signal(String body) {
+    return ask(Request.signal("order", "o", "go", json(body)));
+  }
+
+  /** The saga is repeated while it runs, and again once its signal has ended it. */
+  private List<Integer> statusesOfRepeats(String first, String repeat) {
+    List<Function<String, Response>> requests =
+        List.of(this::call, this::startOrder, this::signal, this::startOrder);
+    return requests.stream()
+        .map(
+            request -> {
+              assertThat(request.apply(first).status()).isIn(200, 202);
+              return request.apply(repeat).status();
+            })
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'tags':[['c'],['b','a']],'lines':[1,2]}",
+        "{'tags':[['a','b'],['c']],'lines':[1,2],'note':null}"
+      })
+  void theSameValueGetsTheFirstAnswer(String repeat) {
+    assertThat(statusesOfRepeats(FIRST, repeat)).isSubsetOf(200, 202);
+    assertThat(call(repeat).body()).asString(UTF_8).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'tags':[['a','b'],['c']],'lines':[2,1]}",
+        "{'tags':[['a','c'],['b']],'lines':[1,2]}",
+        "{'tags':[['a','b'],['c']],'lines':[1,2],'note':''}"
+      })
+  void anotherValueConflicts(String repeat) {
+    assertThat(statusesOfRepeats(FIRST, repeat)).containsOnly(409);
+  }
+
+  @Test
+  void aBodyThatWasMadeToHaveTheSameFingerprintConflicts() {
+    String first = "{'tags':[],'lines':[],'note':'pay ada!'}";
+    String forged = "{'tags':[],'lines':[],'note':'rob \\u53b9\\uf4e8\\u2291\\uae07'}";
+    assertThat(Json.fingerprint(json(forged))).isEqualTo(Json.fingerprint(json(first)));
+    assertThat(statusesOfRepeats(first, forged)).containsOnly(409);
+  }
+
+  @Test
+  void theFirstBodyIsFoundHoweverBusyItsObjectHasBeenSince() {
+    call(FIRST);
+    byte[] large = json("{'tags':[],'lines':[],'note':'" + "x".repeat(900_000) + "'}");
+    for (int i = 0; i < 12; i++) {
+      ask(Request.call("till", "t", "pay", large, ""));
+    }
+    assertThat(call("{'tags':[['c'],['a','b']],'lines':[1,2]}").status()).isEqualTo(200);
+  }
+
+  private static byte[] json(String text) {
+    return text.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  private Response ask(Request request) {
+    return cluster.ask(cluster.node(0), request);
+  }
+}
