@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `FoldersTest.aClusterIsBackedUpAtTheAddressesThatItHasNow`.
+**Test.** `FoldersTest.aClusterIsBackedUpAtItsNewAddressesAndWithoutALostNodesFolder`.

@@ -82,11 +82,14 @@ record BankBuild(Map<String, String> sources) {
 
   /** With a release of Skald that knows one more format version, and stamps its batches with it. */
   BankBuild withNextFormat() throws IOException {
+    return withNewestFormat(Format.newest() + 1);
+  }
+
+  BankBuild withNewestFormat(int format) throws IOException {
     Map<String, String> more = new HashMap<>(sources);
     more.put("Format.java", Files.readString(FORMAT));
     String method = "public static int newest() {\n    return ";
-    return new BankBuild(more)
-        .edit("Format.java", method + Format.newest(), method + (Format.newest() + 1));
+    return new BankBuild(more).edit("Format.java", method + Format.newest(), method + format);
   }
 
   /** Returns the folder of classes. */

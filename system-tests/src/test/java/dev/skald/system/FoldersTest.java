@@ -3,6 +3,8 @@ package dev.skald.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.json.Json;
+import dev.skald.core.wire.Format;
+import dev.skald.node.storage.Folders;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -101,7 +103,7 @@ class FoldersTest {
   }
 
   @Test
-  void aClusterIsBackedUpAtTheAddressesThatItHasNow() throws Exception {
+  void aClusterIsBackedUpAtItsNewAddressesAndWithoutALostNodesFolder() throws Exception {
     try (RealCluster cluster = RealCluster.up(temp.resolve("three"), "--shards=3")) {
       Path dir = cluster.dir();
       Cli.succeed("backup", "--dir", dir, "--to", temp.resolve("backups"));
@@ -117,7 +119,21 @@ class FoldersTest {
       Cli.succeed("up", "--dir", dir);
 
       Cli.succeed("backup", "--dir", dir, "--to", temp.resolve("backups"));
+
+      cluster.kill("n1");
+      Folders.delete(dir.resolve("n1"));
+      Cli.succeed("backup", "--dir", dir, "--to", temp.resolve("backups"));
     }
+  }
+
+  @Test
+  void aBackupHasTheFormatOfItsClusterAndNotOfTheCommand() throws Exception {
+    Path backups = temp.resolve("backups");
+    try (RealCluster cluster = bank(BankBuild.original().withNewestFormat(Format.newest() - 1))) {
+      Cli.succeed("backup", "--dir", cluster.dir(), "--to", backups);
+    }
+    JsonNode list = Json.tree(Files.readAllBytes(filesIn(backups.resolve("backups")).getFirst()));
+    assertThat(list.path("format").asInt()).isEqualTo(Format.newest() - 1);
   }
 
   @Test

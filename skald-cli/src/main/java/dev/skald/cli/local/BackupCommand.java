@@ -4,8 +4,8 @@ import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.directory.Overview;
-import dev.skald.core.wire.Format;
 import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.StoreCheck;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -75,7 +75,7 @@ public final class BackupCommand extends FolderCommand {
               directory,
               nodes,
               DirectoryClient.options(cluster, List.copyOf(nodes.values()), plainHttp))) {
-        contents = attemptUntilWhole(client, folder);
+        contents = attemptUntilWhole(directory, client, folder);
       }
       String name = folder.write(Instant.now(), contents);
       List<BackupFolder.Shard> shards = contents.shards();
@@ -97,7 +97,7 @@ public final class BackupCommand extends FolderCommand {
   }
 
   private void requireSameCluster(BackupFolder folder, ClusterFile cluster) throws IOException {
-    String own = cluster.id();
+    String own = NodeConfig.load(Path.of(cluster.model().config())).cluster();
     if (!folder.cluster().orElse(own).equals(own)) {
       throw new ConfigException(
           to + " holds the backups of another cluster; choose another folder");
@@ -123,7 +123,8 @@ public final class BackupCommand extends FolderCommand {
   }
 
   /** The files that a failed attempt has copied stay, so the next has less to do. */
-  private BackupFolder.Contents attemptUntilWhole(CutClient client, BackupFolder folder)
+  private BackupFolder.Contents attemptUntilWhole(
+      DirectoryClient directory, CutClient client, BackupFolder folder)
       throws IOException, InterruptedException {
     Backup backup = new Backup(client);
     for (int attempt = 1; ; attempt++) {
@@ -134,7 +135,9 @@ public final class BackupCommand extends FolderCommand {
           cluster.requireOwn(client.viewOf(node));
         }
         BackupFolder.Origin origin = Origins.save(cluster, folder);
-        return new BackupFolder.Contents(Format.newest(), origin, copy(cuts, client, folder));
+        // The format never goes down, so no row of the cut is of a later one.
+        int format = directory.builds().format();
+        return new BackupFolder.Contents(format, origin, copy(cuts, client, folder));
       } catch (IOException failure) {
         if (attempt == ATTEMPTS || failure instanceof InterruptedIOException) {
           throw failure;

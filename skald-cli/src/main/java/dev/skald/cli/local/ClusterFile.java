@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,15 @@ record ClusterFile(
     @Override
     public Path log(Path dir) {
       return dir.resolve(name).resolve("node.log");
+    }
+
+    /** Empty if the file is lost or wrong, which must not stop commands that mend the cluster. */
+    Optional<NodeConfig> loadConfig() {
+      try {
+        return Optional.of(NodeConfig.load(Path.of(config)));
+      } catch (ConfigException e) {
+        return Optional.empty();
+      }
     }
   }
 
@@ -98,9 +108,17 @@ record ClusterFile(
     Secrets.write(in(Path.of(dir)), json + "\n");
   }
 
+  /** The first node whose configuration can be read, or else the first. */
+  Node model() {
+    return nodes.stream()
+        .filter(node -> node.loadConfig().isPresent())
+        .findFirst()
+        .orElse(nodes.getFirst());
+  }
+
   /** The cluster's identity, which a copy of its folder shares and a restored cluster does not. */
-  String id() {
-    return NodeConfig.load(Path.of(nodes.getFirst().config())).cluster();
+  Optional<String> id() {
+    return model().loadConfig().map(NodeConfig::cluster);
   }
 
   /**
@@ -108,9 +126,9 @@ record ClusterFile(
    * tokens, as after a restore.
    */
   void requireOwn(JsonNode view) {
-    String own = id();
-    String other = view.path("cluster").asString(own);
-    if (!other.equals(own)) {
+    String other = view.path("cluster").asString("");
+    String own = id().orElse(other);
+    if (!other.isEmpty() && !other.equals(own)) {
       throw new ConfigException(
           "Another cluster (%s, not %s) answers at the addresses in %s; use that cluster's own folder"
               .formatted(other, own, in(Path.of(dir))));

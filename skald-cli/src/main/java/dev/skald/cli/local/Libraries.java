@@ -76,9 +76,9 @@ final class Libraries {
   /** Returns the class path of the copy, which is durable by then. */
   String installIn(Path dir) throws IOException {
     Path lib = Folders.create(dir.resolve("lib"));
-    int number = 1;
-    while (Files.exists(lib.resolve(String.valueOf(number)))) {
-      number++;
+    int number;
+    try (Stream<Path> earlier = Files.list(lib)) {
+      number = 1 + earlier.mapToInt(Libraries::numberOf).max().orElse(0);
     }
     Path home = Files.createDirectory(lib.resolve(String.valueOf(number)));
     Path shared = Files.createDirectory(home.resolve("skald"));
@@ -107,7 +107,11 @@ final class Libraries {
 
   /** Later installations have higher numbers. */
   static int numberOf(String installed) {
-    String name = homeOf(installed).getFileName().toString();
+    return numberOf(homeOf(installed));
+  }
+
+  private static int numberOf(Path home) {
+    String name = home.getFileName().toString();
     return name.matches("[0-9]{1,9}") ? Integer.parseInt(name) : 0;
   }
 

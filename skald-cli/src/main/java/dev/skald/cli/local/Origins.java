@@ -23,7 +23,7 @@ final class Origins {
    * older one stores. So {@code cluster} must have been read after the cut was taken.
    */
   static BackupFolder.Origin save(ClusterFile cluster, BackupFolder folder) throws IOException {
-    ClusterFile.Node first = cluster.nodes().getFirst();
+    ClusterFile.Node first = cluster.model();
     List<String> command =
         cluster.nodes().stream()
             .map(ClusterFile.Node::command)

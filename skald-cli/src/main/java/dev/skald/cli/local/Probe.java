@@ -3,7 +3,6 @@ package dev.skald.cli.local;
 import dev.skald.cli.local.ClusterFile.Program;
 import dev.skald.node.config.Endpoint;
 import dev.skald.node.config.NodeConfig;
-import dev.skald.node.storage.Folders;
 import dev.skald.node.storage.NodeStorage;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -12,7 +11,9 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a program on this machine how it is. */
@@ -69,10 +70,11 @@ final class Probe {
   static void requireNoCopy(ClusterFile cluster) throws IOException {
     if (!cluster.separateHosts()) {
       for (ClusterFile.Node node : cluster.nodes()) {
-        if (isOnLoopback(node)
-            && Folders.exists(dataOf(node))
+        Optional<Path> data = node.loadConfig().map(NodeConfig::data).filter(Files::exists);
+        if (data.isPresent()
+            && isOnLoopback(node)
             && takesToken(node, cluster.token())
-            && !NodeStorage.isInUse(dataOf(node))) {
+            && !NodeStorage.isInUse(data.get())) {
           throw copyRuns(node);
         }
       }

@@ -2,10 +2,22 @@ package dev.skald.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LibrariesTest {
+  @Test
+  void aLaterInstallationHasAHigherNumberThoughOldOnesAreDeleted(@TempDir Path dir)
+      throws IOException {
+    Files.createDirectories(dir.resolve("lib/2"));
+
+    assertThat(Libraries.numberOf(new Libraries(null).installIn(dir))).isEqualTo(3);
+  }
+
   @Test
   void codeThatWasInstalledInALocaleWithOtherDigitsIsStillTheApplications() {
     String number = String.format(Locale.forLanguageTag("fa-IR"), "%03d", 0);
