@@ -38,16 +38,28 @@ public class Invoices {
           .params(key, customer, cents)
           .update();
     } catch (DuplicateKeyException repeat) {
-      // An earlier attempt has written it.
+      // An earlier attempt has written it, but may not have synced it.
     }
+    sync();
     return key;
   }
 
   /** The row stays. If it were deleted, a delayed attempt could insert it again. */
   int cancel(String key) {
-    return database
-        .sql("update invoices set cancelled = true where call_key = ?")
-        .param(key)
-        .update();
+    int rows =
+        database.sql("update invoices set cancelled = true where call_key = ?").param(key).update();
+    if (rows == 0) {
+      throw new IllegalStateException("The database has no invoice " + key);
+    }
+    sync();
+    return rows;
+  }
+
+  /**
+   * Skald never repeats an action that has returned, and H2 returns from a commit before it has
+   * written it. Leave this out with a database that syncs each commit, such as PostgreSQL.
+   */
+  private void sync() {
+    database.sql("checkpoint sync").update();
   }
 }

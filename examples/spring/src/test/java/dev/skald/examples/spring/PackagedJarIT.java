@@ -1,5 +1,6 @@
 package dev.skald.examples.spring;
 
+import java.nio.file.Files;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -42,6 +43,8 @@ class PackagedJarIT {
       assertTrue(buy("p1", 6000).contains("completed"));
       skald("upgrade", "--classpath=target/app.jar");
       assertTrue(buy("p2", 5000).contains("over the credit limit"));
+      assertTrue(buy("p3", 1).contains("completed"));
+      kill();
     } finally {
       skald("down");
     }
@@ -53,11 +56,19 @@ class PackagedJarIT {
         database.sql("select call_key from invoices where cancelled").query(String.class).single();
     new Invoices(database).insert(key, "ann", 5000); // As an attempt that was held up would.
     assertEquals(
-        List.of("5000 TRUE", "6000 FALSE"),
+        List.of("1 FALSE", "5000 TRUE", "6000 FALSE"),
         database
             .sql("select concat(cents, ' ', cancelled) from invoices order by cents")
             .query(String.class)
             .list());
+  }
+
+  /** Gives the database no chance to write what it has only in memory. */
+  private void kill() throws IOException {
+    long pid = Long.parseLong(Files.readString(dir.resolve("run/n1.pid")).strip());
+    ProcessHandle node = ProcessHandle.of(pid).orElseThrow();
+    node.destroyForcibly();
+    node.onExit().join();
   }
 
   private String buy(String id, long cents) throws Exception {
