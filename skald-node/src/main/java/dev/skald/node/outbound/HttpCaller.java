@@ -19,7 +19,6 @@ import java.util.concurrent.TimeoutException;
  */
 public final class HttpCaller {
   private static final int IDLE_SECONDS = 30;
-  private static final int LOOK_UP_THREADS = 16;
 
   /** Finds a name's addresses. It may block. */
   interface Resolver {
@@ -30,12 +29,12 @@ public final class HttpCaller {
   private record PoolKey(String service, Origin origin) {}
 
   final Reactor loop;
-  final Blocking lookUps = new Blocking("look-ups", LOOK_UP_THREADS);
 
   private final int maxConnections;
   private final Resolver resolver;
   private final Map<String, String> environment;
   private final Map<PoolKey, Pool> pools = new HashMap<>();
+  private final Map<String, Integer> poolsByService = new HashMap<>();
   private long seconds;
   private boolean serving;
 
@@ -106,8 +105,10 @@ public final class HttpCaller {
             ? Proxy.of(service.proxy())
             : Proxy.fromEnvironment(origin, environment);
     String host = proxy == null ? origin.host() : proxy.address().host();
+    poolsByService.merge(service.name(), 1, Integer::sum);
     return new Pool(
         this,
+        service.name(),
         origin,
         proxy,
         () ->
@@ -134,8 +135,12 @@ public final class HttpCaller {
 
   /** With several services, one that hangs can't take the connections of the others. */
   boolean mayConnect(Pool pool) {
-    return connections() < maxConnections
-        || pool.connections() < Math.max(1, maxConnections / 4 / pools.size());
+    if (connections() < maxConnections || pool.connections() == 0) {
+      return true;
+    }
+    // A quarter more is shared among the services, and each one's part among its hosts.
+    int hosts = poolsByService.getOrDefault(pool.service, 1);
+    return pool.connections() < maxConnections / 4 / Math.max(1, poolsByService.size()) / hosts;
   }
 
   private int connections() {
@@ -150,5 +155,7 @@ public final class HttpCaller {
     seconds++;
     int idleSeconds = connections() < maxConnections ? IDLE_SECONDS : 1;
     pools.values().removeIf(pool -> pool.closeIdle(idleSeconds));
+    poolsByService.clear();
+    pools.values().forEach(pool -> poolsByService.merge(pool.service, 1, Integer::sum));
   }
 }

@@ -32,6 +32,7 @@ final class Pool {
     ONLY_HTTP_1
   }
 
+  final String service;
   final Origin origin;
   final @Nullable Proxy proxy;
 
@@ -51,8 +52,14 @@ final class Pool {
   private long lookedUpAt;
   private long usedAt;
 
-  Pool(HttpCaller caller, Origin origin, @Nullable Proxy proxy, Callable<Route> finder) {
+  Pool(
+      HttpCaller caller,
+      String service,
+      Origin origin,
+      @Nullable Proxy proxy,
+      Callable<Route> finder) {
     this.caller = caller;
+    this.service = service;
     this.origin = origin;
     this.proxy = proxy;
     this.finder = finder;
@@ -203,8 +210,8 @@ final class Pool {
       return;
     }
     lookingUp = true;
-    caller
-        .lookUps
+    // A dead name keeps its thread until the resolver gives up, so services share none.
+    Blocking.of("look-ups for " + service)
         .run(caller.loop, finder, LOOK_UP_TIMEOUT_MILLIS)
         .whenComplete(
             (found, failure) -> {

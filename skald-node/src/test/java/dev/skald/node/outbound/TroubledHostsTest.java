@@ -1,0 +1,90 @@
+package dev.skald.node.outbound;
+
+import static dev.skald.node.TestLoops.LOOPBACK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.Http;
+import dev.skald.api.Service;
+import dev.skald.node.TestLoops;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** One service's many troubled hosts must not keep another service from its own. */
+class TroubledHostsTest {
+  private static final int MOST_CONNECTIONS = 40;
+
+  private final TestLoops loops = new TestLoops(1).start();
+  private final CompletableFuture<Void> testEnded = new CompletableFuture<>();
+  private final List<AutoCloseable> sockets = new ArrayList<>();
+  private final HttpCaller caller =
+      new HttpCaller(loops.first(), MOST_CONNECTIONS, this::resolve, Map.of());
+
+  @AfterEach
+  void stop() throws Exception {
+    testEnded.complete(null);
+    loops.close();
+    for (AutoCloseable socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void deadNamesLeaveItItsLookUps() throws IOException {
+    ServerSocket provider = listen();
+    for (int i = 0; i < 100; i++) {
+      send("hooks", "dead" + i, provider);
+    }
+    send("pay", "pay", provider);
+    expectConnections(provider, 1);
+  }
+
+  @Test
+  void hostsThatHangLeaveItAShareOfTheConnections() throws IOException {
+    ServerSocket hooks = listen();
+    for (int i = 0; i < MOST_CONNECTIONS; i++) {
+      send("hooks", "hook" + i, hooks);
+    }
+    expectConnections(hooks, MOST_CONNECTIONS);
+    ServerSocket provider = listen();
+    for (int i = 0; i < 5; i++) {
+      send("pay", "pay", provider);
+    }
+    expectConnections(provider, 5);
+  }
+
+  private InetAddress[] resolve(String host) {
+    if (host.startsWith("dead")) {
+      testEnded.join(); // As a resolver does, it ignores interrupts.
+    }
+    return new InetAddress[] {LOOPBACK};
+  }
+
+  private ServerSocket listen() throws IOException {
+    ServerSocket server = new ServerSocket(0, 200, LOOPBACK);
+    server.setSoTimeout(20_000);
+    sockets.add(server);
+    return server;
+  }
+
+  private void send(String service, String host, ServerSocket server) {
+    URI uri = URI.create("http://" + host + ".test:" + server.getLocalPort());
+    caller.send(Service.of(service, String.class, ""), Http.get(uri), 60_000);
+  }
+
+  private void expectConnections(ServerSocket server, int count) throws IOException {
+    for (int i = 0; i < count; i++) {
+      Socket socket = server.accept();
+      sockets.add(socket);
+      assertThat(socket.getInputStream().read()).as("a request's first byte").isPositive();
+    }
+  }
+}
