@@ -119,10 +119,10 @@ public final class Calls implements CallIntake {
   public boolean drop(String service, long ticket, StepKey key) {
     ServiceQueue calls = service(service).calls;
     for (CallQueue queue : DROPPABLE) {
-      Key row = calls.keyOf(queue, ticket, key);
-      Call call = calls.size(queue) == 0 ? null : context.rows.get(row, Call::read);
-      if (call != null && !call.history().inDoubt()) {
-        calls.remove(queue, row);
+      Key row = calls.find(queue, ticket, key);
+      if (row != null && !calls.get(row).history().inDoubt()) {
+        Call call = calls.get(row);
+        calls.remove(row);
         outcomes.forget(call, Outcomes.isListed(queue, call));
         return true;
       }
@@ -204,7 +204,7 @@ public final class Calls implements CallIntake {
     CallQueue from = choice.queue();
     Call call = choice.call();
     if (context.restoration().holdsCalls()) {
-      calls.remove(from, choice.row());
+      calls.remove(choice.row());
       outcomes.list(
           calls,
           CallQueue.FAILING,
@@ -220,18 +220,18 @@ public final class Calls implements CallIntake {
         && !call.history().inDoubt()) {
       long margin = throttle.marginMillis(choice);
       if (margin > 0 && listener.deadline(call) - context.passed() < margin) {
-        calls.take(from, choice.row()); // Its saga will drop it.
+        calls.take(choice.row()); // Its saga will drop it.
         return;
       }
     }
     if (ages.mayBeForgotten(calls.name, call)) {
-      calls.remove(from, choice.row());
+      calls.remove(choice.row());
       holdForItsKey(calls, ages.correct(call), listener);
       return;
     }
     // A call that has been tried keeps its row, which the list of stalled work may point to.
     CallQueue to = from.holdsOnlyUntried() ? CallQueue.tried(call) : from;
-    Key row = to == from ? choice.row() : calls.keyOf(to, context.passed(), call.key());
+    Key row = to == from ? choice.row() : calls.keyOf(to, context.passed(), call);
     Call marked = call.with(call.history().begun(ages.dateOfAttempt(call)));
     InFlightCall flight =
         new InFlightCall(
@@ -245,13 +245,13 @@ public final class Calls implements CallIntake {
             ended::add,
             tasks::add);
     flight.prepare();
-    calls.remove(from, choice.row());
+    calls.remove(choice.row());
     if (Outcomes.hasNoAttemptLeft(call, flight.policy())) {
       flight.discard();
       outcomes.giveUp(calls, call, listener); // Another leader began its last attempt.
       return;
     }
-    calls.addTaken(to, row, flight.call());
+    calls.addTaken(row, flight.call());
     throttle.began(flight, from);
     flights.add(flight);
     context.counters.add(Counters.Count.ATTEMPTS, 1);
@@ -273,7 +273,7 @@ public final class Calls implements CallIntake {
   private void forgetRefusals(ServiceQueue calls) {
     for (Key row; (row = calls.firstDue(CallQueue.PARKED)) != null && context.hasRoom(); ) {
       outcomes.forget(calls.get(row), true);
-      calls.remove(CallQueue.PARKED, row);
+      calls.remove(row);
     }
   }
 
@@ -307,7 +307,7 @@ public final class Calls implements CallIntake {
       Ending ending = flight.ending();
       flights.remove(flight);
       flight.throttle.ended(flight, ending);
-      flight.throttle.calls.remove(flight.queue, flight.row);
+      flight.throttle.calls.remove(flight.row);
       resolutions.ended(flight, ending, listener);
     }
   }
@@ -394,6 +394,17 @@ public final class Calls implements CallIntake {
         .mapToLong(throttle -> throttle.calls.nextDue())
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** The leader has ended. Its calls in flight go on, and still count against declared limits. */
+  public void close() {
+    flights.forEach(InFlightCall::orphan);
+    for (Throttle throttle : services.values()) {
+      if (throttle.permits != null) {
+        throttle.permits.close(
+            flights.stream().filter(flight -> flight.throttle.equals(throttle)).toList());
+      }
+    }
   }
 
   public void tick() {

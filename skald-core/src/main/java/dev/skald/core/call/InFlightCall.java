@@ -32,6 +32,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,17 @@ final class InFlightCall {
   private final long keyEndsAt;
 
   private volatile long deadline = Long.MAX_VALUE;
+  private long launchedAt;
   private boolean ended;
+
+  /** Its requests and blocking calls that have no outcome yet. */
+  private final AtomicInteger openStages = new AtomicInteger();
+
+  private final AtomicInteger busyThreads = new AtomicInteger();
+
+  /** The action's continuations that are waiting for a turn. */
+  private final AtomicInteger awaitingTurn = new AtomicInteger();
+
   private @Nullable Object value;
   private @Nullable Throwable error;
 
@@ -125,6 +136,10 @@ final class InFlightCall {
   /** The call as its row has it now. */
   Call call() {
     return call;
+  }
+
+  long launchedAt() {
+    return launchedAt;
   }
 
   Retry policy() {
@@ -194,8 +209,12 @@ final class InFlightCall {
 
   /** Makes the call. Its mark must have been committed. */
   void launch() {
+    if (ended) {
+      return;
+    }
+    launchedAt = context.loop.millis();
     throttle.launched(this);
-    deadline = context.loop.millis() + timeout() + DEADLINE_GRACE_MILLIS;
+    deadline = launchedAt + timeout() + DEADLINE_GRACE_MILLIS;
     if (error != null || heldUpSince(markedAt)) {
       end(null, error != null ? error : heldUp());
       return;
@@ -270,8 +289,7 @@ final class InFlightCall {
     try {
       if (request != null) {
         HttpAction<Object, Object> http = (HttpAction<Object, Object>) requireNonNull(action);
-        return attempt.change(
-            context.loop.http(service(), request, timeout(), sendBy()), http::read);
+        return attempt.change(http(request, timeout(), sendBy()), http::read);
       }
       if (call.purpose() != Call.Purpose.UNDO) {
         return requireNonNull(requireNonNull(action).run(service().instance(), attempt));
@@ -288,11 +306,47 @@ final class InFlightCall {
 
   /** Sends a request that changes nothing, at once. Any thread may call it. */
   CompletionStage<Http.Response> fetch(Http.Request outgoing) {
-    return context.loop.http(service(), outgoing, timeLeft(), deadline);
+    return http(outgoing, timeLeft(), deadline);
   }
 
   <T> CompletionStage<T> block(Callable<T> work) {
-    return context.loop.blocking(service(), work, timeLeft());
+    // The stage fails at the time-out, but a thread that ignores its interrupt goes on.
+    Callable<T> counted =
+        () -> {
+          busyThreads.incrementAndGet();
+          try {
+            return work.call();
+          } finally {
+            busyThreads.decrementAndGet();
+          }
+        };
+    return whileOpen(context.loop.blocking(service(), counted, timeLeft()));
+  }
+
+  private CompletionStage<Http.Response> http(Http.Request outgoing, long millis, long sendBy) {
+    return whileOpen(context.loop.http(service(), outgoing, millis, sendBy));
+  }
+
+  private <T> CompletionStage<T> whileOpen(CompletionStage<T> stage) {
+    openStages.incrementAndGet();
+    return stage.whenComplete((result, failure) -> openStages.decrementAndGet());
+  }
+
+  /** Whether anything that the attempt began is known to be going on, even after its end. */
+  boolean hasOpenWork() {
+    // A stage that an abandoned thread asked for never completes.
+    return (openStages.get() > 0 && context.loop.millis() <= deadline) || busyThreads.get() > 0;
+  }
+
+  /** Its leader has ended, so nothing more of it may begin. */
+  void orphan() {
+    attempt.close();
+    ended |= deadline == Long.MAX_VALUE;
+  }
+
+  /** Whether an {@linkplain #orphan orphan} is over. It gets no more turns. */
+  boolean orphanIsOver(long now) {
+    return !hasOpenWork() && (ended || awaitingTurn.get() > 0 || now > deadline);
   }
 
   /**
@@ -301,7 +355,7 @@ final class InFlightCall {
   CompletionStage<Http.Response> sendOnceSaved(Http.Request outgoing) {
     charge(outgoing);
     CompletableFuture<CompletionStage<Http.Response>> sent = new CompletableFuture<>();
-    context.loop.execute(() -> inNextTurn.accept(() -> saveAndSend(outgoing, sent)));
+    context.loop.execute(() -> awaitTurn(() -> saveAndSend(outgoing, sent)));
     return sent.thenCompose(answer -> answer);
   }
 
@@ -313,7 +367,7 @@ final class InFlightCall {
         () ->
             ended || heldUpSince(savedAt)
                 ? CompletableFuture.failedStage(heldUp())
-                : context.loop.http(service(), outgoing, timeLeft(), sendBy());
+                : http(outgoing, timeLeft(), sendBy());
     List<SavedRequest> saved = requests.saved();
     if (ended || saved == savedAtMark) {
       sent.complete(sender.get());
@@ -326,7 +380,7 @@ final class InFlightCall {
 
   /** Runs what the action has chained to a stage, which is its code too and may hang as well. */
   void continueInTurn(UserCode.Code<Boolean> continuations) {
-    inNextTurn.accept(
+    awaitTurn(
         () -> {
           try {
             context.user.runFirmly(call.owner(), continuations);
@@ -338,6 +392,15 @@ final class InFlightCall {
           if (task != null) {
             task.run();
           }
+        });
+  }
+
+  private void awaitTurn(Runnable task) {
+    awaitingTurn.incrementAndGet();
+    inNextTurn.accept(
+        () -> {
+          awaitingTurn.decrementAndGet();
+          task.run();
         });
   }
 

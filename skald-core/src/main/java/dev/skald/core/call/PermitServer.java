@@ -16,15 +16,15 @@ import java.util.Set;
  * ask. It runs in the leader of the shard that the service's name hashes to, and stores nothing.
  */
 final class PermitServer {
-  /** A new permit server first hears what is in flight. */
-  private static final long LISTEN_MILLIS = 2 * Permits.REPEAT_MILLIS;
-
   /**
    * Under a rate limit, a new server waits this long, since it can't know the last second's calls.
    */
-  private static final long LAST_SECOND_MILLIS = 1000 + Permits.WAY_MILLIS;
+  private static final long LAST_SECOND_MILLIS = 1000 + Arrivals.WAY_MILLIS;
 
-  /** A holder that is silent for this long is taken to be dead, with its calls ended. */
+  /**
+   * A holder that is silent for this long is taken to be dead, with its calls ended. A new server
+   * listens for as long, to hear what is in flight.
+   */
   private static final long FORGET_MILLIS = 5 * Permits.REPEAT_MILLIS;
 
   /** The rest of the rate allows for a forgotten holder that wakes, and makes its few calls. */
@@ -73,16 +73,18 @@ final class PermitServer {
   private final long opensAt;
   private long inFlight;
   private long urgentAt;
+  private long tickedAt;
   private double turnsOwed;
 
   /** {@code since} is when this leader took the shard. */
   PermitServer(Context context, Service<?> service, long since) {
     this.context = context;
     this.service = service;
+    tickedAt = context.loop.millis();
     bucket = new Bucket(since, 0);
     lastSecond = new LastSecond(since);
     urgentAt = since - NEW_CALLS_EXPECTED_MILLIS;
-    opensAt = since + (service.maxPerSecond() > 0 ? LAST_SECOND_MILLIS : LISTEN_MILLIS);
+    opensAt = since + (service.maxPerSecond() > 0 ? LAST_SECOND_MILLIS : FORGET_MILLIS);
   }
 
   static int hashOf(String service) {
@@ -185,8 +187,12 @@ final class PermitServer {
 
   void tick() {
     long now = context.loop.millis();
+    // While this loop stood still, it could hear nobody.
+    long deaf = now - tickedAt > 2 * Permits.REPEAT_MILLIS ? now - tickedAt : 0;
+    tickedAt = now;
     for (var each = holders.values().iterator(); each.hasNext(); ) {
       Holder holder = each.next();
+      holder.heardAt = Math.min(now, holder.heardAt + deaf);
       if (now - holder.heardAt > FORGET_MILLIS) {
         account(holder, holder.granted, holder.granted);
         asking.remove(holder);

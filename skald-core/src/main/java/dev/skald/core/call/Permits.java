@@ -1,13 +1,17 @@
 package dev.skald.core.call;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Context;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * One leader's permits to call a service that has limits. It asks the service's {@link
@@ -17,19 +21,18 @@ final class Permits {
   /** While it wants or holds any, a leader asks for an answer at least this often. */
   static final long REPEAT_MILLIS = 200;
 
-  /**
-   * A service counts a call when it arrives. Until it is answered, a call is taken to be on its way
-   * for this long, which covers a handshake or a pause at either end.
-   */
-  static final long WAY_MILLIS = 150;
-
   private final Context context;
   private final String service;
   private final int serverHash;
-  private final long holder;
+  private long holder;
 
-  /** When each call that may not have arrived was launched, the oldest first. */
-  private final SequencedMap<InFlightCall, Long> onTheWay = new LinkedHashMap<>();
+  private final Arrivals arrivals = new Arrivals();
+
+  /** The calls that have a permit and have not been launched. */
+  private final Set<InFlightCall> marked = new HashSet<>();
+
+  /** The calls that have ended, or lost their leader, but may still be busying the service. */
+  private final List<InFlightCall> lingering = new ArrayList<>();
 
   private long received;
   private long used;
@@ -53,17 +56,62 @@ final class Permits {
     return used < received;
   }
 
-  void use() {
+  void use(InFlightCall flight) {
+    marked.add(flight);
     used++;
   }
 
   void launched(InFlightCall flight) {
-    onTheWay.put(flight, context.loop.millis());
+    marked.remove(flight);
+    arrivals.launched(flight, context.loop.millis());
   }
 
-  void ended(InFlightCall flight) {
-    spent += onTheWay.remove(flight) == null ? 0 : 1;
+  void ended(InFlightCall flight, Ending ending) {
+    if (!(ending instanceof Ending.Failed)) {
+      arrivals.answered(flight, context.loop.millis());
+    }
+    if (flight.hasOpenWork()) {
+      lingering.add(flight);
+    } else {
+      release(flight);
+    }
+  }
+
+  private void release(InFlightCall flight) {
+    spent += marked.remove(flight) || arrivals.remove(flight) ? 1 : 0;
     ended++;
+  }
+
+  private void releaseLingering(Predicate<InFlightCall> isOver) {
+    for (var each = lingering.iterator(); each.hasNext(); ) {
+      InFlightCall flight = each.next();
+      if (isOver.test(flight)) {
+        each.remove();
+        release(flight);
+      }
+    }
+  }
+
+  /** The leader has ended. Its node goes on reporting its calls until they are over. */
+  void close(List<InFlightCall> orphans) {
+    lingering.addAll(orphans);
+    // The server forgets the old name, and with it any permits that can no longer be received.
+    holder = context.loop.random().nextLong();
+    reportOrphans();
+  }
+
+  /** It can hear no answer, so it tells each replica that might have the permit server. */
+  private void reportOrphans() {
+    long now = context.loop.millis();
+    releaseLingering(flight -> flight.orphanIsOver(now));
+    PermitReport report = update(0, 0, now);
+    ShardSpec shard = context.env.topology().shardOf(serverHash);
+    if (!report.idle() || !reported.idle()) {
+      shard.nodes().forEach(node -> send(node, shard.id(), report, false));
+    }
+    if (!report.idle()) {
+      context.loop.schedule(REPEAT_MILLIS, this::reportOrphans);
+    }
   }
 
   void receive(Input frame) {
@@ -74,21 +122,24 @@ final class Permits {
     }
   }
 
-  /** Gives up the permits that no ready call needs, and tells the permit server of any change. */
-  void report(int newCalls, int heldCalls) {
+  /** Gives up the permits that no ready call needs. */
+  private PermitReport update(int newCalls, int heldCalls, long now) {
     int ready = newCalls + heldCalls;
-    long now = context.loop.millis();
-    while (!onTheWay.isEmpty() && now - onTheWay.firstEntry().getValue() >= WAY_MILLIS) {
-      onTheWay.pollFirstEntry();
-      spent++;
-    }
+    spent += arrivals.takeArrived(now);
     long surplus = Math.max(0, received - used - ready);
     used += surplus;
     spent += surplus;
     ended += surplus;
     int wanted = (int) Math.min(PermitReport.MOST_WANTED, ready - (received - used));
     int urgent = Math.clamp(newCalls - (received - used), 0, wanted);
-    PermitReport report = new PermitReport(received, spent, ended, wanted, urgent);
+    return new PermitReport(received, spent, ended, wanted, urgent);
+  }
+
+  /** Tells the permit server of any change. */
+  void report(int newCalls, int heldCalls) {
+    long now = context.loop.millis();
+    releaseLingering(flight -> !flight.hasOpenWork());
+    PermitReport report = update(newCalls, heldCalls, now);
     if (reported.idle() && report.equals(reported)) {
       return;
     }
@@ -108,11 +159,14 @@ final class Permits {
     boolean repeats = now - repeatedAt >= REPEAT_MILLIS;
     if (repeats || moved || !report.equals(reported)) {
       repeatedAt = repeats ? now : repeatedAt;
-      reported = report;
-
-      Output frame = Frames.start(Frames.Kind.PERMIT_REQUEST, shard, 64).i32(context.shard.id());
-      report.writeTo(frame.string(service).i64(holder)).u8(repeats ? 1 : 0);
-      context.loop.send(server.node(), frame.toBytes());
+      send(server.node(), shard, report, repeats);
     }
+  }
+
+  private void send(int node, int shard, PermitReport report, boolean wantsAnswer) {
+    reported = report;
+    Output frame = Frames.start(Frames.Kind.PERMIT_REQUEST, shard, 64).i32(context.shard.id());
+    report.writeTo(frame.string(service).i64(holder)).u8(wantsAnswer ? 1 : 0);
+    context.loop.send(node, frame.toBytes());
   }
 }

@@ -64,7 +64,7 @@ final class Resolutions {
 
   @Nullable String whyNotRetried(ServiceQueue calls, Key row) {
     CallQueue queue = ServiceQueue.queueOf(row);
-    if (queue == CallQueue.PARKED && calls.due(queue, row) != Outcomes.FOR_GOOD) {
+    if (queue == CallQueue.PARKED && calls.due(row) != Outcomes.FOR_GOOD) {
       return "it was refused for good: resolve it as not applied, with or without a repeat";
     }
     if (context.restoration().holdsCalls()) {
@@ -78,11 +78,11 @@ final class Resolutions {
   void retry(ServiceQueue calls, StalledWork.Item item, Calls.Listener listener) {
     Key row = new Key(item.work());
     CallQueue queue = ServiceQueue.queueOf(row);
-    if (calls.isTaken(queue, row) || whyNotRetried(calls, row) != null) {
+    if (calls.isTaken(row) || whyNotRetried(calls, row) != null) {
       return;
     }
     Call call = calls.get(row);
-    calls.remove(queue, row);
+    calls.remove(row);
     String title = call.title() + ": ";
     String reason = item.reason();
     outcomes.list(
@@ -99,7 +99,7 @@ final class Resolutions {
       ServiceQueue calls, Key row, byte[] body, Consumer<Response> answer, Calls.Listener listener)
       throws Failure {
     Resolution resolution = check(calls.name, calls.get(row), body);
-    if (calls.isTaken(ServiceQueue.queueOf(row), row)) {
+    if (calls.isTaken(row)) {
       long until = context.loop.millis() + Request.OPERATOR_WAIT_MILLIS;
       waiting
           .computeIfAbsent(row, unused -> new ArrayList<>())
@@ -193,7 +193,7 @@ final class Resolutions {
 
   private void record(ServiceQueue calls, Key row, Resolution resolution, Calls.Listener listener) {
     Call call = calls.get(row);
-    calls.remove(ServiceQueue.queueOf(row), row);
+    calls.remove(row);
     outcomes.forget(call, true);
     if (resolution.applied) {
       listener.applied(calls.name, call, resolution.result);

@@ -1,17 +1,24 @@
 package dev.skald.core.call;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
-import dev.skald.core.state.DueQueue;
+import dev.skald.core.model.ActionModel;
+import dev.skald.core.model.ServiceModel;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +37,13 @@ final class ServiceQueue implements Row {
 
   private final Context context;
   private final Key key;
-  private final DueQueue[] queues = new DueQueue[KINDS.length];
-  private final int[] counts = new int[KINDS.length];
+  private final Map<Integer, CallLine> lines = new LinkedHashMap<>();
+  private final Map<CallQueue, List<CallLine>> linesOf = new EnumMap<>(CallQueue.class);
+  private final List<String> actions;
 
   /**
-   * The first row that {@link #counts} leaves out, or null once they are exact. The totals that a
-   * split leaves are those of both halves, so each counts its own rows again.
+   * The first row that the counts leave out, or null once they are exact. The totals that a split
+   * leaves are those of both halves, so each counts its own rows again.
    */
   private @Nullable Key uncounted;
 
@@ -46,15 +54,47 @@ final class ServiceQueue implements Row {
     this.context = context;
     this.name = name;
     key = Key.of(Table.SERVICE.key().string(name));
+    ServiceModel model = context.env.catalog().service(name);
+    actions =
+        model == null
+            ? List.of()
+            : model.actions().stream().map(ActionModel::name).sorted().toList();
     for (CallQueue kind : KINDS) {
-      queues[kind.ordinal()] = context.newQueue(prefix(kind));
+      linesOf.put(kind, new ArrayList<>());
+      line(kind.ordinal());
     }
     context.rows.get(key, this::restore);
     countPage();
   }
 
-  private Output prefix(CallQueue kind) {
-    return Table.CALL.key().string(name).u8(kind.ordinal());
+  private CallLine line(int id) {
+    CallLine line = lines.get(id);
+    if (line == null) {
+      line = new CallLine(id, context.newQueue(Table.CALL.key().string(name).u8(id)));
+      lines.put(id, line);
+      lines(CallLine.queueOf(id)).add(line);
+    }
+    return line;
+  }
+
+  private CallLine lineOf(Key row) {
+    return line(lineId(row));
+  }
+
+  private CallLine lineFor(CallQueue kind, Call call) {
+    int action = actions.indexOf(call.action());
+    boolean shared =
+        kind == CallQueue.NEW
+            || kind == CallQueue.PARKED
+            || action < 0
+            || context.rows.format() < Format.V3;
+    return line(
+        shared ? kind.ordinal() : CallLine.idOf(kind, action, call.purpose() == Call.Purpose.UNDO));
+  }
+
+  /** That queue's lines. The caller may reorder them. */
+  List<CallLine> lines(CallQueue kind) {
+    return requireNonNull(linesOf.get(kind));
   }
 
   private ServiceQueue restore(Input in) {
@@ -69,8 +109,14 @@ final class ServiceQueue implements Row {
     slowStartUntil = format1 ? 0 : numbers.get(2);
     if (format1 || savedHashes != hashes()) {
       uncounted = firstRow();
-    } else {
-      Arrays.setAll(counts, kind -> Math.toIntExact(numbers.get(3 + kind)));
+    }
+    if (!format1) {
+      Iterator<Long> counts = numbers.listIterator(3);
+      for (int i = 0; counts.hasNext(); i++) {
+        CallLine line = line(i < KINDS.length ? i : Math.toIntExact(counts.next()));
+        int count = Math.toIntExact(counts.next());
+        line.count = isCounting() ? 0 : count;
+      }
     }
     return this;
   }
@@ -86,7 +132,7 @@ final class ServiceQueue implements Row {
   void countPage() {
     if (uncounted != null) {
       KeyPage page = context.rows.page(uncounted, firstRow().endOfPrefix(), KEYS_PER_PAGE);
-      page.keys().forEach(row -> counts[queueOf(row).ordinal()]++);
+      page.keys().forEach(row -> lineOf(row).count++);
       uncounted = page.next();
       if (uncounted == null) {
         context.rows.put(key, this);
@@ -103,8 +149,12 @@ final class ServiceQueue implements Row {
     // Partial counts are saved as those of a shard twice the size, so that no leader trusts them.
     long scale = isCounting() ? 2 : 1;
     out.varint(scale * normalRate).varint(scale * hashes()).varint(slowStartUntil);
-    for (int count : counts) {
-      out.varint(count);
+    for (CallLine line : lines.values()) {
+      if (line.id < KINDS.length) {
+        out.varint(line.count);
+      } else if (size(line) > 0) {
+        out.varint(line.id).varint(line.count);
+      }
     }
   }
 
@@ -130,13 +180,32 @@ final class ServiceQueue implements Row {
   }
 
   static CallQueue queueOf(Key row) {
-    Input in = row.from(1);
-    in.string();
-    return in.oneOf(KINDS);
+    return CallLine.queueOf(lineId(row));
   }
 
-  Key keyOf(CallQueue kind, long due, StepKey call) {
-    return Key.of(call.writeTo(queue(kind).key(due)));
+  private static int lineId(Key row) {
+    Input in = row.from(1);
+    in.string();
+    return in.u8();
+  }
+
+  Key keyOf(CallQueue kind, long due, Call call) {
+    return keyOf(lineFor(kind, call), due, call.key());
+  }
+
+  private static Key keyOf(CallLine line, long due, StepKey call) {
+    return Key.of(call.writeTo(line.rows.key(due)));
+  }
+
+  /** The row of that call, if it is in that queue and due at that time. */
+  @Nullable Key find(CallQueue kind, long due, StepKey call) {
+    for (CallLine line : lines(kind)) {
+      Key row = keyOf(line, due, call);
+      if (size(line) > 0 && context.rows.get(row, Call::read) != null) {
+        return row;
+      }
+    }
+    return null;
   }
 
   Call get(Key row) {
@@ -144,82 +213,101 @@ final class ServiceQueue implements Row {
   }
 
   Key add(CallQueue kind, long due, Call call) {
-    Key row = keyOf(kind, due, call.key());
-    queue(kind).add(row, call);
-    count(kind, row, 1);
+    CallLine line = lineFor(kind, call);
+    Key row = keyOf(line, due, call.key());
+    line.rows.add(row, call);
+    count(line, row, 1);
     return row;
   }
 
   /** Adds a row that this leader passes over, but the next one would not. */
-  void addTaken(CallQueue kind, Key row, Call call) {
-    queue(kind).addTaken(row, call);
-    count(kind, row, 1);
+  void addTaken(Key row, Call call) {
+    CallLine line = lineOf(row);
+    line.rows.addTaken(row, call);
+    count(line, row, 1);
   }
 
   /** Makes this leader pass over a row from now on. */
-  void take(CallQueue kind, Key row) {
-    queue(kind).take(row);
+  void take(Key row) {
+    lineOf(row).rows.take(row);
   }
 
-  boolean isTaken(CallQueue kind, Key row) {
-    return queue(kind).isTaken(row);
+  boolean isTaken(Key row) {
+    return lineOf(row).rows.isTaken(row);
   }
 
-  void remove(CallQueue kind, Key row) {
-    queue(kind).remove(row);
-    count(kind, row, -1);
+  void remove(Key row) {
+    CallLine line = lineOf(row);
+    line.rows.remove(row);
+    count(line, row, -1);
   }
 
-  private void count(CallQueue kind, Key row, int change) {
+  private void count(CallLine line, Key row, int change) {
     boolean counted = uncounted == null || row.compareTo(uncounted) < 0;
-    if (counted && (counts[kind.ordinal()] += change) < 0) {
-      throw new IllegalStateException("More calls left " + name + "'s " + kind + " than it had");
+    if (counted && (line.count += change) < 0) {
+      throw new IllegalStateException(
+          "More calls left " + name + "'s " + queueOf(row) + " than it had");
     }
     context.rows.put(key, this);
   }
 
   /**
    * The calls in that queue, with those that are taken or not yet due. While it {@link #isCounting}
-   * this may be too low, but is never 0.
+   * this may be wrong, but is never 0.
    */
   int size(CallQueue kind) {
-    return Math.max(counts[kind.ordinal()], isCounting() ? 1 : 0);
+    int size = 0;
+    for (CallLine line : lines(kind)) {
+      size += size(line);
+    }
+    return size;
+  }
+
+  private int size(CallLine line) {
+    return Math.max(line.count, isCounting() ? 1 : 0);
   }
 
   /** The first call of that queue, if it is due. */
   @Nullable Key firstDue(CallQueue kind) {
-    return size(kind) == 0 ? null : queue(kind).firstDue(context.passed());
+    Key first = null;
+    for (CallLine line : lines(kind)) {
+      Key row = firstDue(line);
+      if (row != null && (first == null || due(row) < due(first))) {
+        first = row;
+      }
+    }
+    return first;
   }
 
-  /** How many calls of that queue are due, up to {@code limit}. */
-  int countDue(CallQueue kind, int limit) {
-    return firstDue(kind) == null || limit <= 0
+  @Nullable Key firstDue(CallLine line) {
+    return size(line) == 0 ? null : line.rows.firstDue(context.passed());
+  }
+
+  /** How many calls of that line are due, up to {@code limit}. */
+  int countDue(CallLine line, int limit) {
+    return firstDue(line) == null || limit <= 0
         ? 0
-        : queue(kind).peek(context.passed(), limit).size();
+        : line.rows.peek(context.passed(), limit).size();
   }
 
-  long due(CallQueue kind, Key row) {
-    return queue(kind).due(row);
+  long due(Key row) {
+    return lineOf(row).rows.due(row);
   }
 
   /** How long the first call of that queue has been due, or 0. */
   long waitedMillis(CallQueue kind) {
     Key first = firstDue(kind);
-    return first == null ? 0 : context.passed() - due(kind, first);
+    return first == null ? 0 : context.passed() - due(first);
   }
 
   /** When a call is next due to be tried. */
   long nextDue() {
     long next = Long.MAX_VALUE;
-    for (CallQueue kind : KINDS) {
-      if (kind != CallQueue.PARKED && size(kind) > 0) {
-        next = Math.min(next, queue(kind).nextDue());
+    for (CallLine line : lines.values()) {
+      if (CallLine.queueOf(line.id) != CallQueue.PARKED && size(line) > 0) {
+        next = Math.min(next, line.rows.nextDue());
       }
     }
     return next;
-  }
-
-  private DueQueue queue(CallQueue kind) {
-    return queues[kind.ordinal()];
   }
 }

@@ -3,8 +3,9 @@ package dev.skald.core.call;
 import dev.skald.core.context.Context;
 import dev.skald.core.model.ServiceModel;
 import dev.skald.core.state.Key;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class Throttle {
   /** The longest slow start after a time without a leader. */
   private static final long AFTER_OUTAGE_MILLIS = 10_000;
 
-  // The first size of the window for an action's new calls, and for each other queue.
+  // The first size of the window for an action's new calls, and for each line of the other queues.
   private static final int NEW_WINDOW = 512;
   private static final int HELD_WINDOW = 64;
 
@@ -57,7 +58,7 @@ final class Throttle {
   private final CommitWait commits = new CommitWait();
   private final Map<String, Window> actionWindows = new LinkedHashMap<>();
   private final Map<String, Window> undoWindows = new LinkedHashMap<>();
-  private final Window[] heldWindows = new Window[HELD.length];
+  private final Map<CallLine, Window> heldWindows = new HashMap<>();
   private final long probeMillis;
   private int inFlight;
   private int nextHeld;
@@ -84,7 +85,6 @@ final class Throttle {
                 (long) (10_000 / (perSecond * context.shard.share())),
                 PROBE_MILLIS,
                 10 * PROBE_MILLIS);
-    Arrays.setAll(heldWindows, i -> new Window(HELD_WINDOW, probeMillis));
     long now = context.loop.millis();
     demand = new Demand(calls.normalRate(), now);
     lateness = new Lateness(demand, now);
@@ -218,7 +218,7 @@ final class Throttle {
 
         demand.distort(inSlowStart(now) ? 0 : admission.answersPerSecond());
       }
-      long due = calls.due(CallQueue.NEW, row);
+      long due = calls.due(row);
       boolean waitedLong =
           context.passed() - due > HOLD_MILLIS && (permits != null || cameInSlowStart(now));
       if (!congested && !waitedLong) {
@@ -228,22 +228,31 @@ final class Throttle {
         return null;
       }
       heldBackAt = now;
-      calls.remove(CallQueue.NEW, row);
+      calls.remove(row);
       calls.add(CallQueue.heldBack(call), due, call);
     }
     return null;
   }
 
-  /** The queues of held-back calls take turns, so that none starves. */
+  /** The queues of held-back calls take turns, as do the lines of each, so that none starves. */
   private @Nullable Choice firstHeld(long now) {
     for (int i = 0; i < HELD.length; i++) {
       nextHeld = (nextHeld + 1) % HELD.length;
-      Key row = calls.firstDue(HELD[nextHeld]);
-      if (row != null && heldWindows[nextHeld].room(now) > 0) {
-        return new Choice(this, HELD[nextHeld], row, calls.get(row), heldWindows[nextHeld]);
+      List<CallLine> lines = calls.lines(HELD[nextHeld]);
+      for (int at = 0; at < lines.size(); at++) {
+        CallLine line = lines.get(at);
+        Key row = calls.firstDue(line);
+        if (row != null && windowOf(line).room(now) > 0) {
+          lines.add(lines.remove(at));
+          return new Choice(this, HELD[nextHeld], row, calls.get(row), windowOf(line));
+        }
       }
     }
     return null;
+  }
+
+  private Window windowOf(CallLine line) {
+    return heldWindows.computeIfAbsent(line, unused -> new Window(HELD_WINDOW, probeMillis));
   }
 
   /**
@@ -251,7 +260,7 @@ final class Throttle {
    * would probably be made only to be undone.
    */
   long marginMillis(Choice choice) {
-    long waited = context.passed() - calls.due(choice.queue, choice.row);
+    long waited = context.passed() - calls.due(choice.row);
     return waited > HOLD_MILLIS
         ? Math.min(waited / 4, 2 * HOLD_MILLIS + (long) (3 * choice.window.usualMillis()))
         : 0;
@@ -267,8 +276,10 @@ final class Throttle {
         firstNew(now) == null ? 0 : Math.min(calls.size(CallQueue.NEW), PermitReport.MOST_WANTED);
 
     int held = 0;
-    for (int i = 0; i < HELD.length; i++) {
-      held += calls.countDue(HELD[i], Math.min(heldWindows[i].room(now), HELD_WINDOW));
+    for (CallQueue queue : HELD) {
+      for (CallLine line : calls.lines(queue)) {
+        held += calls.countDue(line, Math.min(windowOf(line).room(now), HELD_WINDOW));
+      }
     }
     permits.report(fresh, held);
   }
@@ -281,7 +292,7 @@ final class Throttle {
     budget.began();
     commits.marked(flight.markedAt);
     if (permits != null) {
-      permits.use();
+      permits.use(flight);
     }
   }
 
@@ -298,7 +309,7 @@ final class Throttle {
     flight.window.ended(flight.markedAt, context.loop.millis(), flight.weight, ending);
     admission.ended(flight.untried, !(ending instanceof Ending.Failed));
     if (permits != null) {
-      permits.ended(flight);
+      permits.ended(flight, ending);
     }
   }
 

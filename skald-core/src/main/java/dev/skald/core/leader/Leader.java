@@ -303,6 +303,7 @@ public final class Leader {
    */
   public void close(int nextLeader) {
     context.user.close();
+    calls.close();
     admission.close(nextLeader);
   }
 }

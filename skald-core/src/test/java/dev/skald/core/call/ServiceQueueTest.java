@@ -35,8 +35,8 @@ class ServiceQueueTest {
     assertThat(store.rowsScanned).isLessThan(CALLS / 4);
 
     for (int page = 0; queue.isCounting(); page++) {
-      queue.remove(CallQueue.NEW, own.removeFirst());
-      queue.remove(CallQueue.NEW, own.removeLast());
+      queue.remove(own.removeFirst());
+      queue.remove(own.removeLast());
       own.addFirst(queue.add(CallQueue.NEW, page % 2 == 0 ? 0 : CALLS, call(own(), CALLS + page)));
       queue.countPage();
       shard.commit(context);

@@ -1,0 +1,77 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.simulation.PrintShop.Kind;
+import dev.skald.testkit.cluster.Reshaper;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A service never sees more than its declared limits. */
+class DeclaredLimitsTest {
+  private int open;
+  private int mostOpen;
+  private int returned;
+
+  @Test
+  void callsOfLeadersThatHaveEndedStillCountAsInFlight() {
+    PrintShop shop = new PrintShop(4, service -> service.withLimits(0, 12));
+    shop.serve(
+        request -> {
+          mostOpen = Math.max(mostOpen, ++open);
+          return shop.answerAfter(4000, 200).whenComplete((answer, failure) -> open--);
+        });
+    IntStream.range(0, 300).forEach(job -> shop.submit("job" + job, Kind.PRINT));
+    Reshaper operator = new Reshaper(shop.cluster);
+    for (var shard : List.copyOf(shop.cluster.topology().shards())) {
+      operator.split(shard);
+      shop.time.runFor(7000);
+    }
+    assertThat(shop.cluster.leaders()).hasSize(8);
+    assertThat(mostOpen).isEqualTo(12);
+    mostOpen = 0;
+    shop.time.runFor(10_000);
+    assertThat(mostOpen).as("once their permits have come back").isEqualTo(12);
+  }
+
+  @Test
+  void blockingCodeThatOutlastsItsTimeOutStillCountsAsInFlight() {
+    PrintShop shop = new PrintShop(1, service -> service.withLimits(0, 4));
+    long recoversAt = shop.time.trueMillis() + 60_000;
+    shop.binder =
+        () -> {
+          mostOpen = Math.max(mostOpen, ++open);
+          // The cluster runs on, while this call stands for a thread that ignores interrupts.
+          shop.time.runFor(Math.max(0, recoversAt - shop.time.trueMillis()));
+          returned++;
+          return --open;
+        };
+    IntStream.range(0, 20).forEach(job -> shop.submit("job" + job, Kind.BIND));
+    shop.time.runFor(70_000);
+    assertThat(mostOpen).isEqualTo(4);
+    assertThat(returned).as("the 20 calls, and the attempts that timed out").isEqualTo(24);
+  }
+
+  @Test
+  void requestsThatAreHeldUpOnTheirWayDoNotBunch() {
+    PrintShop shop = new PrintShop(4, service -> service.withLimits(100, 0));
+    List<Long> arrivals = new ArrayList<>();
+    long start = shop.time.trueMillis();
+    shop.serve(
+        request -> {
+          // The way is blocked for the last 900 ms of every three seconds.
+          long phase = (shop.time.trueMillis() - start) % 3000;
+          long heldUp = phase < 2100 ? 0 : 3000 - phase;
+          arrivals.add(shop.time.trueMillis() + heldUp);
+          return shop.answerAfter(heldUp + 20, 200);
+        });
+    IntStream.range(0, 1000).forEach(job -> shop.submit("job" + job, Kind.PRINT));
+    shop.time.runFor(25_000);
+    assertThat(arrivals).hasSize(1000);
+    for (int i = 100; i < arrivals.size(); i++) {
+      assertThat(arrivals.get(i) - arrivals.get(i - 100)).isGreaterThanOrEqualTo(1000);
+    }
+  }
+}
