@@ -107,6 +107,27 @@ class TokenCommandsTest {
     Path shared = Files.move(first, temp.resolve("shared.tokens"));
     Path admins = Files.move(dir.resolve("n1/admin.tokens"), temp.resolve("admins.tokens"));
     Files.createSymbolicLink(dir.resolve("n1/admin.tokens"), admins);
+
+    NodeConfig.Http added = NodeConfig.load(addNode(shared.toString())).http();
+
+    assertThat(added.clientTokens().toRealPath()).isEqualTo(shared.toRealPath());
+    assertThat(added.adminTokens().toRealPath()).isEqualTo(admins.toRealPath());
+    assertThat(added.maxConnections()).isEqualTo(77);
+  }
+
+  @Test
+  void aNewNodeThatSharesAFileOfTheClustersFolderMovesWithIt() throws IOException {
+    Files.move(first, dir.resolve("client.tokens"));
+    addNode("../client.tokens");
+
+    Path moved = Files.move(dir, temp.resolve("moved"));
+
+    assertThat(NodeConfig.load(moved.resolve("n4/node.toml")).http().clientTokens().normalize())
+        .isEqualTo(moved.resolve("client.tokens"));
+  }
+
+  /** Has the first node name that file of tokens, and gives the configuration of a fourth. */
+  private Path addNode(String shared) throws IOException {
     Path model = dir.resolve("n1/node.toml");
     String http = "[http]\nclientTokens = '" + shared + "'\nmaxConnections = 77\n";
     Files.writeString(model, Files.readString(model).replace("[http]\n", http));
@@ -118,11 +139,7 @@ class TokenCommandsTest {
       nodes.add(Json.mapper().treeToValue(RealCluster.json(node), Overview.Node.class));
     }
 
-    NodeConfig.Http added = NodeConfig.load(new NodeSetup(dir, model).write(nodes).config()).http();
-
-    assertThat(added.clientTokens().toRealPath()).isEqualTo(shared.toRealPath());
-    assertThat(added.adminTokens().toRealPath()).isEqualTo(admins.toRealPath());
-    assertThat(added.maxConnections()).isEqualTo(77);
+    return new NodeSetup(dir, model).write(nodes).config();
   }
 
   @Test

@@ -109,7 +109,11 @@ public final class NodeSetup {
     for (Map.Entry<String, Path> file : files.entrySet()) {
       Path shared = sharedAs(file.getValue());
       if (shared != null) {
-        http.put(file.getKey(), shared.toString());
+        // A file of the cluster's folder must move with that folder.
+        Path cluster = root.toAbsolutePath().normalize();
+        Path path =
+            shared.startsWith(cluster) ? cluster.resolve(added.name()).relativize(shared) : shared;
+        http.put(file.getKey(), path.toString());
       }
     }
     return http;
