@@ -13,6 +13,7 @@ import dev.skald.core.request.Response;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,11 @@ class PurgeTest {
       Saga.of(
           "visa",
           String.class,
-          plan -> plan.awaitSignal("stamp", String.class, Duration.ofMinutes(1)));
+          plan -> {
+            var stamp = plan.awaitSignal("stamp", String.class, Duration.ofHours(1));
+            plan.awaitSignal("note", String.class, Duration.ofHours(1));
+            return stamp;
+          });
 
   private final Cluster cluster =
       new Cluster(App.named("visas").saga(VISA), new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
@@ -34,7 +39,7 @@ class PurgeTest {
   void finishTwoSagasInTheSameBatches() {
     cluster.time().runUntil(cluster::healthy, 60_000);
     together(start("ann", "ann's input"), start("bob", "bob's input"));
-    together(stamp("ann"), stamp("bob"));
+    together(stamp("ann"), stamp("bob"), note("ann"), note("bob"));
   }
 
   @Test
@@ -67,7 +72,56 @@ class PurgeTest {
     ask(start("cat", "cat's input"));
     assertThat(ask(purge("cat")).status()).isEqualTo(409);
     assertThat(ask(purge("dan")).status()).isEqualTo(404);
+    ask(note("cat"));
     assertThat(text(ask(stamp("cat")))).contains("cat's stamp");
+  }
+
+  @Test
+  void aSagaThatRanThroughASplitLeavesNothingInEitherHalf() {
+    List<String> ids = List.of("cat", "dan", "eve", "fay", "gus", "hal");
+    ids.forEach(id -> ask(start(id, id + "'s secret")));
+    new Reshaper(cluster).split(cluster.topology().shardOf(0));
+    cluster.time().runFor(10_000);
+    assertThat(cluster.leaders()).hasSize(2);
+    for (String id : ids) {
+      assertThat(text(ask(Request.journal("visa", id, "", 100)))).contains("secret");
+      together(stamp(id), note(id));
+      assertThat(ask(purge(id)).status()).isEqualTo(200);
+    }
+    assertThat(storedText()).doesNotContain("secret").contains("bob's input");
+  }
+
+  @Test
+  void itReachesEntriesFromBeforeTheRetentionWasLowered() {
+    ask(start("cat", "cat's input"));
+    restartWith(new Settings(Duration.ofSeconds(30), 16 << 20, 64));
+    ask(note("cat"));
+    assertThat(text(ask(Request.journal("visa", "cat", "", 100)))).contains("cat's input");
+    cluster.time().runFor(120_000);
+    ask(stamp("cat"));
+    assertThat(ask(purge("cat")).status()).isEqualTo(200);
+    assertThat(storedText()).doesNotContain("cat's").contains("bob's input");
+  }
+
+  @Test
+  void aShortBoundHurriesTheRemovalOfTheOtherHalfsRows() {
+    for (int i = 0; i < 2000; i++) {
+      ask(start("saga" + i, ""));
+    }
+    // At one page of eight rows in each tick, it would take over ten seconds.
+    restartWith(new Settings(Duration.ofHours(24), 16 << 20, 2, Duration.ofSeconds(8)));
+    new Reshaper(cluster).split(cluster.topology().shardOf(0));
+    cluster.time().runFor(4000);
+    assertThat(cluster.leaders().values())
+        .hasSize(2)
+        .allMatch(leader -> leader.gauges().get("sweeping") == 0);
+  }
+
+  private void restartWith(Settings settings) {
+    cluster.reconfigure(new Layout(3, 1, 1, settings));
+    cluster.nodes().forEach(Node::crash);
+    cluster.nodes().forEach(Node::start);
+    cluster.time().runUntil(cluster::healthy, 60_000);
   }
 
   private static Request start(String id, String input) {
@@ -76,6 +130,10 @@ class PurgeTest {
 
   private static Request stamp(String id) {
     return Request.signal("visa", id, "stamp", Json.write(id + "'s stamp"));
+  }
+
+  private static Request note(String id) {
+    return Request.signal("visa", id, "note", Json.write("noted"));
   }
 
   private static Request purge(String id) {
@@ -102,7 +160,9 @@ class PurgeTest {
     cluster.time().runFor(20_000);
     StringBuilder text = new StringBuilder();
     for (Node node : cluster.nodes()) {
-      node.disk().rows(0).values().forEach(value -> text.append(new String(value, ISO_8859_1)));
+      for (int shard : cluster.leaders().keySet()) {
+        node.disk().rows(shard).values().forEach(row -> text.append(new String(row, ISO_8859_1)));
+      }
     }
     return text.toString();
   }

@@ -6,14 +6,21 @@ import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Blanks the bodies and results in a journal, an entry at a time. Entries share their blocks with
  * those of other owners, so nothing else would remove them before their retention ends.
  */
 public final class Redactor {
+  /**
+   * Due times up to this one, in 1987, only rank the rows of {@link #addInBulk}, the newest batch
+   * first.
+   */
+  private static final long LAST_RANK = 1L << 39;
+
   private final BatchContext context;
   private final Journal journal;
 
@@ -28,22 +35,53 @@ public final class Redactor {
 
   /** Has the entries from {@code head} back to the first blanked. */
   public void add(Address owner, Head head) {
-    if (head.number() > 0) {
-      Output key = head.writeTo(owner.writeTo(queue.key(0)));
-      queue.add(Key.of(key), Row.Raw.EMPTY);
+    add(owner, head, 0);
+  }
+
+  /** The same for one of very many journals. Each block is then rewritten once for them all. */
+  public void addInBulk(Address owner, Head head) {
+    // A leader of release 0.2.0 takes only the rows that are due at 0.
+    add(owner, head, context.rows.format() >= Format.V3 ? LAST_RANK - head.batch() : 0);
+  }
+
+  /**
+   * Notes that {@code next} has been appended to {@code head}. If it has a shorter retention, the
+   * older entries outlast the only way to reach them, so they are blanked when that is lost.
+   */
+  public void appended(Address owner, Head head, Head next) {
+    if (next.retentionSeconds() < head.retentionSeconds()) {
+      add(owner, head, context.now() + 1000L * next.retentionSeconds());
     }
   }
 
+  private void add(Address owner, Head head, long due) {
+    if (head.number() > 0) {
+      Key key = Key.of(head.writeTo(owner.writeTo(queue.key(due))));
+      if (context.rows.get(key, Row.Raw::read) == null) {
+        queue.add(key, Row.Raw.EMPTY);
+      }
+    }
+  }
+
+  private @Nullable Key firstDue() {
+    return queue.firstDue(Math.max(LAST_RANK, context.passed()));
+  }
+
   public boolean hasWork() {
-    return queue.firstDue(0) != null;
+    return firstDue() != null;
   }
 
   public void run() {
-    for (Key next; (next = queue.firstDue(0)) != null && context.hasRoom(); ) {
+    for (Key next; (next = firstDue()) != null && context.hasRoom(); ) {
       Input in = queue.rest(next);
       Address owner = Address.read(in);
       queue.remove(next);
-      add(owner, journal.blank(Head.read(in)));
+      Head previous = journal.blank(Head.read(in));
+      if (queue.due(next) == 0) {
+        add(owner, previous);
+      } else {
+        addInBulk(owner, previous);
+      }
     }
   }
 }

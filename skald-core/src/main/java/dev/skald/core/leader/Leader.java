@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leader {
 
-  /** The most rows that are looked at in a tick, to remove those that a split has taken away. */
-  private static final int SWEPT_PER_TICK = 512;
-
   private final Context context;
   private final Outbox outbox;
   private final Inbox inbox;
@@ -45,14 +42,13 @@ public final class Leader {
   private final Dispatcher dispatcher;
   private final Admission admission;
   private final StalledCensus census;
+  private final SplitCleanup cleanup;
   private final List<Task> tasks;
 
   private final BuildChange buildChange;
 
   private List<Runnable> awaitingCommit = List.of();
   private List<Runnable> committedOutputs = List.of();
-
-  private boolean maySweep = true;
 
   public Leader(Context context) {
     this.context = context;
@@ -67,6 +63,7 @@ public final class Leader {
     dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, refused, directory);
     admission = new Admission(context, dispatcher, objects, inbox);
     census = new StalledCensus(context);
+    cleanup = new SplitCleanup(context, sagas);
     tasks =
         List.of(
             messages(WorkClass.URGENT, Lane.URGENT),
@@ -90,7 +87,7 @@ public final class Leader {
             task(WorkClass.BACKGROUND, calls::isCounting, calls::countPage),
             task(WorkClass.BACKGROUND, sagas.redactor()::hasWork, sagas.redactor()::run),
             task(WorkClass.BACKGROUND, objects::anyToPurge, objects::purge),
-            task(WorkClass.BACKGROUND, () -> maySweep && context.sweep.underWay(), this::sweep));
+            task(WorkClass.BACKGROUND, cleanup::hasWork, cleanup::run));
 
     buildChange = new BuildChange(context, sagas, dispatcher::retry);
   }
@@ -170,13 +167,6 @@ public final class Leader {
     return tasks;
   }
 
-  private void sweep() {
-    maySweep = false;
-    context.sweep.advance(Math.min(SWEPT_PER_TICK, 4 * context.env.settings().queueWindow()));
-    // The first such commit also tells the followers that the split has committed.
-    context.batch.await();
-  }
-
   /**
    * Ends a round with the calls that its turns have asked for, for up to {@code nanos}. Returns
    * whether work is left that a client is waiting for.
@@ -233,7 +223,7 @@ public final class Leader {
   public void tick() {
     context.batch.tick();
     context.noteRetention();
-    maySweep = true;
+    cleanup.tick();
     context.pauses.all().forEach(context.counters::paused);
     outbox.tick();
     inbox.tick();

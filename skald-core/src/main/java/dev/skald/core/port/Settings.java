@@ -9,8 +9,14 @@ import java.time.Duration;
  * @param checkpointBytes how much of a shard's log is held in memory before a checkpoint. A replica
  *     holds up to three times this.
  * @param queueWindow how many of a shard's next timers, or calls to one service, are in memory
+ * @param eraseWithin how soon deleted data must leave the disks
  */
-public record Settings(Duration retention, int checkpointBytes, int queueWindow) {
+public record Settings(
+    Duration retention, int checkpointBytes, int queueWindow, Duration eraseWithin) {
 
   public static final Settings DEFAULT = new Settings(Duration.ofHours(24), 16 << 20, 8192);
+
+  public Settings(Duration retention, int checkpointBytes, int queueWindow) {
+    this(retention, checkpointBytes, queueWindow, Duration.ofHours(24));
+  }
 }

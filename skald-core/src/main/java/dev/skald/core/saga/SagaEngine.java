@@ -65,7 +65,7 @@ public final class SagaEngine {
     this.journal = journal;
     this.refused = refused;
     redactor = new Redactor(context, journal);
-    store = new SagaStore(context, journal);
+    store = new SagaStore(context, journal, redactor);
     planner = new Planner(context, store);
     waiters = new Waiters(context, this::describe);
     admission = new SagaAdmission(planner, outbox, calls);
@@ -281,6 +281,14 @@ public final class SagaEngine {
       store.saveRow(saga);
     }
     return describe(saga, ResultCode.OK);
+  }
+
+  /** Blanks this half's copy of the journal of a saga that a split has given to the other. */
+  public void eraseCopy(Address address) {
+    SagaRow saga = store.load(address);
+    if (saga != null) {
+      redactor.addInBulk(address, saga.journal);
+    }
   }
 
   public Redactor redactor() {

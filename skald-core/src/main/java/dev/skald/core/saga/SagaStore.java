@@ -4,7 +4,9 @@ import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
+import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
+import dev.skald.core.journal.Redactor;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.state.DueQueue;
@@ -59,12 +61,14 @@ final class SagaStore {
   private final TurnContext context;
   private final Rows rows;
   private final Journal journal;
+  private final Redactor redactor;
   private final DueQueue timers;
   final RunningSagas running;
 
-  SagaStore(TurnContext context, Journal journal) {
+  SagaStore(TurnContext context, Journal journal, Redactor redactor) {
     this.context = context;
     this.journal = journal;
+    this.redactor = redactor;
     rows = context.rows;
     running = new RunningSagas(rows);
     timers = context.newQueue(Table.SAGA_TIMER.key());
@@ -170,7 +174,9 @@ final class SagaStore {
   }
 
   void record(SagaRow saga, Entry entry) {
-    saga.journal = journal.append(saga.address, saga.journal, context.settings.retention(), entry);
+    Head before = saga.journal;
+    saga.journal = journal.append(saga.address, before, context.settings.retention(), entry);
+    redactor.appended(saga.address, before, saga.journal);
   }
 
   @Nullable Address firstDue() {

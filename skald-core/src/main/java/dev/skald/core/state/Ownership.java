@@ -52,6 +52,7 @@ final class Ownership {
     return switch (table) {
       case META,
           JOURNAL,
+          REDACTION,
           CHANNEL,
           INBOX_MARK,
           SERVICE,
@@ -76,7 +77,7 @@ final class Ownership {
           QUARANTINE ->
           Clue.PREFIX;
       case SCHEDULE_TIMER -> Clue.HASHED_TIMER;
-      case SAGA_TIMER, PARKED_TIMER, PURGE, REDACTION, REFUSAL_ERASURE -> Clue.TIMER;
+      case SAGA_TIMER, PARKED_TIMER, PURGE, REFUSAL_ERASURE -> Clue.TIMER;
       case CALL -> Clue.VALUE;
       case DIRECTORY, BUILDS -> Clue.FIRST_SHARD;
     };

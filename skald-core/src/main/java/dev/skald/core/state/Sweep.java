@@ -3,6 +3,8 @@ package dev.skald.core.state;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.model.Address;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * how far it has got. Until that is gone, listings of keys pass over such rows.
  */
 public final class Sweep {
-  private static final Key KEY = Key.of(Table.SWEEP.key());
+  /** A store that has this row may still have rows of the other half. */
+  public static final Key KEY = Key.of(Table.SWEEP.key());
 
   private final Rows rows;
   private final Ownership ownership;
@@ -37,29 +40,39 @@ public final class Sweep {
     return cursor != null;
   }
 
-  /** Looks at up to {@code limit} more rows. */
-  public void advance(int limit) {
+  /**
+   * Looks at up to {@code limit} more rows, or says that there were none left.
+   *
+   * @param leaving hears of each running saga of the other half, while its row is still there
+   */
+  public boolean advance(int limit, Consumer<Address> leaving) {
     if (cursor == null) {
-      return;
+      return false;
     }
     for (Ownership.Stretch stretch : ownership.suspects()) {
       if (cursor.compareTo(stretch.to()) < 0) {
         Key from = cursor.compareTo(stretch.from()) > 0 ? cursor : stretch.from();
         KeyPage page = rows.pageOfAll(from, stretch.to(), limit);
-        page.keys().stream().filter(ownership::isForeign).forEach(this::remove);
+        page.keys().stream().filter(ownership::isForeign).forEach(key -> remove(key, leaving));
         cursor = requireNonNullElse(page.next(), stretch.to());
         rows.put(KEY, new Row.Raw(cursor.bytes()));
-        return;
+        return true;
       }
     }
+    return false;
+  }
+
+  /** Ends it, once {@link #advance} has nothing left. */
+  public void finish() {
     cursor = null;
     rows.delete(KEY);
     rows.hide(null);
   }
 
-  private void remove(Key key) {
+  private void remove(Key key, Consumer<Address> leaving) {
     rows.delete(key);
     if (key.bytes()[0] == Table.SAGA_INPUT.id()) {
+      leaving.accept(Address.read(key.from(Table.OWNER_AT)));
       // A running saga's row never expires. Its key differs from the input's only in the table.
       byte[] saga = key.bytes().clone();
       saga[0] = (byte) Table.SAGA.id();

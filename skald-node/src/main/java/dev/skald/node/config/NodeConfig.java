@@ -153,7 +153,7 @@ public record NodeConfig(
   /** Each replica may hold three checkpoints' worth of batches. */
   public Settings settings() {
     long checkpoint = Math.clamp(memory.batches() / 3 / replicas(), 1 << 20, 64 << 20);
-    return new Settings(retention, (int) checkpoint, Settings.DEFAULT.queueWindow());
+    return new Settings(retention, (int) checkpoint, Settings.DEFAULT.queueWindow(), eraseWithin());
   }
 
   /** The stores share a part of the open-file limit that clients and calls can't take. */

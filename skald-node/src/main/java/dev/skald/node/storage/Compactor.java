@@ -1,6 +1,7 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.port.Store;
+import dev.skald.core.state.Sweep;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -72,12 +73,23 @@ final class Compactor {
     return bytes[0];
   }
 
-  /** Rewrites, on this thread, all that may hold a replaced or deleted row. Says if it could. */
-  boolean dropDeadRows(Database database) {
+  /** Whether a split may have left rows of its other half, which may since have been deleted. */
+  boolean holdsOtherHalf(Database database) {
+    boolean[] swept = {false};
+    run(database.rows, () -> swept[0] = database.rows.get(Sweep.KEY.bytes()) == null);
+    return !swept[0];
+  }
+
+  /**
+   * Rewrites, on this thread, all that may hold a replaced or deleted row, and deletes the journal
+   * files that {@link Expiry} has not reached by {@code time}. Says if it could.
+   */
+  boolean dropDeadRows(Database database, long time) {
     if (bytesWithDeadRows(database) > 0) {
       database.noteChange();
     }
     boolean all = run(database.journal, () -> JournalFiles.mergeReplacements(database));
+    all &= run(database.journal, () -> JournalFiles.deleteOutOfOrder(database, time));
     for (ExpiryWindow window : database.windows()) {
       all &= run(window.family(), window.family()::compact) || !database.windows().contains(window);
     }

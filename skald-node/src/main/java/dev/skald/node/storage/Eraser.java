@@ -36,6 +36,10 @@ final class Eraser {
   private final StorageThreads threads;
   private final long period;
   private Pass last;
+
+  /** Whether the last pass found a store with rows that a split has given to another. */
+  private boolean sweeping;
+
   private volatile long erasedBefore;
 
   /** {@code stores} is a live view. */
@@ -85,15 +89,17 @@ final class Eraser {
     long due = Math.min(before.segment(), last.segment());
     // That the segments are gone also shows that the stores have what was deleted in them.
     boolean complete = await(() -> log.erase(due), deadline);
+    boolean wasSweeping = sweeping;
+    sweeping = stores.stream().anyMatch(store -> store.upkeep.holdsOtherHalf());
     complete &= eraseStores();
     if (!threads.pause(0)) {
       return;
     }
     save();
-    if (complete) {
+    if (complete && !sweeping) {
       erasedBefore = before.time();
     }
-    if (!complete || System.currentTimeMillis() - began > period) {
+    if (!complete || (sweeping && wasSweeping) || System.currentTimeMillis() - began > period) {
       LOG.warn("Erasure is behind, so deleted data may stay on the disk beyond \"eraseWithin\".");
     }
     warnOfDamagedFiles();

@@ -96,6 +96,40 @@ final class JournalFiles {
     }
   }
 
+  /**
+   * Deletes the expired files that come after one that has not expired, as they do once a clock has
+   * been ahead. It reads every note, and spends none.
+   */
+  static void deleteOutOfOrder(Database database, long time) throws RocksDBException {
+    List<byte[]> ranges = new ArrayList<>();
+    byte[][] kept = {null};
+    boolean[] inRun = {false};
+    database.rows.scan(
+        FIRST_NOTE,
+        AFTER_NOTES,
+        true,
+        (note, expiry) -> {
+          byte[] last = journalKey(note);
+          if (Bytes.getLong(expiry, 0) >= time) {
+            kept[0] = last;
+            inRun[0] = false;
+          } else if (kept[0] != null && sameRetention(kept[0], last)) {
+            if (inRun[0]) {
+              ranges.removeLast();
+            } else {
+              ranges.add(Arrays.copyOf(kept[0], kept[0].length + 1));
+            }
+            ranges.add(last);
+            inRun[0] = true;
+          }
+          return true;
+        });
+    if (!ranges.isEmpty()) {
+      database.noteChange();
+      database.rocks.deleteFilesInRanges(database.journal.handle, ranges, true);
+    }
+  }
+
   /** Merges each file of replaced rows with the one that held them, which drops the old rows. */
   static void mergeReplacements(Database database) throws RocksDBException {
     while (true) {

@@ -111,13 +111,19 @@ final class Upkeep {
     return database == null ? 0 : compactor.bytesWithDeadRows(database);
   }
 
+  /** See {@link Compactor#holdsOtherHalf}. */
+  boolean holdsOtherHalf() {
+    Database database = live.current();
+    return database == null ? !live.isEmpty() : compactor.holdsOtherHalf(database);
+  }
+
   /** Takes every replaced or deleted row out of the files, on this thread. Says if it could. */
   boolean erase() {
     Database database = live.current();
     if (database == null) {
       return live.isEmpty();
     }
-    if (!live.writable() || !compactor.dropDeadRows(database)) {
+    if (!live.writable() || !compactor.dropDeadRows(database, time)) {
       return false;
     }
     CompletableFuture<Boolean> renewed = new CompletableFuture<>();

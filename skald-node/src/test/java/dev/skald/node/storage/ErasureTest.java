@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
+import dev.skald.core.state.Sweep;
 import dev.skald.core.wire.Output;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -117,6 +118,32 @@ class ErasureTest {
     await(() -> names(data.resolve("stores/0")).size() < 80);
     store.expire(LATER + 1);
     await(() -> filesWithSecret().isEmpty());
+  }
+
+  @Test
+  void aJournalFileFromAFastClockKeepsNoLaterOne() {
+    List<Integer> distant = List.of(1, 4);
+    for (int batch = 0; batch < 7; batch++) {
+      byte[] block = distant.contains(batch) ? Rows.value(1000 * LATER, 8) : secret(LATER);
+      save(new Rows().put(journalKey(1, batch), block));
+    }
+    store.expire(LATER + 1);
+    storage.eraser.pass();
+    await(() -> filesWithSecret().isEmpty());
+    for (int batch : distant) {
+      assertThat(store.get(journalKey(1, batch))).isEqualTo(Rows.value(1000 * LATER, 8));
+    }
+  }
+
+  @Test
+  void nothingIsSaidToBeErasedWhileAStoreHasRowsOfASplitsOtherHalf() {
+    save(new Rows().put(Sweep.KEY.bytes(), Rows.value(1, 8)));
+    storage.eraser.pass();
+    storage.eraser.pass();
+    assertThat(storage.erasedBefore()).isZero();
+    save(new Rows().put(Sweep.KEY.bytes(), null));
+    storage.eraser.pass();
+    assertThat(storage.erasedBefore()).isPositive();
   }
 
   @Test

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Nodes that run one application, and all that surrounds them. Nothing moves until time does. */
 public final class Cluster {
   private final App app;
-  private final Layout layout;
+  private Layout layout;
   private final Topology founding;
   private final List<NodeSpec> founders;
   private final SplittableRandom random;
@@ -73,6 +73,11 @@ public final class Cluster {
 
   public Layout layout() {
     return layout;
+  }
+
+  /** Changes the layout, and so the settings, with which nodes start from now on. */
+  public void reconfigure(Layout changed) {
+    layout = changed;
   }
 
   /** The latest that any node has ever known. */
