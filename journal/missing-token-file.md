@@ -15,6 +15,9 @@ The node treated a file that it could not read as one that lists no token.
 The tokens still don't work at that node, but they are suspended, not unknown: they get 503, and clients repeat on another node. Without its
 file of client tokens, the node also fails `/health`. All is undone within a second of the file's return.
 
+A folder or a loop of links in the file's place used to revoke nothing, since any other error was taken for a passing one. It now counts as
+missing (`RoutesTest.aFolderInPlaceOfTheTokenFileListsNoToken`).
+
 ## Cost
 
 If the file is missing on every node, every node is unhealthy.

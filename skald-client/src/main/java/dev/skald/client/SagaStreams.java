@@ -1,5 +1,7 @@
 package dev.skald.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,7 +40,7 @@ final class SagaStreams {
       SagaStream.Receiver receiver) {
     String token;
     try {
-      token = options.token().get();
+      token = requireNonNull(options.token().get());
     } catch (RuntimeException noToken) {
       return false;
     }

@@ -262,4 +262,25 @@ class TruthfulAnswersTest {
                 Set.of("a", "m", "z")));
     assertThat(read.ordered()).containsExactly("z", "a", "m");
   }
+
+  @Test
+  void aTokenThatIsMissingOnceFailsOnlyThatRequest() {
+    AtomicBoolean missing = new AtomicBoolean(true);
+    ClientOptions options =
+        ClientOptions.of(cluster.urls(), "secret").withToken(() -> missing.get() ? null : "secret");
+    cluster.handler = request -> new Reply(202, Map.of("status", "running"));
+    try (SkaldClient other = SkaldClient.connect(Notebook.APP, options)) {
+      assertThat(failureOf(() -> other.start(Notebook.FILING, "a", new Append(1))).status())
+          .isEqualTo(400);
+      missing.set(false);
+      assertThat(other.start(Notebook.FILING, "a", new Append(1)).ended()).isFalse();
+    }
+  }
+
+  @Test
+  void halfACharacterIsSentAsItIsForTheNodeToRefuse() {
+    cluster.handler = request -> Reply.problem(400);
+    failureOf(() -> client.signal(Notebook.FILING, "a", "approval", "\uD83D"));
+    assertThat(cluster.seen.getFirst().body().asString()).isEqualTo("\uD83D");
+  }
 }

@@ -10,6 +10,7 @@ import dev.skald.api.Reply;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeat is the same value under the same key, however it is written. */
 class SameValueTest {
@@ -122,6 +124,22 @@ class SameValueTest {
       ask(Request.call("till", "t", "pay", large, ""));
     }
     assertThat(call("{'tags':[['c'],['a','b']],'lines':[1,2]}").status()).isEqualTo(200);
+  }
+
+  @Test
+  void halfACharacterDoesNotNameTheCallWhoseKeyIsAQuestionMark() {
+    ask(Request.call("till", "t", "pay", json(FIRST), "?"));
+    Request next = Request.call("till", "t", "pay", json(FIRST), "next").following("\uD800");
+    assertThat(ask(next).status()).isEqualTo(400);
+  }
+
+  @Test
+  @ExpectedToFail("With the first body gone, only the same JSON is known for a repeat")
+  void theSameValueIsARepeatEvenAfterAPurge() {
+    startOrder(FIRST);
+    signal(FIRST);
+    assertThat(ask(new Request.Purge(new Address("order", "o"), "")).status()).isEqualTo(200);
+    assertThat(startOrder("{'tags':[['c'],['a','b']],'lines':[1,2]}").status()).isEqualTo(200);
   }
 
   private static byte[] json(String text) {

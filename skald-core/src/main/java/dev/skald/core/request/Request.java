@@ -157,7 +157,9 @@ public sealed interface Request {
         Address.checkKey("The idempotency key", idempotencyKey);
       }
       checkName(handler);
-      checkName(after);
+      if (!after.isEmpty()) {
+        Address.checkKey("The key that it follows", after);
+      }
       checkName(trace);
     }
   }

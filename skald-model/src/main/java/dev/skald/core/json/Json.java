@@ -57,7 +57,8 @@ public final class Json {
     return validText(writeExactly(value));
   }
 
-  static byte[] writeExactly(@Nullable Object value) {
+  /** As {@link #write}, but half a character stays, for the reader to keep or refuse. */
+  public static byte[] writeExactly(@Nullable Object value) {
     return writeExactly(WRITER, isContainer(value) ? itemsAsRoots(value) : value);
   }
 

@@ -87,11 +87,13 @@ final class Incoming {
     return Stream.of(query.split("&", -1)).anyMatch(pair -> pair.split("=", -1)[0].equals(name));
   }
 
-  /** A misspelt filter must not pass for none. */
+  /** A misspelt filter must not pass for none, nor a second value for a choice of both. */
   void allowOnly(String... names) throws Rejection {
+    List<String> unused = new ArrayList<>(List.of(names));
     for (String pair : query.split("&", -1)) {
-      if (!pair.isEmpty() && !List.of(names).contains(pair.split("=", -1)[0])) {
-        throw new Rejection(400, "This route takes only the parameters " + List.of(names));
+      if (!pair.isEmpty() && !unused.remove(pair.split("=", -1)[0])) {
+        throw new Rejection(
+            400, "This route takes only the parameters " + List.of(names) + ", once each");
       }
     }
   }

@@ -127,8 +127,12 @@ public final class TokenFile {
     } catch (NoSuchFileException | AccessDeniedException e) {
       suspend();
       return;
-    } catch (IOException passing) {
-      return; // Such as a shortage of file descriptors.
+    } catch (IOException perhapsPassing) {
+      if (!Files.isRegularFile(
+          file)) { // That needs no file descriptor, of which there may be none.
+        suspend();
+      }
+      return;
     }
     endSuspension();
     List<Credential> found = listed.lines().flatMap(this::salvage).toList();

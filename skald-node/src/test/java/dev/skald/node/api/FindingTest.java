@@ -376,7 +376,13 @@ class FindingTest {
 
   @Test
   void mistakesAreRefusedRatherThanTakenForNoFilter() {
-    for (String query : List.of("status=done", "stauts=running", "from=yesterday", "cursor=*")) {
+    for (String query :
+        List.of(
+            "status=running&status=completed",
+            "status=done",
+            "stauts=running",
+            "from=yesterday",
+            "cursor=*")) {
       assertThat(get(finding::sagas, "sagas/wait?" + query).status()).as(query).isEqualTo(400);
     }
     for (String cursor : List.of("", "*", "AAAAAA", "AAH___________8BAAA")) {

@@ -285,4 +285,13 @@ class RoutesTest extends ApiFixture {
     guard.clients().reload();
     assertThat(ask("POST /v1/objects/t/k/h", CLIENT, "1").status()).isEqualTo(200);
   }
+
+  @Test
+  void aFolderInPlaceOfTheTokenFileListsNoToken() throws IOException {
+    Files.delete(dir.resolve("client"));
+    Files.createDirectory(dir.resolve("client"));
+    guard.clients().reload();
+    guard.clients().reload();
+    assertThat(ask("POST /v1/objects/t/k/h", CLIENT, "1").status()).isEqualTo(503);
+  }
 }
