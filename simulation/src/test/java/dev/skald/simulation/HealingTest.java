@@ -1,5 +1,6 @@
 package dev.skald.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.cluster.ShardSpec;
@@ -9,7 +10,7 @@ import dev.skald.core.json.Json;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
-import dev.skald.core.wire.Bytes;
+import dev.skald.core.request.Response;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
@@ -212,10 +213,53 @@ class HealingTest {
         });
   }
 
+  @Test
+  void aClusterOfOneCanBeFounded() {
+    Stage.play(
+        new Layout(1, 1, 2, new Settings(Stage.RETENTION, 4 << 10, 8)),
+        stage -> {
+          Node node = stage.cluster.node(0);
+          node.losePower();
+          node.disk().wipe();
+          node.start();
+          assertThat(stage.time.runUntil(node::saysHealthy, 1000)).isFalse();
+
+          var unused = node.host().found();
+
+          stage.append("t", 1, 2);
+          assertThat(stage.marks("t")).isEqualTo(Stage.upTo(2));
+        });
+  }
+
+  @Test
+  void aDrainIsRefusedIfOnlyDeadOrUnstartedNodesCouldTakeOver() {
+    play(
+        4,
+        2,
+        (stage, operator) -> {
+          stage.cluster.node(3).losePower();
+          stage.time.runFor(REBUILD_MILLIS + 10_000);
+          assertThat(ask(stage, "drain", "n1", "").status()).isEqualTo(409);
+
+          String unstarted = "{\"peer\":\"h:2\",\"http\":\"http://h:1\",\"machine\":\"h\"}";
+          assertThat(ask(stage, "remove", "n3", "").status()).isEqualTo(200);
+          assertThat(ask(stage, "add", "x", unstarted).status()).isEqualTo(200);
+          assertThat(ask(stage, "drain", "x", "").status()).isEqualTo(200);
+          assertThat(ask(stage, "activate", "x", "").status()).isEqualTo(200);
+
+          assertThat(look(stage).nodes().getLast().state()).isEqualTo("joining");
+          assertThat(ask(stage, "drain", "n1", "").status()).isEqualTo(409);
+        });
+  }
+
   /** Asks a node that is sound in every test. */
+  private static Response ask(Stage stage, String verb, String name, String body) {
+    return stage.cluster.ask(
+        stage.cluster.node(0), Request.cluster(verb, name, body.getBytes(UTF_8)));
+  }
+
   private static Overview look(Stage stage) {
-    Request list = Request.cluster("list", "", Bytes.EMPTY);
-    return Json.read(stage.cluster.ask(stage.cluster.node(0), list).body(), Overview.class);
+    return Json.read(ask(stage, "list", "", "").body(), Overview.class);
   }
 
   private static void assertEmptiedWithin(Stage stage, int node, long millis) {

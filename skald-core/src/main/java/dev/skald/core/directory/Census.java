@@ -72,6 +72,9 @@ final class Census {
     if (stamp.clock() == clock) {
       currentAt.merge(shard, Math.min(now, stamp.millis()) - group.age(), Math::max);
     }
+    if (group.age() >= SILENCE_MILLIS) {
+      return; // A leader that has itself been away has heard nobody.
+    }
     missedSince.merge(group.quietest(), now - group.silence(), Math::min);
     if (group.silence() >= rebuildAfter) {
       cutOff.put(shard, group.quietest());

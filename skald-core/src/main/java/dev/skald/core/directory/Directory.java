@@ -166,7 +166,8 @@ public final class Directory {
     if (request.verb().equals("split") && !metadata.nodes().isEmpty()) {
       split(request.subject());
     } else {
-      new Membership(metadata).change(request.verb(), request.subject(), request.body());
+      new Membership(metadata, census, context.env.topology())
+          .change(request.verb(), request.subject(), request.body());
     }
     ClusterState state = state(context.loop.millis());
     plan(state);

@@ -2,6 +2,7 @@ package dev.skald.core.directory;
 
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Failure;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
@@ -25,8 +26,12 @@ final class Membership {
   private static final Pattern HTTP = Pattern.compile("https?://" + HOST_AND_PORT);
 
   private final MetadataStore metadata;
+  private final Census census;
+  private final Topology topology;
 
-  Membership(MetadataStore metadata) {
+  Membership(MetadataStore metadata, Census census, Topology topology) {
+    this.census = census;
+    this.topology = topology;
     this.metadata = metadata;
   }
 
@@ -40,7 +45,7 @@ final class Membership {
       case "add" -> add(name, body);
       case "drain" -> set(name, State.DRAINING);
       case "remove" -> set(name, State.LEAVING);
-      case "activate" -> set(name, State.ACTIVE);
+      case "activate" -> activate(name);
       case "lead-nothing" -> setLeadsNothing(name, true);
       case "lead" -> setLeadsNothing(name, false);
       default ->
@@ -121,6 +126,16 @@ final class Membership {
         .orElseThrow(() -> new Failure(ResultCode.NOT_FOUND, "no node has that name"));
   }
 
+  /** A node that may never have started must first show that it can take copies. */
+  private void activate(String name) throws Failure {
+    NodeSpec node = require(name);
+    boolean unproven =
+        census.ready() && !census.live(node.id()) && topology.shardsOn(node.id()).isEmpty();
+    if (node.state() != State.ACTIVE && node.state() != State.JOINING) {
+      set(name, unproven ? State.JOINING : State.ACTIVE);
+    }
+  }
+
   private void set(String name, State state) throws Failure {
     NodeSpec node = require(name);
     if (node.state() == state || (node.state() == State.REMOVED && state == State.LEAVING)) {
@@ -130,10 +145,16 @@ final class Membership {
       throw new Failure(
           ResultCode.CONFLICT, name + " has been removed for good; add a new node instead");
     }
-    long active = metadata.nodes().stream().filter(each -> each.state() == State.ACTIVE).count();
+    // A dead node is no home for a live one's copies.
+    long active =
+        metadata.nodes().stream()
+            .filter(each -> each.state() == State.ACTIVE)
+            .filter(each -> census.dead(node.id()) || !census.dead(each.id()))
+            .count();
     if (node.state() == State.ACTIVE && active <= COPIES) {
       throw new Failure(
-          ResultCode.CONFLICT, "three copies need three active nodes; add and start another first");
+          ResultCode.CONFLICT,
+          "three copies need three active nodes that are not dead; add and start another first");
     }
     metadata.put(node.in(state));
   }

@@ -21,17 +21,6 @@ public record ReplicaHealth(
     boolean allInSync,
     @Nullable Lag lag) {
 
-  /** One that is level. */
-  public ReplicaHealth(
-      ShardSpec group, boolean sound, boolean led, boolean allInSync, @Nullable Lag lag) {
-    this(group, sound, led, true, allInSync, lag);
-  }
-
-  /** The same, but failing to keep up, whatever its leader last said. */
-  public ReplicaHealth trailing() {
-    return new ReplicaHealth(group, sound, led, false, false, lag);
-  }
-
   /** A replica that is being replaced. */
   public static ReplicaHealth absent(ShardSpec group) {
     return new ReplicaHealth(group, false, false, false, false, null);

@@ -212,8 +212,10 @@ final class FollowerProgress {
       full = false;
       send();
     }
-    if (reply.round() == RaftMessage.NO_ROUND && reply.full() && snapshotsFetched > 0) {
-      gained(); // It is installing one.
+    if (reply.round() == RaftMessage.NO_ROUND
+        && reply.full()
+        && (snapshot != null || snapshotsFetched > 0)) {
+      gained(); // It is installing a snapshot, or waits while its node fetches another shard's.
     }
     if (reply.round() <= staleRound || index > cache.last().index()) {
       return;

@@ -194,8 +194,7 @@ final class Raft {
     long waited = log.gate.waitedMillis();
     if (frozen || (waited >= Timing.TICK && waited < Timing.STUCK_SYNC)) {
       // Promises nothing, but keeps a slow sync or a long installation from looking like a failure.
-      context.send(
-          from, new AppendAccepted(term, RaftMessage.NO_ROUND, 0, refusedEntries, false, true));
+      context.send(from, AppendAccepted.busy(term, refusedEntries));
     }
   }
 
@@ -203,7 +202,7 @@ final class Raft {
   void hasRoom() {
     if (refusedEntries && role == Role.FOLLOWER && leader != NOBODY) {
       refusedEntries = false;
-      context.send(leader, new AppendAccepted(term, RaftMessage.NO_ROUND, 0, false, false, true));
+      context.send(leader, AppendAccepted.busy(term, false));
     }
   }
 

@@ -37,7 +37,12 @@ sealed interface RaftMessage {
    */
   record AppendAccepted(
       int term, long round, long index, boolean full, boolean electable, boolean reluctant)
-      implements RaftMessage {}
+      implements RaftMessage {
+    /** Acknowledges nothing, and only shows that the follower is at work. */
+    static AppendAccepted busy(int term, boolean full) {
+      return new AppendAccepted(term, NO_ROUND, 0, full, false, true);
+    }
+  }
 
   /** The follower lacks the previous entry, and suggests going on after {@code hint}. */
   record AppendRejected(int term, long round, long hint) implements RaftMessage {}

@@ -1,5 +1,6 @@
 package dev.skald.core.replication;
 
+import dev.skald.core.replication.RaftMessage.AppendAccepted;
 import dev.skald.core.replication.RaftMessage.Chunk;
 import dev.skald.core.replication.RaftMessage.Offer;
 import java.util.function.BooleanSupplier;
@@ -43,6 +44,8 @@ final class SnapshotInstaller {
     if (mayFetch.getAsBoolean()) {
       incoming = new SnapshotReceiver(context, from, offer, whole -> install(raft, whole));
       incoming.advance();
+    } else {
+      context.send(from, AppendAccepted.busy(offer.term(), true));
     }
   }
 

@@ -403,6 +403,7 @@ final class Shard implements Replica.Owner {
     if (replica.fetching()) {
       env.rejoinPacer().mayFetch(spec.id(), loop.millis());
     }
+    replica.setFormat(env.clusterMap().agreement().format());
     replica.setReluctant(willingness != Willingness.WILLING);
     if (willingness == Willingness.WILLING && trouble().isEmpty()) {
       placement.tick(spec, replica, checkpoints);
@@ -433,7 +434,8 @@ final class Shard implements Replica.Owner {
         spec,
         rejoined && replica.caughtUp() && log.trouble() == null && !reconfiguration.ended(),
         led && !replica.excluded(),
-        replica.allInSync(),
+        !replica.trailing(),
+        replica.allInSync() && !replica.trailing(),
         comparable ? replica.lag() : null);
   }
 

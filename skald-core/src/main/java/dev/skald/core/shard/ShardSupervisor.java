@@ -174,16 +174,12 @@ final class ShardSupervisor {
     if (pending != null) {
       follow(pending);
     }
-    with(open -> open.replica().setFormat(env.clusterMap().agreement().format()));
     with(open -> open.tick(willingness));
   }
 
   /** Call it at each tick, on a voting member. */
   ReplicaHealth health() {
-    if (shard == null || pending != null) {
-      return ReplicaHealth.absent(spec());
-    }
-    return shard.replica().trailing() ? shard.health().trailing() : shard.health();
+    return shard == null || pending != null ? ReplicaHealth.absent(spec()) : shard.health();
   }
 
   /** What to tell the directory, or null unless it leads and its group is not about to end. */

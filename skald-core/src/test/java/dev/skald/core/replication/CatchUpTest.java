@@ -136,6 +136,19 @@ class CatchUpTest {
   }
 
   @Test
+  void waitingItsTurnToFetchCountsAsCopyingButSilenceDoesNot() {
+    group.run(2).mayFetch = false;
+    trimWhileNode2IsAway();
+    for (int second = 0; second < 20; second++) {
+      group.pass(1000);
+      assertThat(group.run(0).replica.standing().copying()).isTrue();
+    }
+    group.isolate(2);
+    group.pass(3000);
+    assertThat(group.run(0).replica.standing().copying()).isFalse();
+  }
+
+  @Test
   void bothEndsGiveUpAnAbandonedSnapshot() {
     trimWhileNode2IsAway();
     group.await(500, () -> group.run(2).replica.describe().startsWith("receiving a snapshot"));

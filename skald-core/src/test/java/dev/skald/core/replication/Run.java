@@ -28,6 +28,7 @@ final class Run implements Loop, Replica.Owner {
   int leadingTerm;
   int restores;
   boolean backlogged;
+  boolean mayFetch = true;
   boolean dead;
   long pausedUntil;
   Runnable onApply = () -> {};
@@ -155,7 +156,7 @@ final class Run implements Loop, Replica.Owner {
 
   @Override
   public boolean mayFetch() {
-    return true;
+    return mayFetch;
   }
 
   @Override

@@ -365,7 +365,8 @@ public final class Api implements Router {
   private Answer steadiness() {
     return views.steady()
         ? Answer.json(Map.of("steady", true))
-        : Answer.problem(503, "This node is not healthy, or has a replica that hears no leader");
+        : Answer.problem(
+            503, "This node is not healthy, or has a replica that lags or hears no leader");
   }
 
   private static Action console(Incoming in) throws Rejection {
