@@ -21,7 +21,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -113,12 +115,13 @@ public class PoisonTest {
   private String token;
 
   @BeforeEach
-  void start() throws Exception {
+  void start(TestInfo test) throws Exception {
     var cluster =
         ClusterSetup.onLoopback(3, TestLoops.freePorts())
             .shards(1)
             .set("loops", "1")
             .set("memory", "768MiB")
+            .set("handlerTimeout", test.getTags().contains("patient") ? "30s" : "500ms")
             .write(dir);
     nodes = cluster.nodes();
     token = cluster.adminToken();
@@ -176,6 +179,7 @@ public class PoisonTest {
   }
 
   @Test
+  @Tag("patient") // It must not depend on the time-out.
   void aHandlerThatCallsExitIsQuarantinedBeforeItsNodeStops() throws Exception {
     serve(Poison.EXITS);
     eventually(() -> assertThat(processes).anyMatch(process -> !process.isAlive()));

@@ -61,6 +61,9 @@ final class RequestQueue {
     int answered;
     long answerBytes;
 
+    /** Whether one of its requests is being run. It stays true if that thread is abandoned. */
+    boolean inTurn;
+
     /** How many of the answers so far rest on nothing that has yet to commit. */
     int committed;
 
@@ -105,7 +108,7 @@ final class RequestQueue {
      * have run.
      */
     void interrupt() {
-      if (callsWithoutKeys && committed == answered) {
+      if (callsWithoutKeys && committed == answered && !inTurn) {
         caller.answer(
             context.loop,
             Arrays.stream(responses).map(each -> each == null ? INTERRUPTED : each).toList());
@@ -289,6 +292,7 @@ final class RequestQueue {
       group.answer(position, group.answerBytes > context.batch.maxAnswerBytes ? BUSY : BEHIND);
       return;
     }
+    group.inTurn = true;
     try {
       dispatcher.run(request, response -> group.answer(position, response));
     } catch (Failure failure) {
@@ -301,6 +305,8 @@ final class RequestQueue {
         context.counters.add(Counters.Count.REFUSED_AS_BUSY, code == ResultCode.BUSY ? 1 : 0);
       }
       group.answer(position, failure.toResponse());
+    } finally {
+      group.inTurn = false;
     }
   }
 

@@ -31,6 +31,8 @@ public final class LoneShard implements Loop {
   /** What has been sent, which the test may deliver, lose or repeat. */
   public final List<byte[]> sent = new ArrayList<>();
 
+  public boolean heapFull;
+
   private final RandomGenerator random = new SplittableRandom(1);
   private final ShardSpec shard;
   private final CommittedState state;
@@ -106,6 +108,11 @@ public final class LoneShard implements Loop {
   @Override
   public void send(int node, byte[] frame) {
     sent.add(frame);
+  }
+
+  @Override
+  public boolean heapWasFull() {
+    return heapFull;
   }
 
   @Override

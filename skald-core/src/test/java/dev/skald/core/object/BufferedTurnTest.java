@@ -107,6 +107,20 @@ class BufferedTurnTest {
   }
 
   @Test
+  void aHandlerThatMeetsAHeapWhichOthersHaveFilledIsNotQuarantined() throws Exception {
+    shard.heapFull = true;
+    assertThatThrownBy(
+            () ->
+                handle(
+                    turn -> {
+                      throw new OutOfMemoryError("Java heap space");
+                    }))
+        .hasMessageContaining("short of memory");
+
+    handle(turn -> assertThat(turn.get(NOTES, "a")).isEmpty());
+  }
+
+  @Test
   void aHandlerMayCatchItsOwnMistake() throws Exception {
     handle(
         turn -> {

@@ -83,6 +83,9 @@ final class ConfigReader {
     int founders = root.has("founders") ? root.number("founders", 3, nodes.size()) : nodes.size();
     int shards = root.number("shards", 1, 65_536);
     Duration retention = root.duration("retention", Settings.DEFAULT.retention(), "1s");
+    Memory memory =
+        new Memory(
+            root.size("memory", Memory.aroundThisHeap().total(), (Memory.LEAST >> 20) + "MiB"));
     return new NodeConfig(
         root.parsed("cluster", ConfigReader::name),
         node,
@@ -93,8 +96,7 @@ final class ConfigReader {
         root.has("loops")
             ? root.number("loops", 1, 256)
             : defaultLoops(runtime.availableProcessors()),
-        new Memory(
-            root.size("memory", Memory.aroundThisHeap().total(), (Memory.LEAST >> 20) + "MiB")),
+        memory,
         retention,
         root.duration("handlerTimeout", Duration.ofMillis(500), "100ms"),
         root.size("retainedLog", 2L << 30, "1MiB"),
@@ -103,7 +105,7 @@ final class ConfigReader {
         root.duration("rebuildAfter", Growth.DEFAULT_REBUILD_AFTER, "5s"),
         root.has("shardsPerNode") ? root.number("shardsPerNode", 0, 64) : shards / founders,
         peer(root.table("peer"), nodes.get(node)),
-        http(root.table("http"), nodes.get(node), identity(root.table("peer"))),
+        http(root.table("http"), nodes.get(node), identity(root.table("peer")), memory),
         root.has("traces") ? root.parsed("traces", ConfigReader::url) : null,
         app(root.table("app")));
   }
@@ -157,7 +159,7 @@ final class ConfigReader {
         identity(table));
   }
 
-  private NodeConfig.Http http(ConfigTable table, Member self, Identity forPeers) {
+  private NodeConfig.Http http(ConfigTable table, Member self, Identity forPeers, Memory memory) {
     table.allowing(
         "listen",
         "tls",
@@ -194,7 +196,7 @@ final class ConfigReader {
         path(table, "adminTokens", "admin.tokens"),
         table.has("maxConnections")
             ? table.number("maxConnections", 1, 10_000_000)
-            : openFiles(50));
+            : Math.min(openFiles(50), tls ? memory.secureConnections() : Integer.MAX_VALUE));
   }
 
   /** A share of the files that the process may have open. */

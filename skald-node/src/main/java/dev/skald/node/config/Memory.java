@@ -47,6 +47,13 @@ public record Memory(long total) {
     return usable() / 16;
   }
 
+  /**
+   * How many HTTPS connections fit in their share, at the 7 KiB of native memory that each takes.
+   */
+  int secureConnections() {
+    return (int) Math.min(usable() / 16 / (8 << 10), Integer.MAX_VALUE);
+  }
+
   /** A sixteenth is for the collector's tables, compactions, and what malloc can't give back. */
   private long usable() {
     return total - total / 16 - FIXED;

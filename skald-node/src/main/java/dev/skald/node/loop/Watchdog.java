@@ -214,7 +214,11 @@ public final class Watchdog implements AutoCloseable {
         return 0;
       }
       long whole = period.toNanos();
-      long least = cpu < 0 ? whole : leastCharge(threads.getThreadInfo(running.threadId(), FRAMES));
+      ThreadInfo info = threads.getThreadInfo(running.threadId(), FRAMES);
+      if (info != null && isIn(info, Runtime.class, "exit")) {
+        return timeout.toNanos(); // It never returns, and the node has only moments left.
+      }
+      long least = cpu < 0 ? whole : leastCharge(info);
       long time = Math.clamp(cpu - before, least, whole);
       long loadedBefore = loaded;
       loaded = classes.getTotalLoadedClassCount();

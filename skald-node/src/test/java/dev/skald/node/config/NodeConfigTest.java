@@ -45,6 +45,13 @@ class NodeConfigTest {
   @TempDir Path dir;
 
   @Test
+  void httpsConnectionsAreLimitedToWhatMemoryHolds() throws IOException {
+    NodeConfig small =
+        load(TEXT.replace("maxConnections = 50", "tls = true").replace("2GiB", "768MiB"));
+    assertThat(small.http().maxConnections()).isEqualTo(Math.min(3712, ConfigReader.openFiles(50)));
+  }
+
+  @Test
   void readsValuesAndFillsInDefaults() throws IOException {
     NodeConfig config = load(TEXT);
     assertThat(config.node()).isEqualTo(1);
