@@ -4,6 +4,7 @@ import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.directory.Overview;
+import dev.skald.core.wire.Format;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.StoreCheck;
@@ -129,7 +130,13 @@ public final class BackupCommand extends FolderCommand {
     Backup backup = new Backup(client);
     for (int attempt = 1; ; attempt++) {
       try {
-        List<ShardCut> cuts = backup.cut();
+        boolean hold =
+            directory.builds().nodes().stream().allMatch(node -> node.format() >= Format.V3);
+        if (!hold) {
+          say(
+              "Some node runs an older release, so writes made during the cut may be kept out of order.");
+        }
+        List<ShardCut> cuts = backup.cut(hold);
         ClusterFile cluster = ClusterFile.read(dir);
         for (int node : cuts.stream().map(ShardCut::node).distinct().toList()) {
           cluster.requireOwn(client.viewOf(node));
@@ -151,7 +158,7 @@ public final class BackupCommand extends FolderCommand {
   private List<BackupFolder.Shard> copy(List<ShardCut> cuts, CutClient client, BackupFolder folder)
       throws IOException, InterruptedException {
     List<BackupFolder.Shard> shards = new ArrayList<>();
-    try (StoreCheck check = new StoreCheck();
+    try (StoreCheck check = new StoreCheck(to);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<List<BackupFolder.Shard>>> copies = new ArrayList<>();
       for (List<ShardCut> its :

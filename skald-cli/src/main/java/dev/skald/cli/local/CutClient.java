@@ -5,12 +5,14 @@ import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
+import dev.skald.core.request.Request;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -43,8 +45,8 @@ final class CutClient implements Backup.Cluster, AutoCloseable {
   }
 
   @Override
-  public Backup.Reached reach(int hash, long number) throws IOException {
-    return cluster.reach(hash, number);
+  public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+    return cluster.askAtOnce(requests);
   }
 
   @Override

@@ -10,12 +10,15 @@ import dev.skald.core.deploy.Announcement;
 import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.directory.Overview;
 import dev.skald.core.json.Json;
+import dev.skald.core.request.Request;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import tools.jackson.databind.JsonNode;
 
@@ -73,10 +76,26 @@ final class DirectoryClient implements AutoCloseable {
     return send(HttpCall.of("GET", "v1", "admin", "needs").query("cursor", cursor));
   }
 
-  Backup.Reached reach(int hash, long number) throws IOException {
-    HttpCall call =
-        HttpCall.of("POST", "v1", "admin", "cuts", Long.toString(number), Integer.toString(hash));
-    return Json.mapper().treeToValue(send(call), Backup.Reached.class);
+  List<Backup.Reached> askAtOnce(List<Request.OfCut> requests) throws IOException {
+    recognise();
+    List<CompletableFuture<JsonNode>> sent =
+        requests.stream().map(DirectoryClient::callFor).map(transport::send).toList();
+    List<Backup.Reached> answers = new ArrayList<>();
+    for (CompletableFuture<JsonNode> answer : sent) {
+      answers.add(Json.mapper().treeToValue(join(answer), Backup.Reached.class));
+    }
+    return answers;
+  }
+
+  private static HttpCall callFor(Request.OfCut request) {
+    String kind = request instanceof Request.Hold ? "holds" : "cuts";
+    return HttpCall.of(
+        "POST",
+        "v1",
+        "admin",
+        kind,
+        Long.toString(request.number()),
+        Integer.toString(request.hash()));
   }
 
   private BuildsView view(HttpCall call) throws IOException {
@@ -92,18 +111,22 @@ final class DirectoryClient implements AutoCloseable {
     return Json.mapper().treeToValue(send(call), Overview.class);
   }
 
-  /** The first call makes sure that it is the folder's own cluster which answers. */
   private JsonNode send(HttpCall call) throws IOException {
-    if (!recognised) {
-      cluster.requireOwn(join(HttpCall.of("GET", "v1", "admin", "cluster")));
-      recognised = true;
-    }
-    return join(call);
+    recognise();
+    return join(transport.send(call));
   }
 
-  private JsonNode join(HttpCall call) throws IOException {
+  /** Makes sure, once, that it is the folder's own cluster which answers. */
+  private void recognise() throws IOException {
+    if (!recognised) {
+      cluster.requireOwn(join(transport.send(HttpCall.of("GET", "v1", "admin", "cluster"))));
+      recognised = true;
+    }
+  }
+
+  private static JsonNode join(CompletableFuture<JsonNode> answer) throws IOException {
     try {
-      return transport.send(call).join();
+      return answer.join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof SkaldException failure) {
         String advice = failure.outcomeUnknown() ? " (is the cluster up? Run this again)" : "";

@@ -73,7 +73,7 @@ final class Probe {
         Optional<Path> data = node.loadConfig().map(NodeConfig::data).filter(Files::exists);
         if (data.isPresent()
             && isOnLoopback(node)
-            && takesToken(node, cluster.token())
+            && takesToken(node, cluster.adminToken())
             && !NodeStorage.isInUse(data.get())) {
           throw copyRuns(node);
         }

@@ -1,10 +1,12 @@
 package dev.skald.core.backup;
 
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.request.Request;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 
 /** Has every shard take the same cut. {@code skald backup} and the simulation both run this. */
 public final class Backup {
@@ -14,15 +16,15 @@ public final class Backup {
   /**
    * What a shard's leader answers.
    *
-   * @param number its latest cut
+   * @param number its latest cut, or at the end of a hold, the latest that it held throughout
    * @param end where its range ends now
    */
   public record Reached(long number, int shard, int end, int node) {}
 
   /** The way to a cluster, and to the passing of time. */
   public interface Cluster {
-    /** Has the shard that holds {@code hash} reach that cut, if it has not. */
-    Reached reach(int hash, long number) throws IOException;
+    /** Sends the requests all at once, and gives their answers in the same order. */
+    List<Reached> ask(List<Request.OfCut> requests) throws IOException;
 
     /** Empty while the node is still saving it. Throws if the node does not have it. */
     Optional<ShardCut> describe(int node, int shard, long number) throws IOException;
@@ -31,7 +33,6 @@ public final class Backup {
   }
 
   private final Cluster cluster;
-  private long highest;
 
   public Backup(Cluster cluster) {
     this.cluster = cluster;
@@ -41,31 +42,58 @@ public final class Backup {
    * Makes one attempt, and gives the shards' parts in hash order. It holds all that was answered
    * before this was called.
    *
+   * @param hold whether shards stand still until all have cut, which every node must know how to
+   *     do. Without that, writes that are answered meanwhile may be kept out of their order.
    * @throws IOException if a leader changed or a shard split meanwhile; another attempt may succeed
    */
-  public List<ShardCut> cut() throws IOException {
-    // The first shard is asked first, so no shard can have reached a number that it has not.
-    long number = Math.max(highest, cluster.reach(0, 0).number()) + 1;
-    highest = number;
-    List<Reached> leaders = new ArrayList<>();
-    for (int hash = 0; hash < Topology.HASHES; hash = leaders.getLast().end()) {
-      Reached leader = cluster.reach(hash, number);
-      highest = Math.max(highest, leader.number());
-      if (leader.number() != number || leader.shard() != hash) {
+  public List<ShardCut> cut(boolean hold) throws IOException {
+    List<Reached> shards = new ArrayList<>();
+    for (int hash = 0; hash < Topology.HASHES; hash = shards.getLast().end()) {
+      shards.add(lookAt(hash));
+    }
+    long number = shards.stream().mapToLong(Reached::number).max().orElseThrow() + 1;
+    if (hold) {
+      askEach(shards, shard -> new Request.Hold(shard, 0));
+    }
+    List<Reached> leaders = askEach(shards, shard -> new Request.Cut(shard, number));
+    int end = 0;
+    for (Reached leader : leaders) {
+      if (leader.number() != number || leader.shard() != end) {
         throw new IOException("Another backup or a split has come between");
       }
-      leaders.add(leader);
+      end = leader.end();
+    }
+    if (end != Topology.HASHES) {
+      throw new IOException("The last shard has split meanwhile");
+    }
+    // After a failure the holds are left to run out, since another backup may count on them.
+    if (hold) {
+      for (Reached leader : askEach(shards, shard -> new Request.Hold(shard, number))) {
+        if (leader.number() != number) {
+          throw new IOException(
+              "Shard " + leader.shard() + " went on before all the others had cut");
+        }
+      }
     }
     List<ShardCut> cuts = new ArrayList<>();
     for (Reached leader : leaders) {
       ShardCut cut = awaitSaved(leader);
       // News of a split carries no stamp, so another shard's cut may know of one that follows this.
-      if (cut.end() != leader.end() || cluster.reach(cut.shard(), 0).end() != cut.end()) {
+      if (cut.end() != leader.end() || lookAt(cut.shard()).end() != cut.end()) {
         throw new IOException("Shard " + cut.shard() + " has split meanwhile");
       }
       cuts.add(cut);
     }
     return cuts;
+  }
+
+  private Reached lookAt(int hash) throws IOException {
+    return cluster.ask(List.of(new Request.Cut(hash, 0))).getFirst();
+  }
+
+  private List<Reached> askEach(List<Reached> shards, IntFunction<Request.OfCut> request)
+      throws IOException {
+    return cluster.ask(shards.stream().map(each -> request.apply(each.shard())).toList());
   }
 
   private ShardCut awaitSaved(Reached leader) throws IOException {

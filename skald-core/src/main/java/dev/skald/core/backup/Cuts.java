@@ -52,6 +52,11 @@ public final class Cuts {
     return committed;
   }
 
+  /** The latest cut that is in a sealed batch. */
+  public long latestSealed() {
+    return sealed;
+  }
+
   /** Makes the open batch the last before that cut, unless it is past. Gives the latest cut. */
   public long reach(long number) {
     if (number > begun) {

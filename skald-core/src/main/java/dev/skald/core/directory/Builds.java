@@ -15,6 +15,7 @@ import dev.skald.core.json.Json;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
@@ -35,7 +36,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The directory's record of the build that each node runs, and the agreement that follows. */
-final class Builds {
+public final class Builds {
   private static final Logger LOG = LoggerFactory.getLogger(Builds.class);
   private static final Codec<Announcement> ANNOUNCEMENT = Codec.of(Announcement.class);
   private static final Codec<Manifest> MANIFEST = Codec.of(Manifest.class);
@@ -87,6 +88,23 @@ final class Builds {
     }
     Agreement latest = agreement;
     context.afterEventualCommit(() -> context.env.clusterMap().learn(latest));
+  }
+
+  /**
+   * For a restored store: its cluster has other nodes, and no deploy is under way there. The format
+   * and the forms of data that were written stay.
+   */
+  public static void forgetNodes(Rows rows) {
+    for (Key key : rows.keys(Table.BUILDS.key(), Integer.MAX_VALUE)) {
+      int kind = key.from(1).u8();
+      if (kind == AGREEMENT) {
+        Agreement old = Agreement.read(new Input(rows.require(key, Row.Raw::read).bytes()));
+        Agreement open = new Agreement(old.revision() + 1, old.format(), null, null);
+        rows.put(key, new Row.Raw(open.writeTo(new Output(16)).toBytes()));
+      } else if (kind == NODE || kind == BUILD || kind == NEXT) {
+        rows.delete(key);
+      }
+    }
   }
 
   BuildReport.Reply receive(int node, BuildReport report) {

@@ -8,6 +8,7 @@ import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.deploy.Agreement;
+import dev.skald.core.directory.Builds;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.CommittedState;
@@ -72,6 +73,7 @@ public final class Restore {
     state.applyMembership(new Position(cut.term(), cut.index() + 1), Bytes.EMPTY);
     Rows rows = new Rows(state);
     rows.keys(Table.DIRECTORY.key(), Integer.MAX_VALUE).forEach(rows::delete);
+    Builds.forgetNodes(rows);
     Placement.put(rows, shard);
     Restoration.begin(rows, backupAt, history);
     Nonces.inherit(rows);

@@ -1,6 +1,5 @@
 package dev.skald.core.leader;
 
-import dev.skald.core.backup.Backup;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
@@ -11,7 +10,6 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.Scan;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.directory.Directory;
-import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ObjectModel;
 import dev.skald.core.object.ObjectEngine;
@@ -119,14 +117,8 @@ final class Dispatcher {
       case Request.Pause pause -> answer.accept(pause(pause));
       case Request.Resolve resolve ->
           calls.resolve(resolve.address(), resolve.callKey(), resolve.body(), answer, callOwners);
-      case Request.Cut cut -> {
-        long number = context.cuts.reach(cut.number());
-        answer.accept(
-            Response.ok(
-                Json.write(
-                    new Backup.Reached(
-                        number, context.shard.id(), context.shard.end(), context.env.node()))));
-      }
+      case Request.OfCut unused ->
+          throw new Failure(ResultCode.INVALID, "a backup's request must be sent alone");
       case Request.ReleaseCalls unused -> answer.accept(callRelease.begin());
       case Request.ListNeeds page ->
           answer.accept(new Needs(context, sagas, calls).page(page.cursor()));

@@ -41,6 +41,7 @@ public final class Leader {
   private final @Nullable Directory directory;
   private final Dispatcher dispatcher;
   private final Admission admission;
+  private final CutRequests cutRequests;
   private final StalledCensus census;
   private final SplitCleanup cleanup;
   private final List<Task> tasks;
@@ -62,6 +63,7 @@ public final class Leader {
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
     dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, refused, directory);
     admission = new Admission(context, dispatcher, objects, inbox);
+    cutRequests = new CutRequests(context);
     census = new StalledCensus(context);
     cleanup = new SplitCleanup(context, sagas);
     tasks =
@@ -114,7 +116,9 @@ public final class Leader {
   public void receiveRequests(RequestFrames.Caller caller, Input frame) {
     int bytes = frame.remaining();
     List<Request> requests = RequestFrames.readRequests(frame);
-    if (!requests.isEmpty()) {
+    if (requests.size() == 1 && requests.getFirst() instanceof Request.OfCut request) {
+      cutRequests.take(caller, request);
+    } else if (!requests.isEmpty()) {
       admission.add(caller, requests, bytes);
     }
   }
@@ -184,6 +188,11 @@ public final class Leader {
     return turnsWait;
   }
 
+  /** Whether nothing may be committed or answered, until other shards have taken a backup's cut. */
+  public boolean holdsForBackup() {
+    return cutRequests.holding();
+  }
+
   /** Whether to {@link #seal} the open batch. {@code turnsWait} is what {@link #endRound} gave. */
   public boolean commitDue(boolean turnsWait) {
     return context.batch.due(turnsWait);
@@ -194,6 +203,7 @@ public final class Leader {
     holdOutputs();
     byte[] batch = context.rows.seal(context.passed());
     context.cuts.sealed();
+    cutRequests.sealed(context.cuts.latestSealed());
     return batch;
   }
 
@@ -217,11 +227,13 @@ public final class Leader {
 
     context.rows.committed();
     context.cuts.committed();
+    cutRequests.committed();
     committedOutputs = awaitingCommit;
   }
 
   public void tick() {
     context.batch.tick();
+    cutRequests.tick();
     context.noteRetention();
     cleanup.tick();
     context.pauses.all().forEach(context.counters::paused);
@@ -295,5 +307,6 @@ public final class Leader {
     context.user.close();
     calls.close();
     admission.close(nextLeader);
+    cutRequests.close();
   }
 }

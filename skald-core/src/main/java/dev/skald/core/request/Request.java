@@ -370,13 +370,23 @@ public sealed interface Request {
   record ListStalled(int hash, String cursor, int limit) implements ShardListing {}
 
   /**
-   * Has the shard that holds {@code hash} reach that cut, and gives {@code {"number", "shard",
-   * "end", "node"}}. With 0, it only asks.
+   * A backup's request to the shard that holds the hash, which gives {@code {"number", "shard",
+   * "end", "node"}}. It must be sent alone.
    */
-  record Cut(int hash, long number) implements Request {
+  sealed interface OfCut extends Request {
+    long number();
+
     @Override
-    public void check() {}
+    default void check() {}
   }
+
+  /** Has the shard reach that cut. With 0, it only asks. */
+  record Cut(int hash, long number) implements OfCut {}
+
+  /**
+   * With 0, has the shard stand still after its next cut. With that cut's number, lets it go on.
+   */
+  record Hold(int hash, long number) implements OfCut {}
 
   /** Lets a restored shard make outside calls, and gives {@code {"released": 0 or 1, "end"}}. */
   record ReleaseCalls(int hash) implements Request {

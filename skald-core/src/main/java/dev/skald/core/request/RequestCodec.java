@@ -29,6 +29,7 @@ public final class RequestCodec {
     RELEASE_CALLS,
     LIFT,
     CANCEL_AT,
+    HOLD,
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -72,6 +73,7 @@ public final class RequestCodec {
       case Request.ListRunning r -> listing(Tag.LIST_RUNNING, r, out);
       case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);
       case Request.Cut r -> out.u8(Tag.CUT.ordinal()).i32(r.hash()).varint(r.number());
+      case Request.Hold r -> out.u8(Tag.HOLD.ordinal()).i32(r.hash()).varint(r.number());
       case Request.ReleaseCalls r -> out.u8(Tag.RELEASE_CALLS.ordinal()).i32(r.hash());
       case Request.ListStalled r -> listing(Tag.LIST_STALLED, r, out);
       case Request.Find r -> r.search().writeTo(listing(Tag.FIND, r, out));
@@ -110,6 +112,7 @@ public final class RequestCodec {
       case LIST_RUNNING -> new Request.ListRunning(in.i32(), in.string(), in.varint());
       case LIST_NEEDS -> new Request.ListNeeds(in.i32(), in.string(), in.varint());
       case CUT -> new Request.Cut(in.i32(), in.varlong());
+      case HOLD -> new Request.Hold(in.i32(), in.varlong());
       case RELEASE_CALLS -> new Request.ReleaseCalls(in.i32());
       case LIST_STALLED -> new Request.ListStalled(in.i32(), in.string(), in.varint());
       case FIND -> {

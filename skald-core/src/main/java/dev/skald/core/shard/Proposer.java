@@ -121,6 +121,9 @@ final class Proposer {
     if (proposing || store.damaged() || store.unreadable()) {
       return more;
     }
+    if (leader.holdsForBackup()) {
+      return more;
+    }
     boolean due = leader.commitDue(more);
     if (due && !leader.hasChanges() && !current.closing()) {
       // Reads and refusals need no entry: only proof that no other leader has been elected.

@@ -138,6 +138,7 @@ public final class Api implements Router {
     add(POST, "v1/admin/shards/*/split", ADMIN, in -> directory("split", in.segment(3)));
     BackupRoutes backups = new BackupRoutes(views::cuts);
     add(POST, "v1/admin/cuts/*/*", ADMIN, in -> submit(BackupRoutes.reach(in)));
+    add(POST, "v1/admin/holds/*/*", ADMIN, in -> submit(BackupRoutes.hold(in)));
     add(GET, "v1/admin/cuts/*/*", ADMIN, in -> later(backups.describe(in)));
     add(GET, "v1/admin/cuts/*/*/*", ADMIN, in -> later(backups.read(in)));
     add(POST, "v1/admin/cuts/*/*/release", ADMIN, in -> later(backups.release(in)));

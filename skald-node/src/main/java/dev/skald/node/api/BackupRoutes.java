@@ -26,6 +26,10 @@ final class BackupRoutes {
     return new Request.Cut(shard(in), cut(in));
   }
 
+  static Request hold(Incoming in) throws Rejection {
+    return new Request.Hold(shard(in), cut(in));
+  }
+
   static Request releaseCalls(Incoming in) throws Rejection {
     return new Request.ReleaseCalls((int) number(in.segment(3), Topology.HASHES - 1));
   }

@@ -17,9 +17,10 @@ public final class StoreCheck implements AutoCloseable {
   private final Path scratch;
   private final RocksSettings settings;
 
-  public StoreCheck() throws IOException {
+  /** RocksDB's code is loaded from {@code writable}, or else from the system's temporary folder. */
+  public StoreCheck(Path writable) throws IOException {
+    RocksLibrary.load(writable);
     scratch = Files.createTempDirectory("skald-check");
-    RocksLibrary.load(scratch);
     settings = new RocksSettings(SMALL);
   }
 

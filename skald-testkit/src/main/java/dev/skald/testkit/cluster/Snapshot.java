@@ -42,7 +42,12 @@ public final class Snapshot {
 
     /** Makes one attempt, which any fault may spoil. */
     public Snapshot take() throws IOException {
-      Snapshot snapshot = new Snapshot(backup.cut());
+      return take(true);
+    }
+
+    /** Without {@code hold}, it does as with a cluster in which some node runs release 0.2.0. */
+    public Snapshot take(boolean hold) throws IOException {
+      Snapshot snapshot = new Snapshot(backup.cut(hold));
       for (ShardCut cut : snapshot.cuts) {
         Output store = new Output(1024);
         for (int i = 0; i < cut.parts().size(); i++) {
@@ -63,10 +68,18 @@ public final class Snapshot {
     }
 
     @Override
-    public Backup.Reached reach(int hash, long number) throws IOException {
+    public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+      List<Backup.Reached> answers = new ArrayList<>();
+      for (Request.OfCut request : requests) {
+        answers.add(send(request));
+      }
+      return answers;
+    }
+
+    private Backup.Reached send(Request request) throws IOException {
       sleep(random.nextInt(8)); // So that stamps often get to a shard first.
       Node node = cluster.node(random.nextInt(cluster.nodes().size()));
-      Response answer = cluster.ask(node, new Request.Cut(hash, number));
+      Response answer = cluster.ask(node, request);
       if (!answer.code().succeeded()) {
         throw new IOException(node + " answered " + answer.status());
       }

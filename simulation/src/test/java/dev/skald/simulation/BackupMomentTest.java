@@ -1,0 +1,143 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.core.backup.Backup;
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.deploy.Announcement;
+import dev.skald.core.deploy.Manifest;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.Catalog;
+import dev.skald.core.request.Request;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Tape;
+import dev.skald.simulation.load.Client;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Snapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A backup shows one moment to clients too, whose causes pass outside the cluster. */
+class BackupMomentTest {
+  private static final int SHARDS = 6;
+
+  @Test
+  void aClientsWritesAreKeptOnlyInTheirOrder() {
+    Stage.play(
+        SHARDS,
+        stage -> {
+          List<String> tapes =
+              IntStream.range(0, SHARDS).mapToObj(i -> stage.keyOn(i, "tape")).toList();
+          writeInTurn(stage, tapes, 1);
+          stage.time.runFor(300);
+
+          Snapshot backup = take(stage);
+
+          Cluster restored = restore(stage, backup);
+          List<Integer> marks =
+              new Client(restored)
+                  .states("tape", tapes, Tape.class).stream()
+                      .flatMap(tape -> tape.marks().stream())
+                      .sorted()
+                      .toList();
+          assertThat(marks).isNotEmpty().isEqualTo(Stage.upTo(marks.size()));
+        });
+  }
+
+  @Test
+  void aShardGoesOnByItselfIfTheBackupIsSlowAndThatAttemptFails() {
+    Stage.play(2, stage -> assertSpoiltAfterTheFirstCut(stage, tape -> stage.append(tape, 1, 1)));
+  }
+
+  @Test
+  void anAttemptFailsIfANewLeaderMayHaveAnsweredClients() {
+    Stage.play(
+        2,
+        stage ->
+            assertSpoiltAfterTheFirstCut(
+                stage,
+                tape -> {
+                  stage.leader(0).pause();
+                  stage.append(tape, 1, 1);
+                  stage.cluster.nodes().forEach(Node::resume);
+                }));
+  }
+
+  @Test
+  void aDeployThatWasUnderWayIsNotInTheRestoredCluster() {
+    Stage.play(
+        1,
+        stage -> {
+          Manifest running = new Catalog(stage.cluster.app()).manifest();
+          Manifest bare = new Manifest(running.format(), new TreeSet<>(), running.schema());
+          byte[] word = Json.write(new Announcement(bare, true, false));
+          stage.client.askOk(new Request.Cluster("announce", "", word));
+          stage.time.runFor(3000);
+
+          Client client = new Client(restore(stage, take(stage)));
+
+          Request builds = new Request.Cluster("builds", "", new byte[0]);
+          assertThat(client.askOk(builds).hasNonNull("next")).isFalse();
+          client.askOk(client.call("tape", "t", new Tape.Append(1, false, Flaw.NONE, "")));
+        });
+  }
+
+  private static Cluster restore(Stage stage, Snapshot backup) {
+    Cluster restored = new Cluster(stage.cluster.app(), stage.cluster.layout(), 1, null, backup);
+    restored.time().runUntil(restored::healthy, 60_000);
+    return restored;
+  }
+
+  /** {@code meanwhile} is given a tape on the shard that has cut. */
+  private static void assertSpoiltAfterTheFirstCut(Stage stage, Consumer<String> meanwhile) {
+    Snapshot.Taker taker = new Snapshot.Taker(stage.cluster);
+    Backup.Cluster interrupted =
+        new Backup.Cluster() {
+          @Override
+          public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+            if (requests.getFirst() instanceof Request.Cut first && first.number() > 0) {
+              taker.ask(List.of(first));
+              meanwhile.accept(stage.keyOn(0, "tape"));
+            }
+            return taker.ask(requests);
+          }
+
+          @Override
+          public Optional<ShardCut> describe(int node, int shard, long number) throws IOException {
+            return taker.describe(node, shard, number);
+          }
+
+          @Override
+          public void sleep(long millis) {
+            taker.sleep(millis);
+          }
+        };
+    assertThatThrownBy(() -> new Backup(interrupted).cut(true))
+        .hasMessageContaining("Shard 0 went on before");
+    stage.finish();
+  }
+
+  /** Each mark is sent once the one before has been answered, and to the shard before. */
+  private static void writeInTurn(Stage stage, List<String> tapes, int mark) {
+    String tape = tapes.get(Math.floorMod(-mark, tapes.size()));
+    stage.client.persist(
+        stage.client.call("tape", tape, new Tape.Append(mark, false, Flaw.NONE, "")),
+        answer -> writeInTurn(stage, tapes, mark + 1));
+  }
+
+  private static Snapshot take(Stage stage) {
+    try {
+      return new Snapshot.Taker(stage.cluster).take();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
