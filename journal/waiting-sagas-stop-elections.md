@@ -14,3 +14,7 @@ gone too. The set of quarantined objects was loaded in the same way; a leader no
 
 **Test.** `BoundedWorkTest.aNewLeaderReadsFewOfItsOwnRowsAtOnce`. `StepKeysTest` now requires that a second freeing hides no later fence, and no
 longer that it is rejected.
+
+**At full size.** We put two million each of objects, entries, schedules, queued calls, waiting sagas and their steps on one shard, with three
+nodes of 2 GiB on four shared cores. Eight clients kept calling. Their longest wait was 0.53 s when the leader was killed, 0.54 s at a split,
+0.55 s at a second kill after it, and 0.13 s while all objects and all running sagas were listed. No thread was abandoned. That was one run.

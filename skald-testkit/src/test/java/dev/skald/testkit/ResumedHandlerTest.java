@@ -14,7 +14,9 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Hang;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResumedHandlerTest {
   public record Door() {
@@ -62,6 +64,24 @@ class ResumedHandlerTest {
 
     assertThat(leader()).isSameAs(first);
     assertThat(open("sound", false).status()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("A handler's first hang on a node stops its loop until the time-out")
+  void aFirstHangHoldsUpNoOtherObject() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.time().runFor(5000);
+    cluster
+        .node(0)
+        .submit(
+            List.of(Request.call("door", "stuck", "open", Json.write(new Door.Open(true)), "k")),
+            answers -> {});
+    cluster.time().runFor(20);
+    long began = cluster.time().micros();
+
+    open("sound", false);
+
+    assertThat(cluster.time().micros() - began).isLessThan(200_000);
   }
 
   private Node leader() {

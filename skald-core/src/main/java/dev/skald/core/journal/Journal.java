@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Journal {
   private static final int MAX_PAGE_BYTES = 4 << 20;
 
+  /** A page ends after this much of blocks, which may hold little but other owners' entries. */
+  private static final int MAX_PAGE_BLOCK_BYTES = 64 << 20;
+
   /** How much is read in search of an entry. */
   private static final int MAX_SEARCHED_BYTES = 8 << 20;
 
@@ -103,7 +106,10 @@ public final class Journal {
       Reader reader = new Reader(owner);
       Head at = cursor.isEmpty() ? head : placeOf(cursor, owner, head, began);
       List<JsonObject> entries = new ArrayList<>();
-      while (at.number() > 0 && entries.size() < limit && reader.entryBytes < MAX_PAGE_BYTES) {
+      while (at.number() > 0
+          && entries.size() < limit
+          && reader.entryBytes < MAX_PAGE_BYTES
+          && reader.blockBytes < MAX_PAGE_BLOCK_BYTES) {
         StoredEntry stored = reader.read(at);
         if (stored != null) {
           entries.add(stored.describe(new JsonObject()));

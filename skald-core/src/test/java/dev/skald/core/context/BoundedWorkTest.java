@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.journal.Entry;
+import dev.skald.core.journal.Head;
+import dev.skald.core.journal.Journal;
 import dev.skald.core.json.Json;
 import dev.skald.core.leader.Leader;
 import dev.skald.core.model.Address;
@@ -13,6 +16,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.MapStore;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -93,6 +97,30 @@ class BoundedWorkTest {
     }
 
     assertThat(listed).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void aJournalAmongOthersLargeEntriesIsReadInSeveralPages() throws Failure {
+    Context context = shard.newContext();
+    Journal journal = new Journal(context);
+    Address owner = new Address("wallet", "quiet");
+    Duration retention = Duration.ofHours(1);
+    Head head = Head.NONE;
+    for (int i = 0; i < 80; i++) {
+      journal.append(new Address("doc", "loud"), Head.NONE, retention, entryOf(new byte[1 << 20]));
+      head = journal.append(owner, head, retention, entryOf(Bytes.EMPTY));
+      shard.commit(context);
+    }
+
+    JsonNode first = Json.tree(journal.page(owner, head, 0, "", 1000).body());
+    assertThat(first.get("entries")).hasSizeLessThan(80);
+    JsonNode second =
+        Json.tree(journal.page(owner, head, 0, first.get("next").asString(), 1000).body());
+    assertThat(first.get("entries").size() + second.get("entries").size()).isEqualTo(80);
+  }
+
+  private static Entry entryOf(byte[] body) {
+    return new Entry("client", "write", "", body, Entry.Verdict.APPLIED, Bytes.EMPTY);
   }
 
   private static JsonObject describe(Key row) {
