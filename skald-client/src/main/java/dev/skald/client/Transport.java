@@ -73,15 +73,20 @@ public final class Transport implements AutoCloseable {
     return send(call, deadline() + call.hold().toNanos());
   }
 
+  /** As {@link #send}, for a request that may be repeated only while it has had no effect. */
+  public CompletableFuture<JsonNode> sendOnce(HttpCall call) {
+    return send(call, deadline() + call.hold().toNanos(), false, 0, false);
+  }
+
   CompletableFuture<JsonNode> send(HttpCall call, long deadline) {
     if (System.nanoTime() - deadline > 0) {
       return CompletableFuture.failedFuture(Answer.QUEUED_TOO_LONG.failure(false, ""));
     }
-    return send(call, deadline, 0, false);
+    return send(call, deadline, true, 0, false);
   }
 
   private CompletableFuture<JsonNode> send(
-      HttpCall call, long deadline, int failures, boolean earlierUnknown) {
+      HttpCall call, long deadline, boolean repeatable, int failures, boolean earlierUnknown) {
     router.refreshIfDue();
     return attempt(router.pick(call.hash(), failures), call)
         .thenCompose(
@@ -90,13 +95,16 @@ public final class Transport implements AutoCloseable {
                 return CompletableFuture.completedFuture(answer.body());
               }
               long wait = Backoff.nanos(failures, answer.retryAfter());
-              if (!answer.worthRetrying() || System.nanoTime() + wait - deadline > 0) {
+              if (!answer.worthRetrying()
+                  || (answer.unknown() && !repeatable)
+                  || System.nanoTime() + wait - deadline > 0) {
                 throw call.writes()
                     ? answer.failure(earlierUnknown, call.idempotencyKey())
                     : answer.failureOfRead();
               }
               boolean unknown = earlierUnknown || answer.unknown();
-              return sleep(wait).thenCompose(unused -> send(call, deadline, failures + 1, unknown));
+              return sleep(wait)
+                  .thenCompose(unused -> send(call, deadline, repeatable, failures + 1, unknown));
             });
   }
 

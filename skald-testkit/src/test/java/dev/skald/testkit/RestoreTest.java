@@ -326,6 +326,17 @@ class RestoreTest {
   }
 
   @Test
+  void aHeldCallThatIsTooOldToSendSaysSoAtTheRelease() throws IOException {
+    write();
+    restore(backUp(), Duration.ofDays(2));
+    pass(Duration.ofSeconds(5));
+    assertThat(ask(Request.retry("door", "front")).path("notSent").toString()).contains("held");
+    ask(new Request.ReleaseCalls(0));
+
+    assertThat(stalled()).contains("forget its key");
+  }
+
+  @Test
   void aSecondRestoreKeepsTheDoubtOfTheFirst() throws IOException {
     ask(Request.start("buy", "slow", Json.write(true), 0));
     restoreAndRelease(backUp(), Duration.ofDays(3));

@@ -235,8 +235,7 @@ final class BulkCommand extends ClusterCommand {
     List<CompletableFuture<JsonNode>> answers = new ArrayList<>();
     for (Target target : targets) {
       window.acquireUninterruptibly();
-      answers.add(
-          cluster.send(callFor(verb, target)).whenComplete((body, failure) -> window.release()));
+      answers.add(send(cluster, verb, target).whenComplete((body, failure) -> window.release()));
     }
     List<ObjectNode> failed = new ArrayList<>();
     for (int i = 0; i < targets.size(); i++) {
@@ -271,15 +270,19 @@ final class BulkCommand extends ClusterCommand {
     return row.set("notSent", notSent);
   }
 
-  private static HttpCall callFor(Verb verb, Target on) {
+  private static CompletableFuture<JsonNode> send(Transport cluster, Verb verb, Target on) {
     return switch (verb) {
-      case RETRY -> RetryCommand.request(on.type, on.key);
+      case RETRY -> RetryCommand.send(cluster, on.type, on.key);
       case CANCEL ->
-          on.item.isEmpty()
-              ? HttpCall.saga("POST", on.type, on.key, "cancel")
-              : HttpCall.of("POST", "v1", "admin", "cancel", on.type, on.key, on.item);
-      case DISMISS -> HttpCall.of("POST", "v1", "admin", "dismiss", on.type, on.key, on.item);
-      case RESOLVE -> ResolveCommand.request(on.type, on.key, on.item, on.outcome.getBytes(UTF_8));
+          cluster.send(
+              on.item.isEmpty()
+                  ? HttpCall.saga("POST", on.type, on.key, "cancel")
+                  : HttpCall.of("POST", "v1", "admin", "cancel", on.type, on.key, on.item));
+      case DISMISS ->
+          cluster.send(HttpCall.of("POST", "v1", "admin", "dismiss", on.type, on.key, on.item));
+      case RESOLVE ->
+          cluster.send(
+              ResolveCommand.request(on.type, on.key, on.item, on.outcome.getBytes(UTF_8)));
     };
   }
 

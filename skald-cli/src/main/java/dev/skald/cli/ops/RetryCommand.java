@@ -4,6 +4,7 @@ import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import dev.skald.core.request.Request;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
@@ -16,12 +17,14 @@ final class RetryCommand extends ClusterCommand {
 
   @Override
   JsonNode ask(Transport cluster) {
-    return cluster.send(request(owner.type(), owner.key())).join();
+    return send(cluster, owner.type(), owner.key()).join();
   }
 
-  static HttpCall request(String type, String key) {
-    return HttpCall.of("POST", "v1", "admin", "retry", type, key)
-        .withHold(Duration.ofMillis(Request.OPERATOR_WAIT_MILLIS));
+  /** A second copy would grant each call that has given up another attempt. */
+  static CompletableFuture<JsonNode> send(Transport cluster, String type, String key) {
+    return cluster.sendOnce(
+        HttpCall.of("POST", "v1", "admin", "retry", type, key)
+            .withHold(Duration.ofMillis(Request.OPERATOR_WAIT_MILLIS)));
   }
 
   @Override

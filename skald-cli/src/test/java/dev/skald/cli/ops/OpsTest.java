@@ -270,6 +270,16 @@ class OpsTest {
   }
 
   @Test
+  void aRetryThatMayHaveRunIsNotSentAgain() {
+    problem(429, "busy");
+    problem(503, "the leader changed");
+    answer(200, "{}");
+
+    assertThat(run("retry", "run/may").exit()).isEqualTo(3);
+    assertThat(requests).hasSize(2);
+  }
+
+  @Test
   void bulkResolveSendsNothingUnlessEveryLineIsRight() throws IOException {
     answer(200, "{}");
     Path file = dir.resolve("outcomes.jsonl");

@@ -78,7 +78,7 @@ final class Resolutions {
   void retry(ServiceQueue calls, StalledWork.Item item, Calls.Listener listener) {
     Key row = new Key(item.work());
     CallQueue queue = ServiceQueue.queueOf(row);
-    if (calls.isTaken(row) || whyNotRetried(calls, row) != null) {
+    if (calls.isTaken(row)) {
       return;
     }
     Call call = calls.get(row);
