@@ -61,7 +61,7 @@ class RoutesTest extends ApiFixture {
     "GET /v1/sagas/t/k, INSPECT t k  0",
     "POST /v1/sagas/t/k/signals/paid, SIGNAL t k paid 0",
     "POST /v1/sagas/t/k/cancel, CANCEL t k  0",
-    "POST /v1/admin/retry/t/k, RETRY t k  0",
+    "POST /v1/admin/retry/t/k, RETRY t k  11000",
     "POST /v1/admin/resolve/t/k/a%2F1, RESOLVE t k a/1 0"
   })
   void routesBecomeRequests(String line, String expected) throws IOException {
