@@ -20,4 +20,4 @@ no different, and the operator's word is already "and never will be". Retrying i
 
 **Cost.** `resolve` can take as long as an attempt. No format changes.
 
-**Tests.** `RepeatedCallsTest.aResolution*` and `anAttemptTooLongToWaitFor*`. All five cases failed before.
+**Tests.** `RepeatedCallsTest.aResolution*` and `anAttemptTooLongToWaitFor*`. All five cases failed before. `aCallCanBeResolvedWhile*` covers the quarantine.

@@ -8,4 +8,5 @@
 
 **Cost.** If that takes over 15 s, the answer is 503 while the pass goes on.
 
-**Test.** `RepeatedCallsTest.aRetryReachesEveryCall*`, which failed before.
+**Test.** `RepeatedCallsTest.aRetryReachesEveryCall*`, which failed before. The tester's script gives 1,200 failing calls 100 s to be listed, which was
+twice too little on shared cores, where some 1,100 were. It passed with 300 s.

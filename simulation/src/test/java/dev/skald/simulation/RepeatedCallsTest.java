@@ -52,6 +52,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a service is sent when a call is repeated, and which of its answers settle the call. */
@@ -152,6 +153,15 @@ class RepeatedCallsTest {
       @Override
       public Clerk apply(Clerk clerk, Turn<Clerk> turn) {
         Hang.returnLate();
+        return clerk;
+      }
+    }
+
+    @Exposed
+    record Freeze() implements Event<Clerk> {
+      @Override
+      public Clerk apply(Clerk clerk, Turn<Clerk> turn) {
+        Hang.thisTurn();
         return clerk;
       }
     }
@@ -374,6 +384,17 @@ class RepeatedCallsTest {
 
     assertThat(keys()).containsOnly(keys().getFirst());
     assertThat(stalled().toString()).contains("could be applied twice");
+  }
+
+  @Test
+  @ExpectedToFail("It looks like an action that skips one request and makes another")
+  void aDeployThatChangesBothARequestsOwnKeyAndItsPathRepeatsNothing() {
+    bank.run = (unused, attempt) -> post(attempt, "/v1/charges", "-charge");
+    loseTheFirstAnswer();
+    bank.run = (unused, attempt) -> post(attempt, "/v2/payments", "-payment");
+    pass(5);
+
+    assertThat(keys()).containsOnly(keys().getFirst());
   }
 
   @Test
@@ -823,6 +844,22 @@ class RepeatedCallsTest {
     assertThat(stalled().findValuesAsString("what")).singleElement().asString().startsWith("call");
     assertThat(seen).hasSize(1);
     assertThat(heard()).hasSize(1);
+  }
+
+  @Test
+  void aCallCanBeResolvedWhileItsObjectIsInQuarantine() {
+    answers(500);
+    tell(1, true);
+    pass(5);
+    cluster.ask(cluster.node(0), Request.call("clerk", "c", "freeze", Json.write(Map.of()), ""));
+    pass(5);
+    assertThat(stalled().findValuesAsString("what")).contains("handler");
+
+    assertThat(resolve("clerk", "c", Map.of("applied", true, "result", "done")).status())
+        .isEqualTo(200);
+    client.askOk(Request.retry("clerk", "c"));
+    pass(15);
+    assertThat(heard().getLast()).contains("Done");
   }
 
   @Test

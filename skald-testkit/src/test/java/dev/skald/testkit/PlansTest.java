@@ -13,6 +13,7 @@ import dev.skald.api.Service;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.testkit.SagaRun.Status;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a plan learns of its conditional steps, and what becomes of one that asks for too much. */
 class PlansTest {
@@ -68,7 +70,7 @@ class PlansTest {
                 .service(Service.of("mail", Mail.class, new Mail(sent)))
                 .saga(saga));
     SagaRun<O> run = sim.start(saga, "p", input);
-    run.await();
+    sim.advance(Duration.ofSeconds(30));
     spent = sim.state(Wallet.class, "ada").spent();
     return run;
   }
@@ -140,6 +142,21 @@ class PlansTest {
 
     assertThat(run.status()).isEqualTo(Status.COMPLETED);
     assertThat(sent).hasSize(151).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedToFail("Work that could not be foreseen is not launched in parts")
+  void aSagaEndsHoweverMuchWorkAFinalStepLeadsTo() {
+    SagaRun<List<Integer>> run =
+        run(
+            10_001,
+            plan -> {
+              plan.pointOfNoReturn();
+              var first = plan.action("first", (n, done) -> new Mail.Send());
+              return plan.finishAll("rest", (n, done) -> mails(n * done.get(first)));
+            });
+
+    assertThat(run.status()).isEqualTo(Status.COMPLETED);
   }
 
   private static List<Mail.Send> mails(int count) {
