@@ -71,6 +71,11 @@ public final class Redactor {
     return firstDue() != null;
   }
 
+  /** Unlike {@link #hasWork}, it allows for work that the queue has not found yet. */
+  public boolean isDone() {
+    return queue.nextDue() > Math.max(LAST_RANK, context.passed());
+  }
+
   public void run() {
     for (Key next; (next = firstDue()) != null && context.hasRoom(); ) {
       Input in = queue.rest(next);

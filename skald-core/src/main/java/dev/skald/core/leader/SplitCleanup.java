@@ -29,7 +29,7 @@ final class SplitCleanup {
     int limit = Math.min(ROWS_PER_PAGE, 4 * context.settings.queueWindow());
     boolean more = context.sweep.advance(limit, sagas::eraseCopy);
     mayGoOn = more && context.loop.millis() >= hurriesAt;
-    if (!more && !sagas.redactor().hasWork()) {
+    if (!more && sagas.redactor().isDone()) {
       context.sweep.finish();
     }
     // The first such commit also tells the followers that the split has committed.

@@ -211,6 +211,22 @@ class RowsTest {
   }
 
   @Test
+  void aDueQueueThatIsStillPassingDeletedRowsDoesNotClaimToBeEmpty() {
+    DueQueue queue = new DueQueue(rows, Table.REDACTION.key(), 4);
+    for (int i = 0; i < 20_000; i++) {
+      store.preload(queue.key(i), new byte[0]);
+      rows.delete(Key.of(queue.key(i)));
+    }
+    store.preload(queue.key(30_000), new byte[0]);
+
+    assertThat(queue.firstDue(30_000)).isNull();
+    for (int i = 0; i < 5; i++) {
+      assertThat(queue.nextDue()).isLessThanOrEqualTo(30_000);
+    }
+    assertThat(queue.firstDue(30_000)).isEqualTo(Key.of(queue.key(30_000)));
+  }
+
+  @Test
   void aBatchMustFollowItsPredecessor() {
     byte[] first = commit();
     assertThatThrownBy(() -> state.apply(new Position(2, 2), first))
