@@ -81,12 +81,11 @@ final class SagaStore {
   }
 
   /** A new saga, which is not stored until {@link #begin}. */
-  SagaRow draft(Address address, SagaModel.Terms terms, long fingerprint) {
+  SagaRow draft(Address address, SagaModel.Terms terms, long contents) {
     SagaRow saga = new SagaRow(address, Key.of(Table.SAGA.key(address)));
-    saga.nonce = context.nonce(saga.key, fingerprint);
+    saga.nonce = context.nonce(saga.key, contents);
     saga.terms = terms;
     saga.namesCalls = context.namesCalls();
-    saga.fingerprint = fingerprint;
     saga.startedAt = saga.phaseAt = context.now();
     return saga;
   }
