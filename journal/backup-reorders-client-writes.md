@@ -14,6 +14,7 @@ shows anything later than the cut until every shard has cut.
 
 Stamps stay: 0.2.0 does not know the new request, so a cluster with such a node is backed up as before, and the command says so. The simulation takes half its backups in that way.
 
-**Cost.** Every shard pauses for two rounds of requests in each backup. A leader that changes between arming and the end of the hold now costs an attempt.
+**Cost.** Every shard pauses for two rounds of requests in each backup. With nine shards on three nodes that shared four cores with the command, at 200 writes a second, the slowest write during each of six backups
+took 19 to 64 ms, against 4 to 13 ms between them. That includes the rest of the backup's work. Large clusters were not measured. A leader that changes between arming and the end of the hold now costs an attempt.
 
 **Test.** `BackupMomentTest`.

@@ -10,4 +10,5 @@ took the record for damage; it now shares the code. And if RocksDB began a new m
 
 **Cost.** None on the usual path.
 
-**Test.** `StoreDamageTest.aFailedCheckpointIsWithdrawnWhicheverTableItLacks`.
+**Tests.** `StoreDamageTest.aFailedCheckpointIsWithdrawnWhicheverTableItLacks`, and `FileFaultsTest`. That preloads a small C library which fails chosen calls, and takes real stores through a start, checkpoints, erasure, expiry, a split's copy and a snapshot.
+The build fails one call in 150. A sweep through all 3,761 passes, after it had found [one more bug](staged-empty-store-taken-for-snapshot.md).

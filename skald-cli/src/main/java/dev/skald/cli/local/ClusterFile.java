@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -170,9 +172,11 @@ record ClusterFile(
   }
 
   private ClusterFile movedTo(String newDir) {
-    UnaryOperator<String> move =
-        path -> path.replace(dir + File.separator, newDir + File.separator);
-    return rewritten(newDir, move, old -> old.stream().map(move).toList());
+    // A path starts a word, an entry of a class path, or an option's value.
+    Pattern old = Pattern.compile("(?<=^|[:=,]|://)" + Pattern.quote(dir + File.separator));
+    String replacement = Matcher.quoteReplacement(newDir + File.separator);
+    UnaryOperator<String> move = word -> old.matcher(word).replaceAll(replacement);
+    return rewritten(newDir, move, words -> words.stream().map(move).toList());
   }
 
   private ClusterFile rewritten(
