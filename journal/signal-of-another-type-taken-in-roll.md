@@ -12,6 +12,6 @@ so a sender names the highest version that all nodes have, if that takes the sam
 | Send the type's name | Classes may be renamed between builds, and two builds may give one name different fields. |
 | Make the sender wait until every node has the version | The agreement does not tell a version that is arriving from one that is leaving, and sagas of a leaving version need their signals in order to end. |
 
-**What remains.** A node of 0.2.0 still takes such a signal, so a signal's type must not change in the very upgrade that leaves that release. A signal that names a version which no build has any more waits, listed, until its saga is cancelled.
+**What remains.** A node of 0.2.0 still takes such a signal, so a signal's type must not change in the very upgrade that leaves that release. The first form of this fix [caused another bug](signal-for-retired-plan-holds-saga.md).
 
 **Tests.** `SagasAcrossBuildsTest.aSignalOfAnotherTypeIsNeverTakenDuringARoll`, and `aSignalOfTheSameTypeDoesNotWaitForTheEndOfARoll` for the other side.

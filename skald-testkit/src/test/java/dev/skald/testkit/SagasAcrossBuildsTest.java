@@ -164,6 +164,49 @@ class SagasAcrossBuildsTest {
         });
   }
 
+  @Test
+  void aSignalThatNamesAPlanWhichIsBeingRetiredIsTaken() {
+    Sim.explore(
+        3,
+        () -> withPlans(IN_EUROS, STILL_IN_EUROS),
+        sim -> {
+          IntStream.range(0, SAGAS).forEach(i -> sim.start(STILL_IN_EUROS, "d" + i, ""));
+          Deployment deployment = sim.deploy(withPlans(STILL_IN_EUROS));
+          deployment.nextNode();
+          sim.advance(Duration.ofSeconds(10));
+          List<String> desks = priceAll(sim, 1);
+          deployment.finish();
+          sim.advance(Duration.ofMinutes(5));
+
+          for (String desk : desks) {
+            assertThat(heard(sim, desk)).containsExactly("done");
+          }
+        });
+  }
+
+  @Test
+  void aSignalThatNoBuildCanJudgeDoesNotKeepItsSagaFromTimingOut() {
+    List<String> sent = new ArrayList<>();
+    Sim.explore(
+        3,
+        () -> withPlans(IN_EUROS),
+        sim -> {
+          IntStream.range(0, SAGAS).forEach(i -> sim.start(IN_EUROS, "d" + i, ""));
+          sim.deploy(withPlans(IN_EUROS, IN_CENTS)).nextNode();
+          sim.advance(Duration.ofSeconds(10));
+          List<String> desks = priceAll(sim, 2);
+          sent.addAll(desks);
+          sim.upgrade(withPlans(IN_EUROS));
+          sim.advance(DAY.plusHours(1));
+
+          assertThat(sim.stalled()).isEmpty();
+          for (String desk : desks) {
+            assertThat(heard(sim, desk)).containsExactly("refused");
+          }
+        });
+    assertThat(sent).isNotEmpty();
+  }
+
   /** Leaves a deal of version 3 with a build that lacks it, and has a desk signal it. */
   private static SagaRun<Euros> signalWithoutItsPlan(Sim sim) throws Refusal {
     SagaRun<Euros> deal = sim.start(STILL_IN_EUROS, "d", "");

@@ -286,10 +286,7 @@ final class BufferedTurn implements Turn<Object> {
       Saga<?, ?> saga, String id, String name, Object value, @Nullable ReplyTo replyTo) {
     SagaModel named = modelOf(saga);
     byte[] json = encode(named.codecFor(name, value), value);
-    // A node that lacks the version can't check the signal's type, and would make it wait.
-    SagaModel known = catalog.startable(named, context.agreement());
-    int version =
-        (known != null && known.takesSameSignal(name, named) ? known : named).saga().version();
+    int version = catalog.toSignal(named, name, context.agreement()).saga().version();
     Address to = address(saga.name(), "A saga's id", id);
     add(
         new Effect.Post(new Envelope.Signal(object.address, to, version, name, json, replyTo), to),

@@ -14,7 +14,7 @@ import dev.skald.core.wire.Output;
 
 /**
  * Keeps a handler's signal with its saga until a build that can judge it leads the shard. Later
- * signals and cancels from handlers queue behind it, and the saga's time-outs wait for it.
+ * signals and cancels from handlers queue behind it.
  */
 final class DeferredMessages {
   /** One turn may have to send a whole queue on. */
@@ -30,14 +30,15 @@ final class DeferredMessages {
    *
    * @param bytes of all that it has ever held
    * @param reason why the first must wait
+   * @param stopsTime whether the saga's time-outs wait too
    */
-  record Queue(int first, int end, int bytes, String reason) {
+  record Queue(int first, int end, int bytes, String reason, boolean stopsTime) {
     static Queue read(Input in) {
-      return new Queue(in.varint(), in.varint(), in.varint(), in.string());
+      return new Queue(in.varint(), in.varint(), in.varint(), in.string(), in.bool());
     }
 
     void writeTo(Output out) {
-      out.varint(first).varint(end).varint(bytes).string(reason);
+      out.varint(first).varint(end).varint(bytes).string(reason).bool(stopsTime);
     }
   }
 
@@ -49,9 +50,9 @@ final class DeferredMessages {
     this.outbox = outbox;
   }
 
-  /** Says whether it could be kept. The caller saves the saga. */
+  /** Says whether it could be kept. The caller has the saga {@link #waitLonger}. */
   boolean add(SagaRow saga, Envelope message, String reason) {
-    Queue queue = saga.deferred != null ? saga.deferred : new Queue(0, 0, 0, reason);
+    Queue queue = saga.deferred != null ? saga.deferred : new Queue(0, 0, 0, reason, false);
     if (context.rows.format() < Format.V3 || queue.bytes > MAX_BYTES) {
       return false;
     }
@@ -59,12 +60,17 @@ final class DeferredMessages {
     message.writeTo(stored);
     context.rows.put(key(saga, queue.end), new Row.Raw(stored.toBytes()));
     int bytes = queue.bytes + stored.size() + BYTES_PER_MESSAGE;
-    saga.deferred = new Queue(queue.first, queue.end + 1, bytes, queue.reason);
-    waitLonger(saga);
+    saga.deferred = new Queue(queue.first, queue.end + 1, bytes, queue.reason, queue.stopsTime);
     return true;
   }
 
-  void waitLonger(SagaRow saga) {
+  /**
+   * Time stands still only for a saga that {@code lacksPlan}. That plan must come back, whereas the
+   * version that a signal names may never.
+   */
+  void waitLonger(SagaRow saga, boolean lacksPlan) {
+    Queue queue = requireNonNull(saga.deferred);
+    saga.deferred = new Queue(queue.first, queue.end, queue.bytes, queue.reason, lacksPlan);
     saga.retryAt = context.time.retryTime(++saga.failures);
   }
 
@@ -79,7 +85,7 @@ final class DeferredMessages {
     saga.deferred =
         queue.first + 1 == queue.end
             ? null
-            : new Queue(queue.first + 1, queue.end, queue.bytes, queue.reason);
+            : new Queue(queue.first + 1, queue.end, queue.bytes, queue.reason, queue.stopsTime);
   }
 
   /** The saga is ending, so any build can answer what is left. */

@@ -105,19 +105,23 @@ final class Interventions {
   private boolean defer(SagaRow saga, Envelope message, String reason) {
     boolean kept = deferred.add(saga, message, reason);
     if (kept) {
-      store.save(saga);
+      waitLonger(saga);
     }
     return kept;
   }
 
-  /** Takes the messages that have waited for this build, and says whether none is left. */
-  boolean takeDeferred(SagaRow saga) {
+  private void waitLonger(SagaRow saga) {
+    deferred.waitLonger(saga, planner.planOf(saga) == null);
+    store.save(saga);
+  }
+
+  /** Takes the messages that have waited for this build. */
+  void takeDeferred(SagaRow saga) {
     while (saga.isHeld()) {
       Envelope first = deferred.first(saga);
       if (first instanceof Envelope.Signal signal && !canJudge(saga, signal)) {
-        deferred.waitLonger(saga);
-        store.save(saga);
-        return false;
+        waitLonger(saga);
+        return;
       }
       deferred.removeFirst(saga);
       store.saveRow(saga); // So that taking the message loads this very row.
@@ -127,7 +131,6 @@ final class Interventions {
         default -> throw new MalformedException("a saga has kept a message that is not for it");
       }
     }
-    return true;
   }
 
   private boolean canJudge(SagaRow saga, Envelope.Signal message) {

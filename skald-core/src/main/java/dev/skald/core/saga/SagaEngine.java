@@ -398,7 +398,8 @@ public final class SagaEngine {
   }
 
   private void wake(SagaRow saga, boolean retryNow) {
-    if (interventions.takeDeferred(saga) && !saga.ended()) {
+    interventions.takeDeferred(saga);
+    if (!saga.ended() && !saga.timeStands()) {
       machine.wake(saga, retryNow);
     }
   }

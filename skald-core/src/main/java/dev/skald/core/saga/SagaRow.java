@@ -165,9 +165,12 @@ final class SagaRow implements Row {
     return new StepKey(nonce, branch);
   }
 
-  /**
-   * Whether a signal that has come, but could not yet be taken, keeps its time from running out.
-   */
+  /** Whether its time-outs wait for a signal that has come, but could not yet be taken. */
+  boolean timeStands() {
+    return deferred != null && isHeld() && deferred.stopsTime();
+  }
+
+  /** Whether handlers' messages are waiting for another build. */
   boolean isHeld() {
     return deferred != null && status != Status.COMPENSATING;
   }
@@ -187,11 +190,11 @@ final class SagaRow implements Row {
 
   /** When it next needs attention without any message, or 0. */
   long nextWake() {
-    if (isHeld()) {
+    if (timeStands()) {
       return retryAt;
     }
     long wake = status == Status.RUNNING ? deadline() : Long.MAX_VALUE;
-    wake = stall.isEmpty() ? wake : Math.min(wake, retryAt);
+    wake = stall.isEmpty() && !isHeld() ? wake : Math.min(wake, retryAt);
     for (Branch branch : branches) {
       wake = branch.timed() ? Math.min(wake, branch.time) : wake;
     }

@@ -164,6 +164,9 @@ public final class Codec<T> {
     T value;
     try {
       value = fromStoreExactly(json);
+      if (place != null) {
+        place.readWhole(value);
+      }
     } catch (BadJsonException perhapsUnknownFields) {
       SkippedFields skipped = new SkippedFields();
       value = read(json, skipped);

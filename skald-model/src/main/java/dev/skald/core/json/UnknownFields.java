@@ -19,6 +19,9 @@ public final class UnknownFields {
   /** Null until the turn meets an unknown field, as most turns never do. */
   private @Nullable Lineage lineage;
 
+  /** The values that were read before that. Their records must not pass for new ones. */
+  private final List<@Nullable Object> readEarlier = new ArrayList<>(1);
+
   /** Any {@code name} will do that tells the state and each entry apart. */
   public Place at(Object name) {
     return new Place(name);
@@ -45,8 +48,21 @@ public final class UnknownFields {
       this.name = name;
     }
 
+    /** Notes a value that has no unknown field. */
+    void readWhole(@Nullable Object value) {
+      if (lineage == null) {
+        readEarlier.add(value);
+      } else {
+        lineage.read(ValueTree.of(value), Map.of());
+      }
+    }
+
     void read(Object value, SkippedFields skipped) {
-      lineage = lineage == null ? new Lineage() : lineage;
+      if (lineage == null) {
+        lineage = new Lineage();
+        readEarlier.forEach(this::readWhole);
+        readEarlier.clear();
+      }
       read = ValueTree.of(value);
       lineage.read(read, skipped.byRecord());
       Set<Class<?>> affected = new HashSet<>();

@@ -120,6 +120,20 @@ public final class Catalog {
     return records.of(result.getClass()).tagged(json);
   }
 
+  /**
+   * The plan to name in a signal that was written for {@code named}: one that takes the same signal
+   * and that every node has, so that any of them can check its type. Failing that, {@code named}.
+   */
+  public SagaModel toSignal(SagaModel named, String signal, Agreement agreement) {
+    return agreement.everyNodeHas(named.part())
+        ? named
+        : requireNonNull(sagas.get(named.saga().name())).descendingMap().values().stream()
+            .filter(plan -> agreement.everyNodeHas(plan.part()))
+            .filter(plan -> plan.takesSameSignal(signal, named))
+            .findFirst()
+            .orElse(named);
+  }
+
   public Collection<ObjectModel> objects() {
     return objects.values();
   }

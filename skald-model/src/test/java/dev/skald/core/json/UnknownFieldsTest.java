@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An older build changes a value to which a newer one has added the field {@code x}. */
 class UnknownFieldsTest {
@@ -104,6 +106,20 @@ class UnknownFieldsTest {
         .contains("[{'sku':'b','count':1,'x':2}]", "{'k':{'sku':'a','count':1,'x':1}}");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRecordThatHasNoneGetsNoneFromTheOneThatItReplaces(boolean readFirst) {
+    Codec<Line> codec = Codec.withoutDefaults(Line.class);
+    UnknownFields unknown = new UnknownFields();
+    byte[] plain = json("{'sku':'a','count':1}");
+    Line early = readFirst ? codec.fromStore(plain, unknown.at("a")) : null;
+    codec.fromStore(json("{'sku':'b','count':1,'x':2}"), unknown.at("b"));
+    Line moved = readFirst ? early : codec.fromStore(plain, unknown.at("a"));
+
+    assertThat(text(codec.toStore(moved, unknown.at("b")))).isEqualTo(text(plain));
+    unknown.requireAllKept();
+  }
+
   @Test
   void theyGoWithAnItemThatIsRemovedAndNoOtherItemGetsThem() {
     assertThat(turn(TWO_LINES, cart -> cart.with(cart.line(1))))
@@ -116,6 +132,7 @@ class UnknownFieldsTest {
   void aTurnFailsRatherThanGuessWhatBecameOfARecord() {
     assertWaits(() -> turn(TWO_LINES, cart -> cart.with(C, cart.line(1))));
     assertWaits(() -> turn(TWO_LINES, cart -> cart.with(cart.line(1), C)));
+    assertWaits(() -> turn(TWO_LINES, cart -> cart.with(C, cart.line(1), new Line("a", 9))));
     assertWaits(() -> turn(TWO_LINES, cart -> cart.with(new Line("b", 2), new Line("a", 2))));
     assertWaits(
         () ->
