@@ -1,6 +1,6 @@
 # The design journal
 
-Each entry records one decision: the problem, the options that were tried, their numbers, and what we got wrong. Entries describe the
+Each entry records one decision, or [one bug](#bugs): the problem, the options that were tried, their numbers, and what we got wrong. Entries describe the
 code as it was when they were written, so some of their class names are gone. For the present design, read
 [Architecture](../docs/architecture.md).
 
@@ -110,3 +110,259 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Sweeping seeds for 0.2.0](seed-sweep.md) | One seed in 270,000 showed that a shard must resend even to itself. |
 | [A stranger's reading](a-strangers-reading.md) | The manual stated every rule, but never followed one request through them. |
 | [A review of the design](design-review.md) | An unchanged trace hash shows that a refactoring changed nothing that the simulation can see. |
+
+## Bugs
+
+Each bug since 0.2.0 has a file of its own, named for it: who found it, how it showed, its cause, the fix and the test. A few were made by an earlier fix, and
+an entry says so if its bug is only partly mended. The independent testers are models.
+
+### Storage
+
+- [A data folder lost under a running node reset its objects](disk-lost-while-running-resets-objects.md)
+- [One flipped bit in a manifest rolled a leader's store back](manifest-damage-rolls-store-back.md)
+- [With `lock` deleted, a second start lost the first node's writes](deleted-lock-loses-writes.md)
+- [A log that had lost its end was accepted](truncated-log-accepted.md)
+- [A store that lacked a table passed the start](missing-table-passes-start.md)
+- [One failed sync ruined a store with many tables](failed-sync-destroys-store.md)
+- [A shortage of descriptors passed for damage](file-shortage-discards-stores.md)
+- [An empty store could be taken for a snapshot](staged-empty-store-taken-for-snapshot.md)
+- [A nearly full disk deadlocked a store for good](full-disk-deadlocks-node.md)
+- [One waiting shard kept a node's whole log](waiting-shard-pins-log.md)
+
+### Outside calls
+
+- [A deploy that changed a request's key charged cards twice](deploy-rekeys-call-in-doubt.md)
+- [A saved request was sent in place of a charge](skipped-request-replaces-charge.md)
+- [A request of over 1 MiB was repeated under another key](large-request-repeated-under-new-key.md)
+- [An attempt that had timed out went on, and paid](timed-out-attempt-goes-on.md)
+- [Blocking work that had begun was dropped as never sent](blocking-step-dropped-as-unsent.md)
+- [A slow action made a charge only to refund it](slow-run-makes-unsent-charge.md)
+- [A late handler repeated a payment that had given up](late-handler-repeats-spent-call.md)
+- [A retry whose answer was lost granted two attempts](lost-retry-grants-two-attempts.md)
+- [A paused node sent calls whose keys had been forgotten](paused-node-sends-after-key-lifetime.md)
+- [A service's answer that was cut short passed as whole](answer-without-its-body.md)
+- [A HEAD of a large file was never answered](head-of-large-file-never-answered.md)
+- [`skald resolve` raced the call's own retries](resolve-races-attempts.md)
+- [The stalled list showed a key that the service never saw](stalled-list-hides-request-keys.md)
+- [Tidewell took any 400 for a refund](gateway-400-taken-for-refund.md)
+- [The Spring example lost the invoices of completed purchases](spring-example-loses-invoices.md)
+
+### Limits and pacing
+
+- [A limit in flight was passed when a leader ended](limit-passed-at-hand-over.md)
+- [Blocking code that outlasted its time-out passed the limit in flight](limit-passed-by-stuck-blocking-code.md)
+- [Requests that were held up on their way passed the declared rate](held-up-requests-pass-the-rate.md)
+- [A charge waited behind other sagas' failing refunds](charge-waits-behind-failing-refunds.md)
+- [One service's dead host names stopped another's calls](dead-names-hold-up-other-services.md)
+
+### Values
+
+- [A record that alters itself was caught only in its first hundred writes](value-altered-after-first-writes.md)
+- [A class that is equal by its id was stored without its final fields](class-with-equals-loses-field.md)
+- [A `PriorityQueue` or a `TreeMap` in a field of its interface's type stopped sorting](sorted-collection-comes-back-unsorted.md)
+- [A document that began with `@version` lost that field, or could never be read](document-with-version-field.md)
+- [A document that began with `"@version": 1.1` halted every node](version-field-in-signal-halts-cluster.md)
+- [A result whose type is an interface reached the client as `{}`](interface-result-answered-empty.md)
+- [`Http.post` of a list or a map dropped its items' type tags](posted-list-loses-type-tags.md)
+- [A collection of a primitive type took writes that it could not read](primitive-collection-unreadable.md)
+- [Some bodies that should have got 400 were changed and accepted](client-json-changed-not-refused.md)
+- [Half a character was changed, not refused](half-a-character-from-a-client.md)
+
+### Migrations and added fields
+
+- [A command's result that a saga had stored was not migrated](command-result-not-migrated.md)
+- [A migration got zero for a field that was added after an entry was stored](migration-given-a-guess.md)
+- [A migration ran at every read if the record's JSON was not an object](migration-repeats-on-json-value.md)
+- [A migration was skipped for a record stored under an interface](migration-skipped-behind-subtypes.md)
+- [A migrated record inside a collection's value was noticed only after the upgrade](migrated-record-inside-collection.md)
+- [After a migration, the Java client read a balance or a result as 0](client-reads-migrated-value-as-zero.md)
+- [An older build moved added fields to other records](added-fields-change-places.md)
+- [An older build dropped a set's item, and dropped or misplaced the added fields of lists' items](added-fields-lost-in-lists.md)
+- [A moved record took the added fields of the one that it replaced](moved-entry-takes-anothers-added-field.md)
+- [With `ignoreUnknown`, an older build erased added fields](ignore-unknown-drops-added-field.md)
+- [With `@JsonInclude`, an added field was null whatever `@Added` or the initial state said](json-include-skips-added-value.md)
+- [A fallback for unknown tags or constants let an older build erase them](fallback-erases-newer-tag.md)
+
+### Sagas and deploys
+
+- [The result of `stepIf` was empty though its step ran](step-if-result-empty-though-run.md)
+- [A saga passed a limit just after its point of no return](saga-too-large-past-no-return.md)
+- [Lengthening a wait's time-out undid running sagas](longer-wait-undoes-saga.md)
+- [An old node took a signal of another type during a roll](signal-of-another-type-taken-in-roll.md)
+- [A handler's signal was set aside when it met a build without the plan](handler-signal-lost-to-missing-plan.md)
+- [Retiring a plan under load left sagas running for ever](signal-for-retired-plan-holds-saga.md)
+- [A callback was given to an earlier plan with another result](older-plan-started-for-newer-callback.md)
+- [An upgrade could drop the action that a refund needed](upgrade-strands-refund.md)
+- [Plans went on sending steps that the next build lacked](upgrade-strands-steps-in-flight.md)
+- [`skald upgrade` accepted builds that could not read the stored states](upgrade-accepts-unreadable-state.md)
+- [After a failed `skald upgrade --force`, a plain upgrade accepted a build that lacked a migration](failed-force-forgets-migrations.md)
+- [`skald upgrade` refused a rename with `@Named` if the class had a migration](renamed-class-refused-for-its-migration.md)
+- [An interrupted upgrade put a node back on the old code](interrupted-upgrade-reverts-node.md)
+- [A short `--timeout` made a sound build "not start"](short-timeout-fails-sound-build.md)
+
+### Schedules and time
+
+- [A short interval lost occurrences](short-interval-drops-occurrences.md)
+- [Occurrences behind a failing schedule never fired](waiting-occurrences-never-fire.md)
+- [A schedule forgot an outage if its first firing afterwards failed](outage-forgotten-after-failed-firing.md)
+- [An interval was cut to whole milliseconds, and fired early](interval-cut-to-millis-fires-early.md)
+- [A cron fired early and then again, after its zone's rules changed](zone-update-fires-cron-twice.md)
+- [A weekly cron from 0.1.0 fired daily](old-weekly-cron-fires-daily.md)
+- [A random cron range with a step left its range](cron-random-step-leaves-range.md)
+- [A client's wrong cron expression got 500](wrong-cron-gets-500.md)
+- [`turn.now()` followed a fast clock while a shard had two replicas](now-follows-a-fast-clock.md)
+
+### Backups
+
+- [A backup held a client's later write and lacked its earlier ones](backup-reorders-client-writes.md)
+- [A damaged file in the backup folder spoilt every later backup](damaged-backup-file-reused.md)
+- [A damaged manifest spoilt every backup](backup-copies-damaged-manifest.md)
+- [A backup that spanned an upgrade held the old code and migrated data](backup-across-upgrade-has-old-code.md)
+- [A reused number in `lib` made a backup take the old code](reused-lib-number-backs-up-old-code.md)
+- [In a locale with other digits, backups held no code](backup-omits-code-in-some-locales.md)
+- [The old cluster's backup job backed up the restored one](backup-takes-another-cluster.md)
+- [After the nodes' addresses changed, no backup succeeded](backup-fails-after-address-change.md)
+- [The backup that was advised for going back could not be restored by 0.2.0](backup-before-upgrade-cannot-go-back.md)
+- [With one node's folder gone, `backup` and `remove-node` refused](lost-node-folder-stops-backups.md)
+
+### Restores
+
+- [`skald restore --set data=FOLDER` deleted all that was in FOLDER](restore-wipes-data-path.md)
+- [Repeats in another order got other keys after a restore](restore-shifts-call-keys.md)
+- [A repeat got new keys if it was late, or another backup had begun](later-backup-replaces-secret.md)
+- [A repeat after the release was taken for never sent](repeat-after-release-not-in-doubt.md)
+- [A call under a new key escaped a restore's doubt](restore-resends-repeated-call.md)
+- [A second restore forgot the doubt of the first](second-restore-forgets-doubt.md)
+- [After a restore, an optional wait used up its saga's deadline](restore-undoes-optional-wait.md)
+- [A restored cluster refused new sagas for a deploy that was not its own](restore-keeps-upgrade-hold.md)
+- [`skald retry` dated a new action to an old backup](retry-strands-call-after-restore.md)
+- [A call too old to send still said that a release would send it](released-call-still-says-held.md)
+
+### Repeats and order
+
+- [A raised retention did not apply to stored keys](raised-retention-forgets-keys.md)
+- [A paused gateway repeated a request that had been forgotten](paused-node-repeats-after-retention.md)
+- [Two bodies could be made to have one fingerprint](weak-fingerprint.md)
+- [A repeat of an equal value got 409](set-order-repeat-conflicts.md)
+- [After a field was added, a repeat got 409](repeat-after-added-field-conflicts.md)
+- [A batch's calls took effect out of order, and both got 200](batch-reordered-after-412.md)
+- [The gateway's own repeat reordered a batch](batch-reordered-by-gateway-repeat.md)
+- [A repeated key let one of the Java client's calls overtake another](client-reorders-behind-repeated-key.md)
+- [A split left a whole batch of calls without keys in doubt](split-fails-unkeyed-batch.md)
+- [A call whose handler hung was told that it had not run](abandoned-call-said-not-run.md)
+- [`skald retry` delivered refused events in random order](refused-events-retried-shuffled.md)
+
+### The Java client
+
+- [A proxy's error was reported as "no effect"](proxy-500-taken-for-no-effect.md)
+- [The JDK's own retry could hide that a call had been sent](hidden-retry-taken-for-no-effect.md)
+- [The repeat of an unknown call could say "no effect"](repeat-of-unknown-call-says-no-effect.md)
+- [An interrupted call withheld its idempotency key](interrupted-call-loses-key.md)
+- [One caller's bad value failed other callers' calls](one-call-fails-its-batch.md)
+- [The Java client and `export` changed some values](client-changes-sets-and-numbers.md)
+- [`close()` broke off a `run` that was still waiting](client-close-abandons-waiting-sagas.md)
+- [A proxy that dropped the stream's handshake stopped all sagas](dropped-handshake-stops-sagas.md)
+- [One null token broke all later sagas of a client](missing-token-breaks-stream.md)
+
+### Listings and the feed
+
+- [The feed skipped changes after a copy was put back](feed-skips-after-copy.md)
+- [A feed's cursor outlived the history that it had read](feed-cursor-survives-folder-copy.md)
+- [The feed skipped entries that a shorter retention had expired](feed-skips-after-retention-rollback.md)
+- [`skald follow` saved its cursor before its output](follow-saves-cursor-before-output.md)
+- [One journal entry stopped `skald follow` for good](follow-stuck-on-one-entry.md)
+- [A search for a prefix with a space found other keys](plus-sign-in-a-query.md)
+- [A listing ignored a filter's second value](repeated-filter-ignored.md)
+
+### Tokens and certificates
+
+- [A made-up journal cursor showed other types' entries](journal-cursor-passes-scopes.md)
+- [A listing's cursors held the keys of other types](listing-cursor-shows-other-keys.md)
+- [A removed node went on serving, and took revoked tokens](removed-node-still-serves.md)
+- [An added node kept a revoked token](added-node-keeps-revoked-token.md)
+- [In a copy of a cluster, an added node used the original's token file](moved-cluster-strands-added-node.md)
+- [Two token commands at once undid each other](token-commands-race.md)
+- [`skald token add` made the token file unreadable to its node](token-add-locks-clients-out.md)
+- [Revoking a file's last token kept its node from starting](revoking-last-token-stops-node.md)
+- [A missing token file locked clients out](missing-token-file.md)
+- [`skald renew` issued a certificate to a removed node](renew-certifies-removed-node.md)
+
+### Erasure
+
+- [A purged saga's input stayed in the other half of a split](purge-misses-split-copy.md)
+- [A purge missed the entries from before the retention was lowered](purge-stops-at-expired-entry.md)
+- [Deleted data outlived `eraseWithin` in the other half of a split](split-copy-outlives-erasure.md)
+- [One journal file from a fast clock kept every later one](fast-clock-keeps-later-journals.md)
+- [A refused message outlived its deleted receiver](refused-message-outlives-receiver.md)
+
+### Halts and memory
+
+- [A committed batch that no replica could read](stalled-sagas-overfill-batch.md)
+- [One listing halted node after node](listing-halts-every-node.md)
+- [An odd host name halted every node, after every restart](webhook-host-halts-every-node.md)
+- [Read-only queries filled a node's heap](batch-of-queries-fills-heap.md)
+- [Calls with large bodies filled the heap](large-calls-fill-the-heap.md)
+- [A client that stopped reading halted its node](paused-stream-client-halts-node.md)
+- [HTTPS connections could take a node past its memory](https-connections-pass-memory.md)
+
+### Stalls
+
+- [A million waiting steps left a shard without a leader](waiting-sagas-stop-elections.md)
+- [Splitting a shard with two million queued calls took both halves down](call-backlog-stops-split.md)
+- [One page of a listing deposed leader after leader](listing-large-objects-deposes-leaders.md)
+- [A much-used queue stopped its shard for seconds](used-queue-gets-quarantined.md)
+- [A page of a journal could read gigabytes on the loop](journal-page-reads-others-blocks.md)
+- [A wide saga took one reply for each commit](wide-saga-one-reply-a-commit.md)
+- [One stuck read stopped a shard's inbox](stuck-read-ahead.md)
+- [A channel might never catch up while frames were reordered](overtaking-parcels.md)
+
+### Handlers and quarantine
+
+- [A parallel stream saved only part of a turn's effects](parallel-stream-loses-effects.md)
+- [One handler's stack overflow hid other objects' entries](stack-overflow-hides-others-entries.md)
+- [An endless recursion left the store's lock held](runaway-recursion-stops-store.md)
+- [A handler that ran out of memory was run by leader after leader](out-of-memory-again.md)
+- [A stored message whose handler ends the process](handler-ends-process.md)
+- [A page far over its limit quarantined the object](oversize-page-quarantines.md)
+- [The first page after an import quarantined a bystander](page-after-import-quarantines.md)
+- [Taking entries a few at a time quarantined the object](paging-after-removes-quarantines.md)
+- [A resumed handler was paused again with no new hang](resumed-handler-paused-again.md)
+
+### Membership and health
+
+- [`skald found` founded a second cluster beside a living one](found-again-after-drain.md)
+- [A repeated `skald found` wiped a node that had taken writes](repeated-found-wipes-node.md)
+- [`assume-lost` accepted a node that was only cut off](assume-lost-takes-live-node.md)
+- [Two groups of one shard could share a term](terms-shared-across-a-move.md)
+- [A replica that was fetching a snapshot counted as caught up](safe-to-stop-during-snapshot.md)
+- [An old map could pass for a whole one](stale-report-vouches-for-map.md)
+- [Two survivors waited for each other when one had lost its disk](restart-with-lost-disk-deadlock.md)
+- [A cut link and then the leader's death stopped a shard](cut-link-then-dead-leader.md)
+- [The oldest node never rejoined after losing its disk](oldest-node-cannot-rejoin.md)
+- [One node that could take no copy stopped every rebuild](stuck-move-blocks-rebuilds.md)
+- [Quiet shards were never rebuilt if one node was 50 ms further away](distant-node-stops-rebuilds.md)
+- [The wait for a rebuild began again with each new directory](rebuild-starts-its-wait-again.md)
+- [A late handler in the first shard put off every rebuild](late-handler-stops-rebuilds.md)
+- [A node that reached one peer kept all its replicas](cut-off-replica-never-rebuilt.md)
+- [`drain` counted nodes that could take nothing](drain-counts-unusable-nodes.md)
+
+### Commands and the console
+
+- [`skald up` took a copy's nodes for its own](up-of-copy-adopts-original.md)
+- [A power cut soon after `skald up` left empty jars](power-cut-after-up.md)
+- [An embedded node that crashed in its first start never started again](embedded-first-start-crash.md)
+- [Moving a cluster's folder rewrote paths outside it](moved-folder-rewrites-other-paths.md)
+- [Without a UTF-8 locale, the command line changed keys](cli-locale-changes-keys.md)
+- [`skald retry` stopped at an object's first 1,000 items](retry-stops-at-a-thousand.md)
+- [`bulk retry` reported calls that it had not sent as done](retry-says-done-but-sends-nothing.md)
+- [`bulk cancel --step` could undo a saga that had moved on](bulk-cancel-hits-saga-that-moved-on.md)
+- [`bulk resolve` dropped a misspelt field](bulk-resolve-drops-misspelt-repeat.md)
+- [`skald saga` gave a purge's time as the saga's start](purge-shown-as-start.md)
+- [The console's Retry could hit another saga](console-retries-another-saga.md)
+- [The console's Resolve misled about its outcome](console-resolve-misleads.md)
+- [The console's lists and counts misled](console-lists-mislead.md)
+
+### The test kit and the simulation
+
+- [The test kit listed only one page of stalled work](test-kit-lists-one-page.md)
+- [An audit that came too soon](audit-before-redelivery.md)

@@ -14,7 +14,7 @@ They ran on one busy machine, at 104 to 130 ms of CPU for each seed. [The final 
 
 ## Two failures that are not mended
 
-Both replay on 1cf9d293 with `Simulate --replay`.
+Both replay on 1cf9d293 with `Simulate --replay`. They were mended after the release: see [the stuck read](stuck-read-ahead.md) and [the audit](audit-before-redelivery.md).
 
 - **31064298** fails `EVERYTHING_ENDS`, with cold reads, slow disks, and a death followed by a restart. Both shards have leaders, but one leader
   keeps 4,685 bytes in its inbox and applies nothing more. This looks like a real stall. The unconfirmed guess is a prefetch that never completes,
