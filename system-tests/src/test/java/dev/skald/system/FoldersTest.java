@@ -94,9 +94,13 @@ class FoldersTest {
       try (RealCluster restored = new RealCluster(dir)) {
         Cli.succeed("up", "--dir", restored.dir());
 
-        Cli job = Cli.run("backup", "--dir", old.dir(), "--to", backups, "--keep=1");
+        Object[] job = {"backup", "--dir", old.dir(), "--to", backups, "--keep=1"};
 
-        assertThat(job.err()).contains("Another cluster");
+        assertThat(Cli.run(job).err()).contains("another data folder");
+        // With its data folder gone, as on another machine, only the cluster's name tells.
+        Files.move(
+            Path.of(old.description().at("/nodes/0/dataDir").asString()), temp.resolve("gone"));
+        assertThat(Cli.run(job).err()).contains("Another cluster");
         assertThat(filesIn(backups)).containsExactlyInAnyOrderElementsOf(before);
       }
     }
