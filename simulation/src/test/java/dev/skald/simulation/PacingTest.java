@@ -42,18 +42,6 @@ class PacingTest {
     assertThat(market.peak(from)).as("%s", market).isLessThanOrEqualTo(RATE * 3 / 2);
   }
 
-  /**
-   * Clients that were refused, or could not connect, come back as new ones. So each second is held
-   * to one and a half times the normal rate, or the rate of starts around it if that is higher.
-   */
-  private static void assertLittleIsAddedToDemand(Market market, long from, int normal) {
-    for (long second = from; second < market.now() - 2000; second += 250) {
-      assertThat(Market.inSecond(market.calls, second))
-          .as("from %d ms %s", second, market)
-          .isLessThanOrEqualTo(market.demand(second, normal) * 3 / 2);
-    }
-  }
-
   /** Builds a backlog behind a slow provider, crashes under it, and gives the time of the crash. */
   private static long crashWithBacklog(Market market, int sagas) {
     market.latencyMillis = 15_000;
@@ -293,7 +281,7 @@ class PacingTest {
   }
 
   @Test
-  void aBacklogAddsLittleToClientsThatCatchUp() {
+  void clientsThatCatchUpDoNotRaiseThePace() {
     Market market = warm(1, 1, Duration.ofDays(1), 0);
     long crash = crashWithBacklog(market, 3000);
     market.rate = RATE * 0.3;
@@ -303,7 +291,7 @@ class PacingTest {
     market.rate = RATE;
     market.run(3);
 
-    assertLittleIsAddedToDemand(market, crash, RATE);
+    assertNoSurge(market, crash);
   }
 
   @Test
@@ -317,7 +305,9 @@ class PacingTest {
     market.run(3);
     market.cluster.node(0).crash();
     market.cluster.node(0).start();
-    market.run(6.9);
+    market.run(10);
+    market.rate = RATE;
+    market.run(3);
 
     assertNoSurge(market, crash);
   }
