@@ -80,6 +80,22 @@ record BankBuild(Map<String, String> sources) {
             """);
   }
 
+  /** Stands for a node that has started, but never passes its health check. */
+  BankBuild neverReadyOn(int port) {
+    return edit(
+        "Bank.java",
+        "Skald.run(args, config -> app(URI.create(config.app(\"clearing\"))));",
+        """
+        try {
+          var address = new java.net.InetSocketAddress("127.0.0.1", %d);
+          com.sun.net.httpserver.HttpServer.create(address, 0).start();
+        } catch (java.io.IOException e) {
+          throw new java.io.UncheckedIOException(e);
+        }
+        """
+            .formatted(port));
+  }
+
   /** With a release of Skald that knows one more format version, and stamps its batches with it. */
   BankBuild withNextFormat() throws IOException {
     return withNewestFormat(Format.newest() + 1);

@@ -159,6 +159,23 @@ class FoldersTest {
   }
 
   @Test
+  void aNodeThatHasStartedOnTheNewCodeKeepsItThoughItIsNotReadyInTime() throws Exception {
+    try (RealCluster cluster = bank(BankBuild.original())) {
+      int port = URI.create(cluster.description().at("/nodes/0/http").asString()).getPort();
+      Path next = BankBuild.original().neverReadyOn(port).compileIn(temp);
+
+      Cli upgrade =
+          Cli.run(
+              "upgrade", "--dir", cluster.dir(), "--classpath", next, "--force", "--timeout=12");
+
+      assertThat(upgrade.exit()).isNotZero();
+      assertThat(Files.readString(cluster.dir().resolve("cluster.json"))).contains("lib/2/");
+      assertThat(upgrade.err()).contains("n1 is not ready");
+      assertThat(cluster.process("n1").isAlive()).isTrue();
+    }
+  }
+
+  @Test
   void aBackupThatSpansAnUpgradeHoldsTheCodeOfItsCut() throws Exception {
     Path backups = temp.resolve("backups");
     Path migrating = BankBuild.original().withAddedField().withMigration().compileIn(temp);

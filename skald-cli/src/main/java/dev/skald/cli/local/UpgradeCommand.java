@@ -139,6 +139,14 @@ public final class UpgradeCommand extends FolderCommand {
     try {
       local.start(List.of(next), timeoutOption.timeout());
     } catch (IOException e) {
+      if (local.startedByUp(next) && Probe.listens(next)) {
+        say(
+            next.name()
+                + " keeps the new code, since the old may not read what it has stored."
+                + " Once it is ready, run upgrade again with either build."
+                + " If it never is, run down, upgrade and up.");
+        throw e;
+      }
       say(old.name() + " is not ready on the new code, so it goes back to the old.");
       local.stop(List.of(next));
       soFar.write();
