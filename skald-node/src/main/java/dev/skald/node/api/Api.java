@@ -196,7 +196,10 @@ public final class Api implements Router {
           in.caller = guard.authenticate(head);
           entry.access.check(in.caller, in);
         }
-        if (entry.access == ADMIN && !method.equals(GET)) {
+        // Only the admin scope can cancel an internal saga, and only its shard knows which it is.
+        boolean asAdmin =
+            entry.access == ADMIN || (entry.access == CANCEL && in.caller.may(Scope.Verb.ADMIN));
+        if (asAdmin && !method.equals(GET)) {
           LOG.info("{} asks: {} {}", in.caller.describe(), method, in.printablePath());
         }
         int maxBody =

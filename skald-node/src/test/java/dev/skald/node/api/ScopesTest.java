@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 import tools.jackson.databind.JsonNode;
 
 /** Each named token opens exactly the routes that its scopes name. */
@@ -105,6 +107,19 @@ class ScopesTest extends ApiFixture {
         assertThat(status == 200 || seen.isEmpty()).isTrue();
       }
     }
+  }
+
+  @Test
+  @StdIo
+  void anAdminsCancelIsLoggedSinceItAlsoReachesInternalSagas(StdErr log) throws IOException {
+    core = request -> ok("{}");
+
+    ask("POST /v1/sagas/checkout/by-shop/cancel", tokenOf("shop"), "");
+    ask("POST /v1/sagas/checkout/by-admin/cancel", tokenOf("admin"), "");
+
+    assertThat(log.capturedString())
+        .contains("asks: POST /v1/sagas/checkout/by-admin/cancel")
+        .doesNotContain("by-shop");
   }
 
   @Test
