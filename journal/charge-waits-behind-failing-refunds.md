@@ -10,3 +10,5 @@ stay where they are, and the row of totals lists the lines in use. Serving the n
 **Cost.** A service that is down is probed once for each line, not once for each queue. Calls of one action still share a line, as do actions beyond the fifteenth, and calls queued in format 2.
 
 **Test.** `FailingCallsTest`. Without the fix, the healthy call had made two of its four attempts after 2 s, or one if the others hung.
+
+`aCallIsRepeatedOnTimeThoughOthersOfItsActionKeepFailing` shows calls that share a line, and is expected to fail.

@@ -9,3 +9,5 @@
 **What is left.** The application's own `@JsonCreator` or deserializer can do the same, as can a `defaultImpl` on a field. Skald can't tell that from a deliberate conversion.
 
 **Test.** `UnknownFieldsTest.aFallbackDoesNotEraseANewerBuildsTagOrConstant`.
+
+`anApplicationsOwnFallbackDoesNotEraseANewerBuildsConstant`, beside it, shows what is left, and is expected to fail.

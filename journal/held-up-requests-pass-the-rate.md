@@ -12,3 +12,5 @@ within 300 ms in the last 30 s, or has had none yet. So that a few calls that ha
 **Cost.** By calculation, an action that takes 300 ms gets about 75% of the rate, not 85%. When a quick service stops answering, no more than one second's calls go until they time out.
 
 **Test.** `DeclaredLimitsTest.requestsThatAreHeldUpOnTheirWayDoNotBunch`.
+
+`requestsToASlowServiceThatAreHeldUpDoNotBunch` shows what is still open, and is expected to fail: 101 requests arrive within 552 ms, at a rate of 100 a second.

@@ -14,3 +14,5 @@ a node that was left behind.
 forgets early in the shards that it leads.
 
 **Test.** `ExpiryTest.norBeforeARaisedRetention*`, which failed before, and `ErasureTest.keysThatMustBeKept*`.
+
+`ExpiryTest.norEarlyBecauseTheLeaderMissedARaise` shows the node that was left behind, and is expected to fail.

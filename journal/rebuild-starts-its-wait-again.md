@@ -9,3 +9,5 @@
 **What remains.** If the directory and the leaders of all that node's shards change within one `rebuildAfter`, as in a restart of every node, the wait begins again.
 
 **Test.** `HealingTest.aNewLeaderOfTheDirectoryDoesNotStartTheWaitForARebuildAgain`.
+
+`aRestartOfEveryLiveNodeDoesNotStartTheWaitForARebuildAgain` shows what remains, and is expected to fail.

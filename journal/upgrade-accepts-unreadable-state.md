@@ -12,3 +12,5 @@ A directory on 0.2.0 answers 400 to an announcement with a field that it does no
 **What is left.** Messages, inputs and collections' values are not compared. Work that can't read one waits and is listed, and a rollback ends that.
 
 **Test.** `SchemaTest`.
+
+`aRenameInACollectionsValueIsRefused`, in that class, shows what is left, and is expected to fail.

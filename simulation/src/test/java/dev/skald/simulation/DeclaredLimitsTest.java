@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A service never sees more than its declared limits. */
 class DeclaredLimitsTest {
@@ -56,6 +57,16 @@ class DeclaredLimitsTest {
 
   @Test
   void requestsThatAreHeldUpOnTheirWayDoNotBunch() {
+    assertHeldUpRequestsKeepToTheRate(20);
+  }
+
+  @Test
+  @ExpectedToFail("A service that is always slow gets more than its rate after a hold-up")
+  void requestsToASlowServiceThatAreHeldUpDoNotBunch() {
+    assertHeldUpRequestsKeepToTheRate(400);
+  }
+
+  private static void assertHeldUpRequestsKeepToTheRate(long millisToAnswer) {
     PrintShop shop = new PrintShop(4, service -> service.withLimits(100, 0));
     List<Long> arrivals = new ArrayList<>();
     long start = shop.time.trueMillis();
@@ -65,7 +76,7 @@ class DeclaredLimitsTest {
           long phase = (shop.time.trueMillis() - start) % 3000;
           long heldUp = phase < 2100 ? 0 : 3000 - phase;
           arrivals.add(shop.time.trueMillis() + heldUp);
-          return shop.answerAfter(heldUp + 20, 200);
+          return shop.answerAfter(heldUp + millisToAnswer, 200);
         });
     IntStream.range(0, 1000).forEach(job -> shop.submit("job" + job, Kind.PRINT));
     shop.time.runFor(25_000);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stores drop what has expired though their shard commits nothing, and never sooner. */
 class ExpiryTest {
@@ -77,6 +78,23 @@ class ExpiryTest {
     cluster.time().runFor(RETENTION_MILLIS);
     assertThat(cluster.nodes()).allMatch(node -> expiringRows(node) == 0);
     assertThat(balanceAfterRepeat()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("A repeat is applied again if its shard's leader was left on a shorter retention")
+  void norEarlyBecauseTheLeaderMissedARaise() {
+    int leader = cluster.leaders().get(0).leader();
+    for (Node node : cluster.nodes()) {
+      if (node.index() != leader) {
+        node.crash();
+        node.configure(new Settings(Duration.ofMillis(5 * RETENTION_MILLIS), 1 << 20, 64));
+        node.start();
+        cluster.time().runFor(5000);
+      }
+    }
+    cluster.time().runFor(2 * RETENTION_MILLIS);
+
+    assertThat(balanceAfterRepeat()).isEqualTo(1);
   }
 
   private long balanceAfterRepeat() {

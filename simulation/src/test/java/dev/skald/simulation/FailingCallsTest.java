@@ -1,8 +1,10 @@
 package dev.skald.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.simulation.PrintShop.Kind;
+import dev.skald.testkit.FakeRequest;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import java.util.HashSet;
@@ -12,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One action's failing calls hold up no other action of the same service. */
 class FailingCallsTest {
@@ -43,6 +46,23 @@ class FailingCallsTest {
     jammed = false;
     shop.time.runFor(60_000);
     assertThat(stapled).hasSize(STAPLED);
+  }
+
+  @Test
+  @ExpectedToFail("A sound call's repeats wait behind failing calls of the same action")
+  void aCallIsRepeatedOnTimeThoughOthersOfItsActionKeepFailing() {
+    shop.serve(
+        request -> {
+          boolean sound = new String(new FakeRequest(request).body(), UTF_8).contains("healthy");
+          return shop.answerAfter(1, sound && ++prints > 3 ? 200 : 500);
+        });
+    IntStream.range(0, STAPLED).forEach(job -> shop.submit("job" + job, Kind.PRINT));
+    shop.time.runFor(100_000);
+
+    shop.submit("healthy", Kind.PRINT);
+    shop.time.runFor(2000);
+
+    assertThat(prints).isEqualTo(4);
   }
 
   private void jam(long millisToFail) {

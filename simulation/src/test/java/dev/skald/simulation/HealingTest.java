@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster gets back to three copies by itself, though its links are uneven, cut or one-way. */
 class HealingTest {
@@ -136,6 +137,23 @@ class HealingTest {
               .allMatch(
                   leader ->
                       !leader.nodes().contains(4) || leader.leader() == 2 || leader.leader() == 4);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("A dead node's replicas wait a whole rebuildAfter more if the others all restart")
+  void aRestartOfEveryLiveNodeDoesNotStartTheWaitForARebuildAgain() {
+    play(
+        4,
+        8,
+        (stage, operator) -> {
+          Node dead = stage.cluster.node(3);
+          dead.losePower();
+          stage.time.runFor(REBUILD_MILLIS - 4000);
+          stage.others(dead).forEach(Node::crash);
+          stage.others(dead).forEach(Node::start);
+
+          assertEmptiedWithin(stage, 3, REBUILD_MILLIS - 2000);
         });
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.skald.api.App;
 import dev.skald.api.Event;
+import dev.skald.api.Keyed;
 import dev.skald.api.Named;
 import dev.skald.api.ObjectType;
 import dev.skald.api.Turn;
@@ -14,6 +15,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which builds may follow which, by the data that those have written. */
 class SchemaTest {
@@ -57,6 +59,22 @@ class SchemaTest {
     assertThat(refusal(WALLET, new WithAlias(0, List.of()))).isEmpty();
     assertThat(refusal(WALLET, added)).isEmpty();
     assertThat(refusal(WALLET, added, WALLET)).isEmpty();
+  }
+
+  record Book() {
+    static final Keyed<Zip> ADDRESSES = new Keyed<>("addresses", Zip.class);
+  }
+
+  record NextBook() {
+    record Address(String postcode) {}
+
+    static final Keyed<Address> ADDRESSES = new Keyed<>("addresses", Address.class);
+  }
+
+  @Test
+  @ExpectedToFail("An upgrade is accepted though its build can't read a collection's entries")
+  void aRenameInACollectionsValueIsRefused() {
+    assertThat(refusal(new Book(), new NextBook())).contains("zip");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -15,9 +16,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An older build changes a value to which a newer one has added the field {@code x}. */
 class UnknownFieldsTest {
@@ -226,6 +229,46 @@ class UnknownFieldsTest {
     OPEN,
     @JsonEnumDefaultValue
     OTHER
+  }
+
+  enum Tier {
+    BASIC;
+
+    @JsonCreator
+    static Tier of(String name) {
+      return BASIC;
+    }
+  }
+
+  @Test
+  @ExpectedToFail("An older build stores its own fallback in place of a newer build's constant")
+  void anApplicationsOwnFallbackDoesNotEraseANewerBuildsConstant() {
+    record Member(Tier tier, int visits) {}
+    String written;
+    try {
+      written = turn(Member.class, "{'tier':'GOLD','visits':0}", old -> new Member(old.tier, 1));
+    } catch (UnreadableException waits) {
+      return;
+    }
+    assertThat(written).isEqualTo("{'tier':'GOLD','visits':1}");
+  }
+
+  @Test
+  @ExpectedToFail("After a rollback, a null that 0.2.0 omitted comes back as the initial value")
+  void aFieldThatAnEarlierFormatOmittedIsStillNullAfterAnOlderBuildsTurn() {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Older(int visits) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Newer(int visits, @Nullable String coupon) {}
+    Codec<Older> older = Codec.withDefaults(new Older(0));
+    Codec<Newer> newer = Codec.withDefaults(new Newer(0, "WELCOME"));
+    byte[] spent = json("{'visits':0}");
+    assertThat(newer.fromStore(spent)).isEqualTo(new Newer(0, null));
+
+    UnknownFields.Place place = new UnknownFields().at("state");
+    byte[] visited = older.toStore(new Older(older.fromStore(spent, place).visits + 1), place);
+
+    assertThat(newer.fromStore(visited)).isEqualTo(new Newer(1, null));
   }
 
   @Test

@@ -47,6 +47,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The routes that find and follow things, over a simulated cluster. */
@@ -331,6 +332,44 @@ class FindingTest {
       assertThat(get(finding::changes, "changes/till?cursor=" + cursor).status()).isEqualTo(410);
     }
     assertThat(changes(after).path("caughtUp").asBoolean()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "After entries that a fast clock stamped, the feed skips expired ones with no 410")
+  void aFollowerIsToldOfExpiredEntriesThoughAFastClockStampedEarlierOnes() {
+    String cursor = firstCursors().getFirst();
+    Node fast = cluster.node(1);
+    cluster.node(2).crash();
+    cluster.time().runFor(10_000);
+    cluster.node(0).crash();
+    fast.crash();
+    fast.setClockError(Duration.ofMinutes(50).toMillis());
+    cluster.node(0).start();
+    fast.start();
+    cluster.time().runFor(10_000);
+    addOneByOne("early", 20);
+    fast.setClockError(0);
+    restart(APP);
+    addOneByOne("late", 20);
+
+    List<String> written = objectsChangedAfter(cursor);
+
+    new Pace(cluster).advance(Duration.ofMinutes(55));
+    JsonNode page = succeed(finding::changes, "changes/till?limit=1&cursor=" + cursor);
+    String partWay = page.at("/next/0").asString();
+    new Pace(cluster).advance(Duration.ofMinutes(10));
+    cluster.time().runFor(2000);
+
+    if (get(finding::changes, "changes/till?cursor=" + partWay).status() != 410) {
+      assertThat(objectsChangedAfter(partWay)).isEqualTo(written.subList(1, written.size()));
+    }
+  }
+
+  private List<String> objectsChangedAfter(String cursor) {
+    JsonNode page = succeed(finding::changes, "changes/till?limit=100&cursor=" + cursor);
+    assertThat(page.path("caughtUp").asBoolean()).isTrue();
+    return page.path("entries").findValuesAsString("object");
   }
 
   private void addOneByOne(String prefix, int count) {

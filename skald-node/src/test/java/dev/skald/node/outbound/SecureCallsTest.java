@@ -41,6 +41,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -66,6 +67,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls over TLS and HTTP/2, to a server that echoes each request's body. */
 @Timeout(120)
@@ -109,6 +111,20 @@ class SecureCallsTest {
         .hasMessageContaining("SSL");
     assertThat(paths).isEmpty();
     assertThat(post(uri).get().status()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("A call goes to a host that its certificate does not name")
+  void theHostIsCheckedThoughTheApplicationsTrustManagerDoesNot() throws Exception {
+    SslContext tls = SslContextBuilder.forServer(certificate, key).build();
+    URI uri = serve("https", channel -> speakHttp1(secure(channel, tls)));
+    SSLContext own = SSLContext.getInstance("TLS");
+    // An X509ExtendedTrustManager that ignores the connection, as one that pins a key may.
+    own.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+    service = Service.of("pinning", String.class, "").withTls(own);
+
+    assertThatThrownBy(post(URI.create("https://localhost:" + uri.getPort()))::get)
+        .hasMessageContaining("SSL");
   }
 
   @Test
