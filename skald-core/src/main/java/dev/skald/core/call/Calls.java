@@ -317,7 +317,8 @@ public final class Calls implements CallIntake {
   }
 
   /**
-   * Makes a stalled call due now, unless it has ended or there is a reason {@link #whyNotRetried}.
+   * Makes a stalled call due now, unless it has ended. For an operator, ask {@link #whyNotRetried}
+   * first.
    */
   public void retry(StalledWork.Item listed, Listener listener) {
     StalledWork.Item item = current(listed);
