@@ -5,7 +5,7 @@
 **Cause.** A plain step's result is null, and the planner wrapped it with `Optional.ofNullable`.
 
 **Fix.** The `Optional` of a step that ran and gave null holds an instance of `Void`, made as deserialization would make one. Any other marker fails the cast in
-`map(nothing -> ...)`. Where the declared type is not `Void`, `isPresent()` is right, and using the value fails the plan with a cast error.
+`map(nothing -> ...)`. At first it stood for a null of any type, which [broke plans](conditional-null-result-breaks-plan.md).
 
 **Rejected.** Failing any plan that reads such a result, with a new `Progress.ran` in its place. Stored sagas past their point of no return would have stalled.
 

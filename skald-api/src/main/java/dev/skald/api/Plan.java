@@ -99,7 +99,7 @@ public final class Plan<I> {
 
   /**
    * Adds a step that runs only if {@code condition} holds. Its result is present if it ran, even if
-   * that is {@code Void}.
+   * that is {@code Void}, unless it gave null for a result of another type.
    */
   public <R> Result<Optional<R>> stepIf(
       String name, BiPredicate<I, Progress> condition, BiFunction<I, Progress, Work<R>> work) {

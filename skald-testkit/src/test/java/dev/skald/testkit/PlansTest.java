@@ -7,10 +7,12 @@ import dev.skald.api.App;
 import dev.skald.api.Attempt;
 import dev.skald.api.Event;
 import dev.skald.api.Plan;
+import dev.skald.api.Reply;
 import dev.skald.api.Result;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.api.Step;
+import dev.skald.api.StepWithResult;
 import dev.skald.api.Turn;
 import dev.skald.testkit.SagaRun.Status;
 import java.time.Duration;
@@ -40,6 +42,18 @@ class PlansTest {
       }
     }
 
+    record Coupon() implements StepWithResult<Wallet, String> {
+      @Override
+      public Reply<Wallet, String> apply(Wallet wallet, Turn<Wallet> turn) {
+        return turn.reply(wallet, null);
+      }
+
+      @Override
+      public Wallet undo(Wallet wallet, String coupon, Turn<Wallet> turn) {
+        return wallet;
+      }
+    }
+
     record Touch() implements Event<Wallet> {
       @Override
       public Wallet apply(Wallet wallet, Turn<Wallet> turn) {
@@ -49,6 +63,20 @@ class PlansTest {
   }
 
   record Mail(List<String> sent) {
+    record Lookup() implements Action<Mail, String> {
+      @Override
+      public CompletionStage<String> run(Mail mail, Attempt attempt) {
+        return CompletableFuture.completedStage(null);
+      }
+    }
+
+    record Ping() implements Action<Mail, Void> {
+      @Override
+      public CompletionStage<Void> run(Mail mail, Attempt attempt) {
+        return CompletableFuture.completedStage(null);
+      }
+    }
+
     record Send() implements Action<Mail, Integer> {
       @Override
       public CompletionStage<Integer> run(Mail mail, Attempt attempt) {
@@ -94,6 +122,29 @@ class PlansTest {
             });
 
     assertThat(run.result(String.class)).isEqualTo(times == 0 ? "skipped" : "ran");
+  }
+
+  @Test
+  void aConditionalResultThatIsNullIsEmptyUnlessItsTypeIsVoid() {
+    SagaRun<String> run =
+        run(
+            1,
+            plan -> {
+              var coupon =
+                  plan.stepIf(
+                      "coupon", (n, done) -> true, (n, done) -> new Wallet.Coupon().to("ada"));
+              plan.pointOfNoReturn();
+              var found = plan.finishIf("find", (n, done) -> true, (n, done) -> new Mail.Lookup());
+              return plan.finishIf(
+                      "ping",
+                      (n, done) ->
+                          done.get(coupon).orElse("").isEmpty()
+                              && done.get(found).orElse("").isEmpty(),
+                      (n, done) -> new Mail.Ping())
+                  .map(pinged -> pinged.map(nothing -> "ran").orElse("skipped"));
+            });
+
+    assertThat(run.result(String.class)).isEqualTo("ran");
   }
 
   @Test

@@ -5,18 +5,16 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the {@code Optional} of a conditional step be present when the step ran and gave null. Plans
- * see such a step as an {@code Optional<Void>}, whose {@code map} casts what it holds to {@code
- * Void}, so nothing but an instance of that will do.
+ * Lets the {@code Optional} of a conditional step be present when the step ran and has no result.
+ * Plans see such a step as an {@code Optional<Void>}, whose {@code map} casts what it holds to
+ * {@code Void}, so nothing but an instance of that will do.
  */
 final class NoResult {
-  private static final Optional<Object> RAN = Optional.of(newVoid());
+  static final Object INSTANCE = newVoid();
+
+  private static final Optional<Object> RAN = Optional.of(INSTANCE);
 
   private NoResult() {}
-
-  static Optional<Object> present(@Nullable Object result) {
-    return result == null ? RAN : Optional.of(result);
-  }
 
   /** The value as it can be stored: JSON has only null for it, which reads back as empty. */
   static @Nullable Object hidden(@Nullable Object value) {

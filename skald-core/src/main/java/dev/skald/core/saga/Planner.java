@@ -412,22 +412,22 @@ final class Planner {
         throw new IllegalStateException(
             "The result of " + entry.name() + " is used before that step has run");
       }
+      Object ifVoid = entry.kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : null;
       List<@Nullable Object> values = new ArrayList<>();
       for (int i = 0; i < saga.branches.size(); i++) {
         if (saga.branches.get(i).step == step) {
-          values.add(branchValue(i));
+          values.add(branchValue(i, ifVoid));
         }
       }
       return switch (entry.kind()) {
         case ONE, SIGNAL -> values.getFirst();
-        case OPTIONAL -> values.isEmpty() ? Optional.empty() : NoResult.present(values.getFirst());
-        case CONDITIONAL_SIGNAL, OPTIONAL_SIGNAL ->
+        case OPTIONAL, CONDITIONAL_SIGNAL, OPTIONAL_SIGNAL ->
             values.isEmpty() ? Optional.empty() : Optional.ofNullable(values.getFirst());
         case EACH -> Collections.unmodifiableList(values);
       };
     }
 
-    private @Nullable Object branchValue(int index) {
+    private @Nullable Object branchValue(int index, @Nullable Object ifVoid) {
       Branch branch = saga.branches.get(index);
       if (branch.isWait()) {
         if (saga.signal(model.step(branch.step).name()) == null) {
@@ -440,9 +440,10 @@ final class Planner {
       SagaStore.Detail detail =
           branch.hasDetail ? context.user.useShard(() -> store.detail(saga, index)) : null;
       if (detail == null || detail.result().length == 0) {
-        return null;
+        return ifVoid;
       }
-      return resultCodec(branch, detail.name()).fromStore(detail.result());
+      Codec<Object> codec = resultCodec(branch, detail.name());
+      return codec.type().hasRawClass(Void.class) ? ifVoid : codec.fromStore(detail.result());
     }
 
     private Codec<Object> resultCodec(Branch branch, String name) {
