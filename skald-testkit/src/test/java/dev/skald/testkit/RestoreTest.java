@@ -37,6 +37,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -375,6 +376,7 @@ class RestoreTest {
 
   @Test
   void aRepeatGetsItsOldKeysForTheWholeRetentionAfterTheRelease() throws IOException {
+    backUp(); // The first replaces the secret, and both purchases must share one.
     buy("early");
     pass(Duration.ofHours(11));
     Snapshot backup = backUp();
@@ -415,6 +417,35 @@ class RestoreTest {
     }
     pass(Duration.ofMinutes(59));
     assertARepeatKeepsItsKey(backup);
+  }
+
+  /** The hours before each backup, and then those before the purchase. */
+  @ParameterizedTest
+  @ValueSource(strings = {"4 21", "4 24 24 23", "3 8 4 4 7", "1 8 16 8 16 8 15"})
+  void theLatestBackupHasTheKeysUntilTheNextIsDue(String schedule) throws IOException {
+    List<Duration> waits =
+        Stream.of(schedule.split(" ")).map(Long::valueOf).map(Duration::ofHours).toList();
+    buy("early");
+    pass(waits.getFirst());
+    Snapshot backup = backUp();
+    for (Duration wait : waits.subList(1, waits.size() - 1)) {
+      pass(wait.minusHours(2));
+      buy("trade-" + keys.size());
+      pass(Duration.ofHours(2));
+      backup = backUp();
+    }
+    pass(waits.getLast());
+    assertARepeatKeepsItsKey(backup);
+  }
+
+  @Test
+  void anExtraBackupDoesNotCostTheNightlyOneItsKeys() throws IOException {
+    backUp();
+    pass(Duration.ofHours(24));
+    Snapshot nightly = backUp();
+    pass(Duration.ofHours(4));
+    backUp();
+    assertARepeatKeepsItsKey(nightly);
   }
 
   @Test

@@ -37,26 +37,26 @@ public final class Nonces {
    * @param endsAt no id that is used with it expires sooner
    * @param namesCalls whether keys come from what calls are, and not from their positions. It goes
    *     with the secret, so that a request gets the same form of key from any backup of it.
-   * @param cutAt when the last backup was taken, or 0
+   * @param backups when they have been taken
    * @param usedUntil the end of one that came with a restore, or 0
    */
   private record Secret(
-      long value, long madeAt, long endsAt, boolean namesCalls, long cutAt, long usedUntil)
+      long value, long madeAt, long endsAt, boolean namesCalls, BackupTimes backups, long usedUntil)
       implements Row {
     static Secret read(Input in) {
       long value = in.i64();
       long madeAt = in.varlong();
       long endsAt = in.varlong();
       return in.remaining() == 0
-          ? new Secret(value, madeAt, endsAt, false, 0, 0)
-          : new Secret(value, madeAt, endsAt, in.bool(), in.varlong(), in.varlong());
+          ? new Secret(value, madeAt, endsAt, false, BackupTimes.NONE, 0)
+          : new Secret(value, madeAt, endsAt, in.bool(), BackupTimes.read(in), in.varlong());
     }
 
     @Override
     public void writeTo(Output out) {
       out.i64(value).varint(madeAt).varint(endsAt);
-      if (namesCalls || cutAt != 0 || usedUntil != 0) {
-        out.bool(namesCalls).varint(cutAt).varint(usedUntil);
+      if (namesCalls || backups.lastAt() != 0 || usedUntil != 0) {
+        backups.writeTo(out.bool(namesCalls)).varint(usedUntil);
       }
     }
 
@@ -64,8 +64,8 @@ public final class Nonces {
       return Math.max(endsAt, usedUntil);
     }
 
-    Secret with(long endsAt, long cutAt, long usedUntil) {
-      return new Secret(value, madeAt, endsAt, namesCalls, cutAt, usedUntil);
+    Secret with(long endsAt, BackupTimes backups, long usedUntil) {
+      return new Secret(value, madeAt, endsAt, namesCalls, backups, usedUntil);
     }
   }
 
@@ -92,7 +92,7 @@ public final class Nonces {
     Secret stored = rows.get(KEY, Secret::read);
     secret = stored;
     if (stored != null && stored.madeAt + retentionMillis < stored.endsAt) {
-      save(stored.with(stored.madeAt + retentionMillis, stored.cutAt, stored.usedUntil));
+      save(stored.with(stored.madeAt + retentionMillis, stored.backups, stored.usedUntil));
     }
   }
 
@@ -100,14 +100,14 @@ public final class Nonces {
   public static void inherit(Rows rows) {
     Secret stored = rows.get(KEY, Secret::read);
     if (stored != null) {
-      rows.put(KEY, stored.with(stored.endsAt, 0, HELD));
+      rows.put(KEY, stored.with(stored.endsAt, BackupTimes.NONE, HELD));
     }
   }
 
   /** The cluster that was backed up has stopped, so its clients have a retention left to repeat. */
   public void release(long now) {
     if (secret != null && secret.usedUntil == HELD) {
-      save(secret.with(secret.endsAt, secret.cutAt, now + retentionMillis));
+      save(secret.with(secret.endsAt, secret.backups, now + retentionMillis));
     }
   }
 
@@ -181,23 +181,24 @@ public final class Nonces {
    */
   public void beforeCut(long passed) {
     Secret taken = current(passed, passed);
-    long interval = passed - taken.cutAt;
-    long needed = Math.min(retentionMillis / 2, interval + interval / 8);
+    // Format 2 records no times, so there each backup would be the first, and cost the last its
+    // keys.
+    boolean timed = rows.format() >= Format.V3;
+    long needed = timed ? taken.backups.untilNext(passed, retentionMillis) : retentionMillis / 2;
     if (taken.usedUntil == 0 && taken.endsAt - passed < needed) {
       taken = renew(passed);
     }
     backedUp = true;
-    if (rows.format() >= Format.V3) {
-      save(taken.with(taken.endsAt, passed, taken.usedUntil));
+    if (timed) {
+      save(taken.with(taken.endsAt, taken.backups.and(passed, retentionMillis), taken.usedUntil));
     }
   }
 
   private Secret renew(long passed) {
     boolean namesCalls = rows.format() >= Format.V3;
-    // The last backup's time still tells how often they come.
-    long cutAt = secret == null ? 0 : secret.cutAt;
+    BackupTimes backups = secret == null ? BackupTimes.NONE : secret.backups;
     return save(
-        new Secret(random.getAsLong(), passed, passed + retentionMillis, namesCalls, cutAt, 0));
+        new Secret(random.getAsLong(), passed, passed + retentionMillis, namesCalls, backups, 0));
   }
 
   private Secret save(Secret next) {
