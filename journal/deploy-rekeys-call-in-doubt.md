@@ -13,6 +13,6 @@ objection fails the attempt even if the action catches it. This also stops a lat
 strands an action that rightly skips a registration.
 
 **Cost.** Calls in flight across such a deploy wait for an operator or the earlier build. So does an action that posts to one URL under several keys, and skips one
-of those on a later attempt: that looks just like a renamed key. A deploy that changes both a request's own key and its path still can't be recognised.
+of those on a later attempt: that looks just like a renamed key ([since narrowed](resumed-batch-of-requests-stalls.md)). A deploy that changes both a request's own key and its path still can't be recognised.
 
 **Test.** `RepeatedCallsTest.aDeployThat*`, `aLaterRequestWhoseKey*` and `anHttpActionIsNotGiven*`, which failed before. `LedgerTest` audits random deploys.

@@ -9,6 +9,6 @@ went in place of the charge, and the saga completed unpaid.
 registration's answer is lost, the first attempt never gets as far as the breach. So a request under the call's own key stands for one with another method or
 path only if the action asks for it before it could have learnt anything.
 
-**Cost.** A deploy that changes the path of a request made after a `fetch` stalls calls in flight, unless the request has its own key.
+**Cost.** A deploy that changes the path of a request made after a `fetch` stalls calls in flight, unless the request has its own key ([since narrowed](fetched-path-stalls-retry.md)).
 
 **Test.** `RepeatedCallsTest.aRequestThatIsSkipped*`, whose three cases failed before. `aRequestWithItsOwnKeyMayBeSkipped` keeps the correct program working.

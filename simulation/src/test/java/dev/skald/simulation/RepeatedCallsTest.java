@@ -450,6 +450,116 @@ class RepeatedCallsTest {
     assertThat(stalled()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/uploads/7f, /uploads/c2, invoice, invoice, true",
+    "/customers, /charges, order, order, false",
+    "/orders/7, /orders/7/charges, order, order, false",
+    "/charges/1/refund, /charges/2/refund, five, six, false",
+    "/charges/1/refund, /charges/2/refund, '', '', false"
+  })
+  void aRequestToAFetchedAddressIsRepeatedUnlessItMayBeAnother(
+      String firstPath, String laterPath, String firstBody, String laterBody, boolean repeated) {
+    bank.run =
+        (unused, attempt) -> {
+          boolean first = attempt.number() == 1;
+          Http.Request request =
+              Http.post(
+                  CHARGES.resolve(first ? firstPath : laterPath),
+                  (first ? firstBody : laterBody).getBytes(UTF_8));
+          return attempt
+              .fetch(Http.get(CHARGES))
+              .thenCompose(address -> attempt.http(request, Bank::read));
+        };
+    answers(200, 503, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(posts()).hasSize(repeated ? 2 : 1).allMatch(sent -> sent.path().equals(firstPath));
+    assertThat(stalled()).hasSize(repeated ? 0 : 1);
+  }
+
+  @Test
+  void chainsOfRequestsMayOvertakeEachOtherInALaterAttempt() {
+    bank.run =
+        (unused, attempt) ->
+            authoriseAndCapture(attempt, "-a")
+                .thenCombine(authoriseAndCapture(attempt, "-b"), String::concat);
+    // The first chain is the slower, but the only one to get as far as its capture at first.
+    cluster
+        .outside()
+        .serve(
+            "bank.test",
+            request -> {
+              String key = new FakeRequest(request).header("Idempotency-Key").orElseThrow();
+              boolean fails = key.endsWith("-hold-b") && !keys().contains(key);
+              answers(key.endsWith("-hold-a") ? SLOW_200 : fails ? 503 : 200);
+              return answer(request);
+            });
+    sell(false);
+    pass(15);
+
+    assertThat(keys()).hasSize(7).last().asString().endsWith("-capture-b");
+    assertThat(stalled()).isEmpty();
+  }
+
+  private static CompletionStage<String> authoriseAndCapture(Attempt attempt, String card) {
+    return post(attempt, "/holds", "-hold" + card)
+        .thenCompose(held -> post(attempt, "/captures", "-capture" + card));
+  }
+
+  @Test
+  void aBatchMayLeaveOutTheItemsThatAreDone() {
+    List<String> open = new ArrayList<>(List.of("1", "2", "red-hat"));
+    bank.run =
+        (unused, attempt) -> {
+          CompletionStage<?> all = attempt.fetch(Http.get(CHARGES));
+          for (String item : open) {
+            all =
+                all.thenCompose(done -> refund(attempt, "-refund-" + item, Map.of("item", item)))
+                    .thenRun(() -> open.remove(item));
+          }
+          return all.thenApply(done -> "done");
+        };
+    answers(200, 200, 503, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(open).isEmpty();
+    assertThat(posts()).hasSize(4);
+    assertThat(stalled()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"amount, cents", "refund, credit"})
+  void aDeployThatChangesARequestsKeyAndBodyStallsItsCall(String oldField, String newField) {
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenCompose(
+                    token ->
+                        posts().isEmpty()
+                            ? refund(attempt, "-refund", Map.of(oldField, 5))
+                            : refund(attempt, "-credit", Map.of(newField, 5)));
+    answers(200, LOST, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(posts()).hasSize(1);
+    assertThat(stalled().toString()).contains("could be applied twice");
+  }
+
+  private static CompletionStage<String> refund(Attempt attempt, String suffix, Object body) {
+    return attempt.http(
+        Http.post(REFUNDS, body).header("Idempotency-Key", attempt.idempotencyKey() + suffix),
+        Bank::read);
+  }
+
+  private List<FakeRequest> posts() {
+    return seen.stream().filter(sent -> sent.method().equals("POST")).toList();
+  }
+
   private void registerOnceAndCharge(String path, String suffix) {
     pass(5); // The cluster agrees on its format.
     bank.run =
@@ -761,6 +871,37 @@ class RepeatedCallsTest {
     pass(30);
     assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(200);
     assertThat(seen).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 40})
+  void aCallIsNotTakenAsUnappliedWhileAnEarlierLeaderMayStillSendIt(int timeoutSeconds) {
+    timeout = Duration.ofSeconds(timeoutSeconds);
+    answers(500, 500, 500, SILENT, 500);
+    sell(false);
+    cluster.time().runUntil(() -> seen.size() == 4, 10_000);
+    Node old = cluster.node(cluster.leaders().get(0).leader());
+    old.pause();
+    pass(3);
+    old.resume();
+    pass(timeoutSeconds - 6);
+    Map<String, ?> finding = Map.of("applied", false, "repeat", true);
+
+    Response early = resolve("sale", "s", finding);
+    assertThat(early.status()).isEqualTo(409);
+    assertThat(early.body()).asString(UTF_8).contains("earlier leader");
+    pass(timeoutSeconds);
+    assertThat(resolve("sale", "s", finding).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aNewLeaderResolvesAtOnceACallWhoseAttemptsAllEnded() {
+    answers(500);
+    tell(1, false);
+    pass(1);
+    restartOn(shop().service(Service.of("bank", Bank.class, bank)));
+
+    assertThat(resolve("clerk", "c", Map.of("applied", false)).status()).isEqualTo(200);
   }
 
   private void beginFourthAttempt(int answer) {

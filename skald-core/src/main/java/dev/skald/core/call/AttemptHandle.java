@@ -4,6 +4,8 @@ import dev.skald.api.Attempt;
 import dev.skald.api.Http;
 import dev.skald.api.Refusal;
 import dev.skald.core.port.NotSentException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -20,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class AttemptHandle implements Attempt {
   private final InFlightCall flight;
   private final Requests requests;
-  private final int number;
   private volatile boolean opened;
   private boolean closed;
 
@@ -39,10 +40,17 @@ final class AttemptHandle implements Attempt {
 
   private boolean returnedLastChange;
 
-  AttemptHandle(InFlightCall flight, Requests requests, int number) {
+  /** A request that waits for the action to ask for the saved ones that it could be taken for. */
+  private record Early(Requests.Asked asked, CompletableFuture<Requests.Asked> turn) {}
+
+  private final List<Early> early = new ArrayList<>(0);
+
+  /** The stages whose continuations have yet to run, and one until the action has returned. */
+  private int unfinished = 1;
+
+  AttemptHandle(InFlightCall flight, Requests requests) {
     this.flight = flight;
     this.requests = requests;
-    this.number = number;
   }
 
   /** Lets the action have effects, now that the call's mark is durable. */
@@ -63,9 +71,36 @@ final class AttemptHandle implements Attempt {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  synchronized void returned(CompletionStage<?> stage) {
-    underWay = true;
-    returnedLastChange = stage == lastChange;
+  void returned(CompletionStage<?> stage) {
+    synchronized (this) {
+      underWay = true;
+      returnedLastChange = stage == lastChange;
+    }
+    finishedOne();
+  }
+
+  private void finishedOne() {
+    synchronized (this) {
+      unfinished--;
+    }
+    releaseEarly();
+  }
+
+  /**
+   * Once the action waits for nothing but early requests, sends those that are no longer early. If
+   * there is none, it will ask for no more, so they meet their objection.
+   */
+  private void releaseEarly() {
+    List<Early> due;
+    synchronized (this) {
+      if (early.isEmpty() || unfinished > early.size() || closed) {
+        return;
+      }
+      List<Early> cleared = early.stream().filter(each -> !requests.isEarly(each.asked)).toList();
+      due = cleared.isEmpty() ? List.copyOf(early) : cleared;
+      early.removeAll(due);
+    }
+    due.forEach(each -> each.turn.complete(each.asked));
   }
 
   synchronized void timedOut() {
@@ -96,7 +131,7 @@ final class AttemptHandle implements Attempt {
 
   @Override
   public int number() {
-    return number;
+    return requests.number();
   }
 
   @Override
@@ -116,9 +151,25 @@ final class AttemptHandle implements Attempt {
   @Override
   public <T> CompletionStage<T> http(Http.Request request, Reader<T> reader) {
     requireOpen();
-    return Requests.changesNothing(request)
-        ? watch(flight.fetch(requests.traced(request)), null, reader::read)
-        : change(flight.sendOnceSaved(requests.repeatable(request, place())), reader);
+    if (Requests.changesNothing(request)) {
+      return watch(flight.fetch(requests.traced(request)), null, reader::read);
+    }
+    Requests.Asked asked = requests.ask(request, place());
+    if (!requests.isEarly(asked)) {
+      return change(send(asked), reader);
+    }
+    // Chains that run side by side need not ask in the order of the last attempt.
+    Early held = new Early(asked, new CompletableFuture<>());
+    CompletionStage<T> answer = change(held.turn.thenCompose(this::send), reader);
+    synchronized (this) {
+      early.add(held);
+    }
+    releaseEarly();
+    return answer;
+  }
+
+  private CompletionStage<Http.Response> send(Requests.Asked asked) {
+    return flight.sendOnceSaved(requests.repeatable(asked));
   }
 
   /** Watches a request that has been saved. */
@@ -175,6 +226,7 @@ final class AttemptHandle implements Attempt {
     CompletableFuture<T> watched = new CompletableFuture<>();
     synchronized (this) {
       underWay = true;
+      unfinished++;
       if (neverLeft != null) {
         changes++;
         lastChange = watched;
@@ -186,13 +238,14 @@ final class AttemptHandle implements Attempt {
           note(neverLeft, answer, cause);
           flight.continueInTurn(
               () -> {
-                if (cause != null) {
-                  return watched.completeExceptionally(cause);
-                }
                 try {
-                  return watched.complete(converter.convert(answer));
+                  return cause != null
+                      ? watched.completeExceptionally(cause)
+                      : watched.complete(converter.convert(answer));
                 } catch (Refusal | RuntimeException notApplied) {
                   return watched.completeExceptionally(notApplied);
+                } finally {
+                  finishedOne();
                 }
               });
         });

@@ -128,7 +128,7 @@ final class InFlightCall {
     this.bodies = bodies;
     share = bodies.open();
     requests = new Requests(marked);
-    attempt = new AttemptHandle(this, requests, marked.history().attempts());
+    attempt = new AttemptHandle(this, requests);
     ServiceModel model = context.env.catalog().service(throttle.service());
     policy = model == null ? Retry.DEFAULT : model.service().retry();
   }
@@ -233,7 +233,13 @@ final class InFlightCall {
 
   /** The last moment at which a change may leave. */
   private long sendBy() {
-    return Math.min(keyEndsAt, deadline);
+    return Math.min(Math.min(keyEndsAt, deadline), markedAt + sendingMillis(policy));
+  }
+
+  /** For how long after its mark an attempt may send. A later leader counts on this. */
+  static long sendingMillis(Retry policy) {
+    return Math.max(policy.timeout().toMillis(), Retry.DEFAULT.timeout().toMillis())
+        + DEADLINE_GRACE_MILLIS;
   }
 
   /** Any thread may call it. */

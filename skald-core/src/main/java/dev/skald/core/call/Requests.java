@@ -43,7 +43,15 @@ final class Requests {
     LATER
   }
 
+  /**
+   * A changing request as the action asked for it.
+   *
+   * @param unkeyed whether it has no key of its own
+   */
+  record Asked(Http.Request request, SavedRequest fresh, boolean unkeyed, Place place) {}
+
   private final String callKey;
+  private final int number;
   private final String trace;
 
   /** The requests that this attempt has been given, before any was replaced. */
@@ -57,7 +65,11 @@ final class Requests {
   /** Whether the action has asked for two requests under the call's own key. */
   private boolean keyShared;
 
+  /** Whether the action may have put the attempt's number in its requests. */
+  private boolean numberRead;
+
   Requests(Call call) {
+    number = call.history().attempts();
     callKey = call.idempotencyKey();
     trace = call.trace();
     saved = call.history().requests();
@@ -65,6 +77,12 @@ final class Requests {
 
   String callKey() {
     return callKey;
+  }
+
+  /** The attempt's number, for the action. */
+  synchronized int number() {
+    numberRead = true;
+    return number;
   }
 
   /** What must be durable before the requests so far leave. It is a new list after any change. */
@@ -95,12 +113,24 @@ final class Requests {
 
   /** The request to send in place of {@code request}. */
   Http.Request repeatable(Http.Request request, Place place) {
-    if (changesNothing(request)) {
-      return traced(request);
-    }
+    return changesNothing(request) ? traced(request) : repeatable(ask(request, place));
+  }
+
+  Http.Request repeatable(Asked asked) {
+    return traced(rebuild(asked.request, match(asked.fresh, asked.unkeyed, asked.place)));
+  }
+
+  Asked ask(Http.Request request, Place place) {
     String ownKey = header(request, KEY);
-    SavedRequest fresh = describe(request, ownKey == null ? callKey : ownKey);
-    return traced(rebuild(request, match(fresh, ownKey == null, place)));
+    return new Asked(
+        request, describe(request, ownKey == null ? callKey : ownKey), ownKey == null, place);
+  }
+
+  /** Whether it has a new key, and can't be told from a saved request unless that comes first. */
+  synchronized boolean isEarly(Asked asked) {
+    return objection == null
+        && find(saved, asked.fresh.key()) == null
+        && whyNotNew(asked.fresh, asked.place) != null;
   }
 
   private synchronized SavedRequest match(SavedRequest fresh, boolean unkeyed, Place place) {
@@ -143,7 +173,7 @@ final class Requests {
           again != null
               ? old.sameTarget(fresh) && !old.sameTarget(again)
               : place == Place.ONLY
-                  || old.sameTarget(fresh)
+                  || (old.sameTarget(fresh) && !areTwoItems(old, fresh, place))
                   || isBare(old)
                   || (isBare(fresh) && Arrays.equals(old.body(), fresh.body()))
                   || (!isDerived(fresh) && (given.isEmpty() || !isDerived(old)));
@@ -156,6 +186,14 @@ final class Requests {
     return null;
   }
 
+  /** An action that has looked at what is left to do may skip the items that are done. */
+  private boolean areTwoItems(SavedRequest old, SavedRequest fresh, Place place) {
+    return place == Place.LATER
+        && isDerived(old)
+        && isDerived(fresh)
+        && Resemblance.areTwoItems(old, fresh, numberRead ? number : 0);
+  }
+
   /** Why a request may not be the one that was saved under its key, or null. */
   private @Nullable String whyNotRepeat(SavedRequest fresh, SavedRequest earlier, Place place) {
     if (earlier.sameAs(fresh)) {
@@ -166,7 +204,10 @@ final class Requests {
       return OWN_KEYS;
     }
     // The call's own key names no request in particular.
-    boolean mayBeAnother = place == Place.LATER || (place == Place.ONLY && saved.size() > 1);
+    boolean mayBeAnother =
+        place == Place.LATER
+            ? !Resemblance.isReaddressed(earlier, fresh)
+            : place == Place.ONLY && saved.size() > 1;
     return isBare(fresh) && mayBeAnother && !earlier.sameTarget(fresh)
         ? "An earlier attempt used the call's key for another method or path. " + OWN_KEYS
         : null;

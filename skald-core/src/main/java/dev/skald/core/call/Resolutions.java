@@ -1,7 +1,10 @@
 package dev.skald.core.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import dev.skald.api.Action;
+import dev.skald.api.Retry;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
@@ -9,6 +12,7 @@ import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
 import dev.skald.core.model.Address;
+import dev.skald.core.model.ServiceModel;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -53,6 +57,9 @@ final class Resolutions {
   private final KeyAges ages;
   private final Outcomes outcomes;
 
+  /** On the loop's clock, when this leader took over. */
+  private final long openedAt;
+
   /** By the row of the attempt. An entry stays until that ends, even if nobody waits any more. */
   private final Map<Key, List<Waiter>> waiting = new LinkedHashMap<>();
 
@@ -60,6 +67,7 @@ final class Resolutions {
     this.context = context;
     this.ages = ages;
     this.outcomes = outcomes;
+    openedAt = context.loop.millis();
   }
 
   @Nullable String whyNotRetried(ServiceQueue calls, Key row) {
@@ -99,6 +107,9 @@ final class Resolutions {
       ServiceQueue calls, Key row, byte[] body, Consumer<Response> answer, Calls.Listener listener)
       throws Failure {
     Resolution resolution = check(calls.name, calls.get(row), body);
+    if (!resolution.applied) {
+      requireNoEarlierSender(calls, row);
+    }
     if (calls.isTaken(row)) {
       long until = context.loop.millis() + Request.OPERATOR_WAIT_MILLIS;
       waiting
@@ -107,6 +118,41 @@ final class Resolutions {
     } else {
       record(calls, row, resolution, listener);
       answer.accept(DONE);
+    }
+  }
+
+  /**
+   * An attempt whose end was never recorded may still be waiting to send, on a node that was paused
+   * or cut off. Waiting it out here would not do: the operator's finding would be older than that.
+   */
+  private void requireNoEarlierSender(ServiceQueue calls, Key row) throws Failure {
+    Call call = calls.get(row);
+    History history = call.history();
+    int ours = calls.isTaken(row) ? 1 : 0;
+    if (!history.inDoubt() || history.attempts() == history.failures() + ours) {
+      return;
+    }
+    long left =
+        openedAt + InFlightCall.sendingMillis(policyOf(calls.name, call)) - context.loop.millis();
+    if (left >= 0) {
+      throw new Failure(
+          ResultCode.CONFLICT,
+          "nothing was recorded, since an earlier leader's attempt may still be sent: wait %d s, look the key up again, and then resolve it"
+              .formatted(left / 1000 + 1));
+    }
+  }
+
+  /** The action's own or, if this build can't tell, its service's. */
+  private Retry policyOf(String service, Call call) {
+    ServiceModel model = context.env.catalog().service(service);
+    Retry usual = model == null ? Retry.DEFAULT : model.service().retry();
+    try {
+      Codec<Object> codec = InFlightCall.actionOf(context, service, call).codec();
+      return context.user.runFirmly(
+          new Address("service", service),
+          () -> requireNonNull(((Action<?, ?>) codec.fromStore(call.body())).retry(usual)));
+    } catch (Failure unreadable) {
+      return usual;
     }
   }
 
