@@ -72,7 +72,7 @@ final class NodeViews implements Views {
     }
     return node.founding.waiting()
         ? Founding.ADVICE
-        : "This node is catching up, cut off, slow or stopping";
+        : "This node is catching up, cut off, slow or stopping, or can't write to its disk";
   }
 
   @Override

@@ -4,6 +4,7 @@ import static dev.skald.node.TestLoops.LOOPBACK;
 import static dev.skald.node.TestLoops.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
@@ -21,6 +22,7 @@ import dev.skald.core.json.Json;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.ClusterSetup;
+import dev.skald.node.storage.Folders;
 import dev.skald.node.storage.StorageException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -278,6 +280,33 @@ public class SkaldTest {
       eventually(() -> assertThat(String.join("", exported)).contains(id, "counting", "bump/s1"));
     } finally {
       collector.stop(0);
+    }
+  }
+
+  @Test
+  void aNodeWhoseStoreCannotBeWrittenIsNotHealthyThoughItsLogCan() throws Exception {
+    try (Skald node = Skald.embedded(APP, dir, 0)) {
+      Path scratch = dir.resolve("n1/data/scratch");
+      // Checkpoints are built in this folder, which a store makes again if it is missing.
+      eventually(
+          () ->
+              assertThatNoException()
+                  .isThrownBy(
+                      () -> {
+                        Folders.delete(scratch);
+                        Files.createFile(scratch);
+                      }));
+      assertThat(add(node, "a", 5)).isEqualTo(200);
+      eventually(
+          () ->
+              assertThat(get(node, "/v1/admin/node").findValuesAsString("trouble"))
+                  .anyMatch(trouble -> trouble.startsWith("the store")));
+
+      eventually(() -> assertThat(send(node, "GET", "/health", "").statusCode()).isEqualTo(503));
+      assertThat(send(node, "GET", "/health/steady", "").statusCode()).isEqualTo(503);
+
+      Files.delete(scratch);
+      eventually(() -> assertThat(node.healthy()).isTrue());
     }
   }
 

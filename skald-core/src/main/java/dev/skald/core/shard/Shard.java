@@ -432,7 +432,7 @@ final class Shard implements Replica.Owner {
     boolean comparable = level && led && !leads() && !replica.behind();
     return new ReplicaHealth(
         spec,
-        rejoined && replica.caughtUp() && log.trouble() == null && !reconfiguration.ended(),
+        rejoined && replica.caughtUp() && trouble().isEmpty() && !reconfiguration.ended(),
         led && !replica.excluded(),
         !replica.trailing(),
         replica.allInSync() && !replica.trailing(),
