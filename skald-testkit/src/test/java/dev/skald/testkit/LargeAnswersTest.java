@@ -3,8 +3,12 @@ package dev.skald.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
+import dev.skald.api.Command;
+import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Query;
+import dev.skald.api.Reply;
+import dev.skald.api.Turn;
 import dev.skald.api.View;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -16,28 +20,96 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LargeAnswersTest {
   private static final String TEXT = "x".repeat(200_000);
 
-  public record Doc() {
+  public record Doc(boolean cleared) {
+    @Exposed
+    public record Clear() implements Event<Doc> {
+      @Override
+      public Doc apply(Doc doc, Turn<Doc> turn) {
+        return new Doc(true);
+      }
+    }
+
+    @Exposed
+    public record Take() implements Command<Doc, String> {
+      @Override
+      public Reply<Doc, String> apply(Doc doc, Turn<Doc> turn) {
+        return turn.reply(new Doc(true), doc.cleared ? "" : TEXT);
+      }
+    }
+
     @Exposed
     public record Read() implements Query<Doc, String> {
       @Override
       public String read(Doc doc, View view) {
-        return TEXT;
+        return doc.cleared ? "" : TEXT;
       }
     }
   }
 
+  private final Cluster cluster =
+      new Cluster(
+          App.named("docs").object("doc", new Doc(false)),
+          new Layout(1, 1, 32, new Settings(Duration.ofHours(1), 4 << 20, 64)),
+          1,
+          null);
+
+  @BeforeEach
+  void start() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+  }
+
+  /** A name that ends in * has an idempotency key. */
+  @ParameterizedTest
+  @ValueSource(strings = {"read clear*", "read clear", "read* clear*", "read* clear", "take read"})
+  void noCallTakesEffectAheadOfOneThatMustBeRepeated(String handlers) {
+    List<Request> left = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      for (String handler : handlers.split(" ", -1)) {
+        String key = handler.endsWith("*") ? handler : "";
+        left.add(Request.call("doc", "d" + i, handler.replace("*", ""), Bytes.EMPTY, key));
+      }
+    }
+
+    int texts = 0;
+    for (int attempt = 0; attempt < 10 && !left.isEmpty(); attempt++) {
+      List<Response> answers = new ArrayList<>();
+      cluster.node(0).submit(left, answers::addAll);
+      cluster.time().runUntil(() -> !answers.isEmpty(), 60_000);
+
+      assertThat(answers.stream().mapToLong(answer -> answer.body().length).sum())
+          .isLessThan(16 << 20);
+      List<Request> again = new ArrayList<>();
+      for (int i = 0; i < answers.size(); i++) {
+        Request request = left.get(i);
+        Response answer = answers.get(i);
+        if (answer.code().succeeded()) {
+          assertThat(again).noneMatch(earlier -> objectOf(earlier).equals(objectOf(request)));
+          texts += answer.body().length > TEXT.length() ? 1 : 0;
+        } else {
+          again.add(request);
+        }
+      }
+      left = again;
+    }
+
+    assertThat(left).isEmpty();
+    assertThat(texts).isEqualTo(200);
+  }
+
+  private static String objectOf(Request call) {
+    return ((Request.Call) call).address().key();
+  }
+
   @Test
   void aBatchOverManyShardsHoldsBoundedAnswersAndItsRepeatsGetTheRest() {
-    Settings small = new Settings(Duration.ofHours(1), 4 << 20, 64);
-    Cluster cluster =
-        new Cluster(
-            App.named("docs").object("doc", new Doc()), new Layout(1, 1, 32, small), 1, null);
-    cluster.time().runUntil(cluster::healthy, 60_000);
     List<Request> left =
         IntStream.range(0, 100)
             .<Request>mapToObj(i -> Request.call("doc", "d" + i, "read", Bytes.EMPTY, ""))

@@ -134,7 +134,8 @@ public final class Worker {
   /** Made on first use, because only the loop's own thread may draw its random numbers. */
   private Gateway gateway() {
     if (gateway == null) {
-      gateway = new Gateway(loop, index, env.clusterMap(), env.leaders(), env.settings());
+      gateway =
+          new Gateway(loop, index, env.clusterMap(), env.leaders(), env.catalog(), env.settings());
     }
     return gateway;
   }

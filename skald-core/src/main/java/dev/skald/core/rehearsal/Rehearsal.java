@@ -60,7 +60,7 @@ public final class Rehearsal {
             new RejoinPacer(),
             new SlowCode(),
             Observer.NONE);
-    gateway = new Gateway(loop, 0, clusterMap, env.leaders(), env.settings());
+    gateway = new Gateway(loop, 0, clusterMap, env.leaders(), env.catalog(), env.settings());
     for (ShardSpec shard : clusterMap.topology().shards()) {
       CommittedState state = new CommittedState(new EmptyStore());
       ShardClock clock = new ShardClock(loop, shard, 0);

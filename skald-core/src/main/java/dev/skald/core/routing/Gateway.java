@@ -6,6 +6,7 @@ import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -13,12 +14,14 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,9 @@ public final class Gateway {
   private static final long INQUIRY_MILLIS = 1000;
   private static final int PROMPT_REDIRECTS = 2;
   private static final long MAX_PENDING_BYTES = 64 << 20;
+
+  /** How many shards at a time one batch asks for answers that must be held whatever their size. */
+  private static final int PACED_GROUPS = 3;
 
   /** Ids below this are those of inquiries, and name the shard. */
   private static final long FIRST_ID = Topology.HASHES;
@@ -105,8 +111,14 @@ public final class Gateway {
   private long pendingBytes;
 
   /** {@code index} is the loop's number on its node. */
-  public Gateway(Loop loop, int index, ClusterMap clusterMap, Leaders leaders, Settings settings) {
-    heldAnswers = new HeldAnswers(settings);
+  public Gateway(
+      Loop loop,
+      int index,
+      ClusterMap clusterMap,
+      Leaders leaders,
+      Catalog catalog,
+      Settings settings) {
+    heldAnswers = new HeldAnswers(catalog, settings);
     this.loop = loop;
     retentionMillis = settings.retention().toMillis();
     tickedAt = resumedAt = staleUntil = loop.millis();
@@ -138,7 +150,29 @@ public final class Gateway {
     if (groups.isEmpty()) {
       done.accept(Arrays.asList(responses));
     }
-    groups.forEach(group -> admit(group, now));
+    Queue<RequestGroup> paced = new ArrayDeque<>(0);
+    for (RequestGroup group : groups) {
+      if (heldAnswers.mayExceedLimit(group.requests)) {
+        paced.add(group);
+      } else {
+        admit(group, now);
+      }
+    }
+    for (int i = 0; i < PACED_GROUPS; i++) {
+      admitNext(paced);
+    }
+  }
+
+  /** Each group makes way for the next. One that finds no room is refused before it has run. */
+  private void admitNext(Queue<RequestGroup> paced) {
+    while (!paced.isEmpty() && heldAnswers.full()) {
+      RequestGroup group = paced.remove();
+      Response refusal = Response.problem(ResultCode.BUSY, HeldAnswers.NO_ROOM);
+      group.done.accept(Collections.nCopies(group.requests.size(), refusal));
+    }
+    if (!paced.isEmpty()) {
+      admit(paced.remove().followedBy(() -> admitNext(paced)), loop.millis());
+    }
   }
 
   private @Nullable Response faultIn(Request request) {

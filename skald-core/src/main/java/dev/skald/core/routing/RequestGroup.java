@@ -87,10 +87,10 @@ final class RequestGroup {
           positions.forEach(position -> part.add(requests.get(position)));
           Consumer<List<Response>> gather =
               answers -> {
-                for (int i = 0; i < answers.size(); i++) {
-                  int position = positions.get(i);
-                  responses[position] = held.hold(part.get(i), answers.get(i), position == 0);
-                  heldBytes[0] += responses[position].body().length;
+                List<Response> kept = held.hold(part, answers, positions.getFirst() == 0);
+                heldBytes[0] += HeldAnswers.sizeOf(kept);
+                for (int i = 0; i < kept.size(); i++) {
+                  responses[positions.get(i)] = kept.get(i);
                 }
                 if (--unanswered[0] == 0) {
                   held.release(heldBytes[0]);
@@ -100,6 +100,11 @@ final class RequestGroup {
           groups.add(new RequestGroup(topology.shards().get(shard), part, submittedAt, gather));
         });
     return groups;
+  }
+
+  /** The same group, before it is sent, with something to do once it has been answered. */
+  RequestGroup followedBy(Runnable next) {
+    return new RequestGroup(range, requests, submittedAt, done.andThen(answers -> next.run()));
   }
 
   /** Whether a shard must remember any other copy of it, or this one would take effect again. */

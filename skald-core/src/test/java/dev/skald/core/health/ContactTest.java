@@ -2,8 +2,10 @@ package dev.skald.core.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.App;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -35,7 +37,9 @@ class ContactTest {
   @Test
   void aNodesOwnRefusalsAreNoSignOfALeader() {
     ClusterMap clusterMap = new ClusterMap(Topology.even(3, 1), List.of());
-    Gateway gateway = new Gateway(loop, 0, clusterMap, new Leaders(clusterMap), Settings.DEFAULT);
+    Catalog catalog = new Catalog(App.named("none"));
+    Gateway gateway =
+        new Gateway(loop, 0, clusterMap, new Leaders(clusterMap), catalog, Settings.DEFAULT);
     Request large = Request.call("type", "key", "handler", new byte[Request.MAX_BODY], "");
     List<Response> answers = new ArrayList<>();
     while (answers.isEmpty()) {

@@ -30,9 +30,6 @@ final class Batch {
   static final int MAX_CALLS = 1000;
   static final int MAX_BYTES = 16 << 20;
 
-  private static final int MAX_ANSWER = 64 << 20;
-  private static final Answer NO_ROOM =
-      Answer.problem(503, "The batch's answers are over 64 MiB; repeat this call for its own");
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final byte[] STATUS = "{\"status\":".getBytes(US_ASCII);
   private static final byte[] BODY = ",\"body\":".getBytes(US_ASCII);
@@ -100,16 +97,11 @@ final class Batch {
     return caller.may(Verb.CALL, call.address().type(), call.handler());
   }
 
-  private static Answer join(List<Answer> all) {
-    List<Answer> responses = new ArrayList<>(all.size());
+  /** The gateway has bounded the answers, and it alone knows which a repeat could make up for. */
+  private static Answer join(List<Answer> responses) {
     long size = 2;
     boolean refused = false;
-    for (Answer each : all) {
-      // Each repeat then gets further, where a 503 for the whole batch would come back for ever.
-      int length = each.body().length;
-      boolean fits = size + length <= MAX_ANSWER || length <= NO_ROOM.body().length;
-      Answer response = fits ? each : NO_ROOM;
-      responses.add(response);
+    for (Answer response : responses) {
       size += STATUS.length + BODY.length + NULL.length + 5 + response.body().length;
       refused |= response.status() == 429;
     }

@@ -193,13 +193,11 @@ class RoutesTest extends ApiFixture {
   }
 
   @Test
-  void answersThatAreTooLargeTogetherFailOnlyThoseThatDoNotFit() throws IOException {
+  void everyAnswerThatTheCoreHasKeptIsSent() throws IOException {
     Response mebibyte = Response.ok(Json.write("x".repeat(Request.MAX_BODY - 2)));
     core = request -> mebibyte;
     JsonNode answers = json(batch(70, "1"));
-    assertThat(answers).hasSize(70);
-    assertThat(answers.at("/0/status").intValue()).isEqualTo(200);
-    assertThat(answers.at("/69/status").intValue()).isEqualTo(503);
+    assertThat(answers).hasSize(70).allMatch(answer -> answer.path("status").intValue() == 200);
   }
 
   @Test
