@@ -14,7 +14,7 @@ start of an entry, so it could point into text that the caller had stored.
 
 `PageCursors` signs the place and the owner with a secret of the shard. A cursor without a valid signature is believed only if `Journal`
 finds its place by walking the owner's own chain from the head. That serves cursors of 0.2.0, and those of an earlier leader in format 2,
-where the secret can't be stored. The walk reads at most 8 MiB, and then answers 410. The signature follows the place, where 0.2.0 ignores
+where the secret can't be stored. The walk reads at most 8 MiB, and [a repeat goes on from there](repeat-conflicts-deep-in-journal.md). The signature follows the place, where 0.2.0 ignores
 it.
 
 The cursor also carries when the journal began, so one from before a deletion leads to an empty page when the key is used again. It used to

@@ -8,6 +8,7 @@ import dev.skald.api.Command;
 import dev.skald.api.Exposed;
 import dev.skald.api.Reply;
 import dev.skald.api.Saga;
+import dev.skald.api.StepWithResult;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
@@ -17,19 +18,49 @@ import dev.skald.core.request.Response;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeat is the same value under the same key, however it is written. */
 class SameValueTest {
+  /** It has no {@code equals}. */
+  public static final class Label {
+    public String text = "";
+  }
+
+  public record Receipt(Label label, byte[] scan, List<Integer> lines) {}
+
   public record Till(int payments) {
+    @Exposed
+    public record File(Set<Receipt> receipts) implements Command<Till, Integer> {
+      @Override
+      public Reply<Till, Integer> apply(Till till, Turn<Till> turn) {
+        return turn.reply(till, receipts.size());
+      }
+    }
+
+    public record Print() implements StepWithResult<Till, String> {
+      @Override
+      public Reply<Till, String> apply(Till till, Turn<Till> turn) {
+        return turn.reply(till, "x".repeat(60_000));
+      }
+
+      @Override
+      public Till undo(Till till, String page, Turn<Till> turn) {
+        return till;
+      }
+    }
+
     @Exposed
     public record Pay(Set<Set<String>> tags, List<Integer> lines, Optional<String> note)
         implements Command<Till, Integer> {
@@ -46,6 +77,15 @@ class SameValueTest {
       new Cluster(
           App.named("tills")
               .object("till", new Till(0))
+              .saga(
+                  Saga.of(
+                      "print",
+                      Till.Pay.class,
+                      plan ->
+                          plan.all(
+                                  "pages",
+                                  (pay, done) -> Collections.nCopies(200, new Till.Print().to("t")))
+                              .map(List::size)))
               .saga(
                   Saga.of(
                       "order",
@@ -124,6 +164,40 @@ class SameValueTest {
       ask(Request.call("till", "t", "pay", large, ""));
     }
     assertThat(call("{'tags':[['c'],['a','b']],'lines':[1,2]}").status()).isEqualTo(200);
+  }
+
+  @Test
+  void membersWithoutEqualsAreComparedByWhatTheyHold() {
+    String a = "{'label':{'text':'a'},'scan':'AQ==','lines':[1,2]}";
+    String b = "{'label':{'text':'b'},'scan':'Ag==','lines':[1,2]}";
+    String turned = a.replace("1,2", "2,1");
+    assertThat(file(a, a, b, turned)).isEqualTo(200);
+    assertThat(file(turned, b, a, a)).isEqualTo(200);
+    assertThat(file(b, a, turned, a)).isEqualTo(200);
+    assertThat(file(turned, b, a, turned)).isEqualTo(409);
+    assertThat(file(b, b, a, turned)).isEqualTo(409);
+  }
+
+  private int file(String... receipts) {
+    byte[] body = json("{'receipts':[" + String.join(",", receipts) + "]}");
+    return ask(Request.call("till", "t", "file", body, "key")).status();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{'tags':[['c'],['b','a']],'lines':[1,2]} | 200",
+        "{'tags':[['c'],['b','a']],'lines':[2,1]} | 409"
+      })
+  void repeatsFinishTheSearchOfALongJournal(String repeat, int status) {
+    Response ended = ask(Request.start("print", "p", json(FIRST), 30_000));
+    assertThat(ended.body()).asString(UTF_8).contains("completed");
+
+    Request again = Request.start("print", "p", json(repeat), 0);
+    List<Integer> statuses = Stream.generate(() -> ask(again).status()).limit(5).toList();
+    assertThat(statuses).startsWith(503).endsWith(status).containsOnly(503, status);
   }
 
   @Test

@@ -9,11 +9,15 @@ import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Format;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The body of a call, a start or a signal, which tells its repeat from another use of its key. */
 public final class RequestBody {
+  /** Gives the first request's body as it was stored, or null if that is no longer kept. */
+  public interface FirstBody {
+    byte @Nullable [] get() throws Failure;
+  }
+
   private final TurnContext context;
   private final Address owner;
   private final String handler;
@@ -71,10 +75,8 @@ public final class RequestBody {
    * values can show that, so it is taken for another request once the first body is no longer kept.
    *
    * @param codec null if this build has none for it
-   * @param first gives the first request's body as it was stored, or null
    */
-  public boolean repeats(
-      long fingerprint, @Nullable Codec<Object> codec, Supplier<byte @Nullable []> first)
+  public boolean repeats(long fingerprint, @Nullable Codec<Object> codec, FirstBody first)
       throws Failure {
     if (fingerprint == weak || fingerprint == BodyDigest.exact(handler, json)) {
       return true;

@@ -16,7 +16,9 @@ import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +29,10 @@ public final class Journal {
   /** A page ends after this much of blocks, which may hold little but other owners' entries. */
   private static final int MAX_PAGE_BLOCK_BYTES = 64 << 20;
 
-  /** How much is read in search of an entry. */
+  /** How much one request reads in search of an entry. Its repeat goes on from there. */
   private static final int MAX_SEARCHED_BYTES = 8 << 20;
+
+  private static final int MAX_BOOKMARKS = 4096;
 
   /** What reading a block costs at the least, in bytes. */
   private static final int BLOCK_COST = 2048;
@@ -36,6 +40,12 @@ public final class Journal {
   /** One batch's entries of one retention, after eight bytes of expiry. */
   private record Block(Key key, int retentionSeconds, long batch, Output bytes)
       implements Row.Growing {}
+
+  /** Names a search of one owner's journal. */
+  private record Search(Address owner, List<?> sought) {}
+
+  /** How far the long searches have come, the least recently used first. */
+  private final SequencedMap<Search, Head> bookmarks = new LinkedHashMap<>();
 
   private final BatchContext context;
   private final List<Block> open = new ArrayList<>();
@@ -129,41 +139,66 @@ public final class Journal {
     if (cursor.place().number() > head.number() || (cursor.signed() && cursor.began() != began)) {
       return Head.NONE;
     }
-    return cursor.signed() ? cursor.place() : search(owner, head, cursor.place());
+    return cursor.signed() ? cursor.place() : confirm(owner, head, began, cursor.place());
   }
 
   /** Release 0.2.0 signed nothing, and nor can a leader check another's signature in format 2. */
-  private Head search(Address owner, Head head, Head wanted) throws Failure {
-    Reader reader = new Reader(owner);
-    Head at = head;
-    while (at.number() > wanted.number()) {
+  private Head confirm(Address owner, Head head, long began, Head wanted) throws Failure {
+    if (head.equals(wanted)) {
+      return wanted;
+    }
+    StoredEntry next =
+        find(
+            new Search(owner, List.of(began, wanted)),
+            head,
+            stored -> stored.previous().number() <= wanted.number());
+    if (next != null && !next.previous().equals(wanted)) {
+      throw new MalformedException("no entry of this journal is there");
+    }
+    return next == null ? Head.NONE : wanted;
+  }
+
+  /**
+   * The body of the newest such entry from {@code from} back, or null if none is kept.
+   *
+   * @param sought values that are equal only when the same entry is wanted
+   * @throws Failure with an unknown outcome, if a repeat must finish the search
+   */
+  public byte @Nullable [] bodyOf(Address owner, Head from, List<?> sought, Predicate<Entry> wanted)
+      throws Failure {
+    StoredEntry found = find(new Search(owner, sought), from, each -> wanted.test(each.entry()));
+    return found == null ? null : found.entry().body();
+  }
+
+  private @Nullable StoredEntry find(Search search, Head from, Predicate<StoredEntry> wanted)
+      throws Failure {
+    Head bookmark = bookmarks.get(search);
+    boolean resumed = bookmark != null && bookmark.number() <= from.number();
+    Head at = bookmark != null && resumed ? bookmark : from;
+    Reader reader = new Reader(search.owner());
+    while (at.number() > 0) {
       if (reader.blockBytes > MAX_SEARCHED_BYTES) {
+        bookmark(search, at);
         throw new Failure(
-            ResultCode.GONE, "the cursor is no longer valid; begin again without one");
+            ResultCode.UNKNOWN, "the journal is still being searched; repeat the request");
       }
       StoredEntry stored = reader.read(at);
-      if (stored == null) {
-        return Head.NONE;
+      if (stored == null || wanted.test(stored)) {
+        if (resumed) {
+          bookmark(search, at);
+        }
+        return stored;
       }
       at = stored.previous();
     }
-    if (!at.equals(wanted)) {
-      throw new MalformedException("no entry of this journal is there");
-    }
-    return at;
+    return null;
   }
 
-  /** The body of the newest such entry from {@code from} back, or null if none is near and kept. */
-  public byte @Nullable [] bodyOf(Address owner, Head from, Predicate<Entry> wanted) {
-    Reader reader = new Reader(owner);
-    for (Head at = from; at.number() > 0 && reader.blockBytes <= MAX_SEARCHED_BYTES; ) {
-      StoredEntry stored = reader.read(at);
-      if (stored != null && wanted.test(stored.entry())) {
-        return stored.entry().body();
-      }
-      at = stored == null ? Head.NONE : stored.previous();
+  private void bookmark(Search search, Head at) {
+    bookmarks.putLast(search, at);
+    if (bookmarks.size() > MAX_BOOKMARKS) {
+      bookmarks.pollFirstEntry();
     }
-    return null;
   }
 
   /** Reads one owner's entries, which often share a block. */

@@ -32,6 +32,7 @@ import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -96,10 +97,11 @@ final class ClientCalls {
     return handler == null || !handler.exposed() ? null : handler.codec();
   }
 
-  private byte @Nullable [] firstBody(Request.Call repeat, Remembered first) {
+  private byte @Nullable [] firstBody(Request.Call repeat, Remembered first) throws Failure {
     return journal.bodyOf(
         repeat.address(),
         first.entry().number() > 0 ? first.entry() : journalOf(repeat.address()),
+        List.of(repeat.idempotencyKey(), repeat.handler(), first.expiresAt()),
         entry ->
             entry.key().equals(repeat.idempotencyKey())
                 && entry.message().equals(repeat.handler()));

@@ -152,8 +152,8 @@ final class Interventions {
       SagaRow saga = no.code() == ResultCode.UNKNOWN ? store.load(message.saga()) : null;
       if (saga == null) {
         refuse(message.saga(), message, message.replyTo(), what, message.value(), no.reason());
-      } else if (!defer(saga, message, what + " waits: " + no.reason())) {
-        // This build can't tell whether the saga would refuse, so no callback is told that it did.
+      } else if (saga.ended() || !defer(saga, message, what + " waits: " + no.reason())) {
+        // It is not known whether the saga would refuse, so no callback is told that it did.
         refuse(message.saga(), message, null, what, message.value(), no.reason());
       }
     }

@@ -5,6 +5,7 @@ import dev.skald.core.context.RequestBody;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.model.SagaModel;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ record SagaRepeats(SagaStore store, Journal journal) {
         plan == null ? null : plan.input(),
         () ->
             saga.ended()
-                ? inJournal(saga, entry -> entry.outcome() == Entry.Verdict.STARTED)
+                ? inJournal(saga, "", entry -> entry.outcome() == Entry.Verdict.STARTED)
                 : store.origin(saga).input());
   }
 
@@ -33,11 +34,15 @@ record SagaRepeats(SagaStore store, Journal journal) {
             saga.ended()
                 // A step's entry has the same name, but also a key.
                 ? inJournal(
-                    saga, entry -> entry.message().equals(taken.name()) && entry.key().isEmpty())
+                    saga,
+                    taken.name(),
+                    entry -> entry.message().equals(taken.name()) && entry.key().isEmpty())
                 : store.signal(saga, taken.step()));
   }
 
-  private byte @Nullable [] inJournal(SagaRow saga, Predicate<Entry> wanted) {
-    return journal.bodyOf(saga.address, saga.journal, wanted);
+  /** {@code signal} is empty for the start. */
+  private byte @Nullable [] inJournal(SagaRow saga, String signal, Predicate<Entry> wanted)
+      throws Failure {
+    return journal.bodyOf(saga.address, saga.journal, List.of(signal, saga.journal), wanted);
   }
 }

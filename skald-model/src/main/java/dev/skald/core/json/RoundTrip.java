@@ -4,6 +4,7 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,8 +24,10 @@ import java.util.SortedSet;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -41,6 +45,9 @@ final class RoundTrip {
 
   /** Instances of the application's classes already compared, since those may form a cycle. */
   private @Nullable Set<Object> entered;
+
+  /** The same instances, in the order in which they were entered. */
+  private final List<Object> trail = new ArrayList<>();
 
   /**
    * Whether a sorted map or set must come back as one. A handler's own may be a copy that it sorts
@@ -160,15 +167,62 @@ final class RoundTrip {
 
   /** A set that is declared as a HashSet has no order to keep. */
   private @Nullable Change compareMembers(Collection<?> members, Collection<?> back) {
+    int before = trail.size();
     Change change = compareInOrder(members, back);
     if (change == null) {
       return null;
     }
-    Map<@Nullable Object, @Nullable Object> others = new HashMap<>();
-    back.forEach(other -> others.put(other, other));
-    return members.stream().allMatch(member -> compare(member, others.get(member)) == null)
-        ? null
-        : change;
+    forgetSince(before);
+    if (pairUp(members, back, member -> member)) {
+      return null;
+    }
+    forgetSince(before);
+    // Members that have an array, or no equals of their own, are found by their JSON.
+    return pairUp(members, back, RoundTrip::digest) ? null : change;
+  }
+
+  /** Whether each member is the same as one of its own, among the others that share its key. */
+  private boolean pairUp(
+      Collection<?> members,
+      Collection<?> others,
+      Function<@Nullable Object, @Nullable Object> keyOf) {
+    Map<@Nullable Object, List<@Nullable Object>> unpaired = new HashMap<>();
+    for (Object other : others) {
+      unpaired.computeIfAbsent(keyOf.apply(other), any -> new ArrayList<>(1)).add(other);
+    }
+    for (Object member : members) {
+      if (!removeSame(member, unpaired.getOrDefault(keyOf.apply(member), List.of()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean removeSame(@Nullable Object member, List<@Nullable Object> candidates) {
+    for (int i = candidates.size() - 1; i >= 0; i--) {
+      int before = trail.size();
+      if (compare(member, candidates.get(i)) == null) {
+        candidates.remove(i);
+        return true;
+      }
+      forgetSince(before);
+    }
+    return false;
+  }
+
+  private static long digest(@Nullable Object member) {
+    try {
+      return BodyDigest.loose("", Mappers.STORE.writeValueAsBytes(member));
+    } catch (JacksonException unwritable) {
+      return 0;
+    }
+  }
+
+  /** What was compared with the wrong member of a set must be compared again with the next. */
+  private void forgetSince(int size) {
+    while (entered != null && trail.size() > size) {
+      entered.remove(trail.removeLast());
+    }
   }
 
   /** Compares all but the contents. */
@@ -260,13 +314,11 @@ final class RoundTrip {
     if (!entered.add(value)) {
       return null;
     }
+    trail.add(value);
     boolean outside = keepsSorting;
     keepsSorting = true;
     Change change = compareEachField(value, back);
     keepsSorting = outside;
-    if (change != null) {
-      entered.remove(value); // It may yet be compared with another member of a set.
-    }
     return change;
   }
 
