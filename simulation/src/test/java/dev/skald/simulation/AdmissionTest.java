@@ -93,6 +93,31 @@ class AdmissionTest {
   }
 
   @Test
+  void undosPassTheCallsOfABurstOfSagas() {
+    Shop shop = new Shop(Shop.layout(3).with(Shop.REAL_LOG), 4, 300, 1, app -> app);
+    Shop.Stream declined =
+        shop.checkouts(
+                () -> shop.keyWhere("item", shard -> shard == 1),
+                () -> shop.keyWhere("customer", shard -> shard == 1),
+                1)
+            .rate(200);
+    shop.run(1);
+    for (int i = 0; i < 1500; i++) {
+      Request start =
+          Shop.checkout(
+              shop.keyWhere("b" + i, shard -> shard == 1),
+              shop.keyWhere("item", shard -> shard != 1),
+              shop.keyWhere("customer", shard -> shard != 1),
+              false);
+      shop.cluster.node(i % 2 == 0 ? 0 : 2).submit(List.of(start), answers -> {});
+    }
+    Period burst = shop.run(0.7);
+    shop.run(1.5);
+
+    assertThat(declined.p99AfterCharge(burst)).isLessThan(120);
+  }
+
+  @Test
   void onlySagasThatNeedACongestedShardAreRefusedAtWhateverStageTheyNeedIt() {
     Shop shop = new Shop(7, 4, 500, 1, app -> app.object("pest", new Pest(0, 0)).saga(Pest.POKE));
     shop.cluster.network().allowOvertaking();

@@ -27,7 +27,7 @@ import tools.jackson.databind.JsonNode;
 class BadNeighboursTest {
   private final Shop shop =
       new Shop(
-          3,
+          Shop.layout(3).with(Shop.REAL_LOG),
           2,
           300,
           1,
@@ -58,7 +58,7 @@ class BadNeighboursTest {
     shop.run(3);
     Period period = assertCheckoutsGoOn(4);
 
-    assertThat(slow.p99(period)).isLessThan(250);
+    assertThat(slow.p99(period)).isLessThan(230);
   }
 
   @Test
@@ -68,7 +68,7 @@ class BadNeighboursTest {
     Period period = assertCheckoutsGoOn(3);
 
     assertThat(pokes.sentIn(period)).allMatch(visit -> visit.answer.contains("completed"));
-    assertThat(pokes.p99(period)).isLessThan(300);
+    assertThat(pokes.p99(period)).isLessThan(290);
   }
 
   @Test
@@ -160,7 +160,22 @@ class BadNeighboursTest {
     Period period = assertCheckoutsGoOn(2);
 
     assertThat(flood.refusedShare(period)).isGreaterThan(0.5);
-    assertThat(others.p99(period)).as("%s", others).isLessThan(50);
+    assertThat(others.p99(period)).as("%s", others).isLessThan(35);
+  }
+
+  @Test
+  void anObjectThatIsCalledNowAndThenIsNotTakenForPartOfAFlood() {
+    checkouts.rate(0);
+    int shard = shop.shardOf("one");
+    String quiet = shop.keyWhere("p", s -> s == shard);
+    Shop.Stream flood = shop.stream(id -> call("one", new Pest.Work(1000, 1), id)).rate(2000);
+    Shop.Stream bystander = shop.stream(id -> call(quiet, new Pest.Quick(1), id)).rate(100);
+    shop.run(3);
+    Period period = shop.run(1);
+    shop.run(1);
+
+    assertThat(flood.refusedShare(period)).isGreaterThan(0.25);
+    assertThat(bystander.refusedShare(period)).as("%s", bystander).isZero();
   }
 
   @Test
@@ -185,7 +200,7 @@ class BadNeighboursTest {
 
     assertThat(hangs).isBetween(1, 30).isEqualTo(Pest.HANGS.get()[0]);
     assertThat(hanging.sentIn(period)).allMatch(visit -> visit.answer.contains("is paused"));
-    assertThat(sound.p99(period)).isLessThan(50);
+    assertThat(sound.p99(period)).isLessThan(40);
     assertThat(restrained()).containsOnly(Map.entry("pest/hangs", "paused"));
   }
 
@@ -305,14 +320,15 @@ class BadNeighboursTest {
     shop.run(3);
     shop.cluster.node(0).crash();
     shop.run(10);
+    Period period = assertCheckoutsGoOn(2);
 
-    assertCheckoutsGoOn(2);
+    assertThat(checkouts.p99(period)).as("%s", checkouts).isLessThan(60);
   }
 
   private Period assertCheckoutsGoOn(double seconds) {
     Period period = shop.run(seconds);
     shop.run(1);
-    assertThat(checkouts.p99(period)).as("%s", checkouts).isLessThan(100);
+    assertThat(checkouts.p99(period)).as("%s", checkouts).isLessThan(70);
     return period;
   }
 

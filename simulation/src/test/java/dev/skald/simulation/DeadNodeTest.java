@@ -78,7 +78,7 @@ class DeadNodeTest {
   void theDeadNodesReplicasAreRebuiltThroughRestartsOfAllTheOthers() {
     Growth growth = new Growth(0, Duration.ofSeconds(6));
     Stage.play(
-        new Layout(6, 2, 12, SETTINGS, false, growth, 0),
+        new Layout(6, 2, 12, SETTINGS).with(growth, 0),
         stage -> {
           stage.append("t", 1, 20);
           Node dead = stage.cluster.node(1);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skald.api.App;
 import dev.skald.api.Http;
 import dev.skald.core.json.Json;
+import dev.skald.core.log.LogLimits;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -36,6 +37,12 @@ import java.util.random.RandomGenerator;
 
 /** Tidewell on a simulated cluster where work takes time, under open-loop streams of requests. */
 final class Shop {
+  /**
+   * A log with a real node's smallest segments. The usual simulated ones fill in a commit or two,
+   * so that the slowest requests are those that waited for a segment, whatever else is going on.
+   */
+  static final LogLimits REAL_LOG = LogLimits.retaining(4 << 20);
+
   private static final long PROVIDER_MILLIS = 30;
 
   /** A stretch of time, in milliseconds. */
@@ -215,8 +222,17 @@ final class Shop {
   }
 
   Shop(int nodes, double slowness, int roundTripMicros, long seed, UnaryOperator<App> additions) {
+    this(layout(nodes), slowness, roundTripMicros, seed, additions);
+  }
+
+  Shop(
+      Layout layout,
+      double slowness,
+      int roundTripMicros,
+      long seed,
+      UnaryOperator<App> additions) {
     App app = additions.apply(Tidewell.app(Provider.ADDRESS));
-    cluster = new Cluster(app, new Layout(nodes, 1, nodes, Settings.DEFAULT), seed, null);
+    cluster = new Cluster(app, layout, seed, null);
     time = cluster.time();
     random = cluster.newRandom();
     cluster.network().setRoundTripMicros(roundTripMicros);
@@ -228,6 +244,10 @@ final class Shop {
     time.runFor(
         10_000); // Calls to services start slowly for a while after a shard first has a leader.
     cluster.nodes().forEach(node -> node.setCosts(Costs.TYPICAL.times(slowness)));
+  }
+
+  static Layout layout(int nodes) {
+    return new Layout(nodes, 1, nodes, Settings.DEFAULT);
   }
 
   static long p99(List<Long> waits) {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,11 @@ import org.jspecify.annotations.Nullable;
  * outside until it has committed, and all that has not is dropped along with this object.
  */
 public final class Leader {
+  /**
+   * While urgent work waits, calls get only this part of a round. Most of a call's cost comes after
+   * the commit, where the scheduler can't charge it, and its outcome is more urgent work.
+   */
+  private static final int PARTS_BEHIND_URGENT_WORK = 16;
 
   private final Context context;
   private final Outbox outbox;
@@ -178,14 +184,20 @@ public final class Leader {
   public boolean endRound(long nanos) {
     outbox.endRound();
     long now = context.loop.nanos();
-    context.slice.begin(WorkClass.RUNNING, now, now + nanos);
+    long share = anyReady(WorkClass.URGENT::equals) ? nanos / PARTS_BEHIND_URGENT_WORK : nanos;
+    context.slice.begin(WorkClass.RUNNING, now, now + share);
 
     calls.dispatch(dispatcher.callOwners);
-    boolean turnsWait = context.slice.ranOut();
-    for (int i = 0; i < tasks.size() && !turnsWait; i++) {
-      turnsWait = !tasks.get(i).workClass().deferrable() && tasks.get(i).ready();
+    return context.slice.ranOut() || anyReady(work -> !work.deferrable());
+  }
+
+  private boolean anyReady(Predicate<WorkClass> which) {
+    for (int i = 0; i < tasks.size(); i++) {
+      if (which.test(tasks.get(i).workClass()) && tasks.get(i).ready()) {
+        return true;
+      }
     }
-    return turnsWait;
+    return false;
   }
 
   /** Whether nothing may be committed or answered, until other shards have taken a backup's cut. */

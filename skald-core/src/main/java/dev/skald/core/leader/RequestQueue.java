@@ -265,7 +265,7 @@ final class RequestQueue {
       run(group, position);
     } else if (objects.mustQueue(call)) {
       objects.enqueue(call, () -> run(group, position), () -> refuse(group, position, call));
-    } else if (congestion.congested()) {
+    } else if (congestion.holdsUp(context.loop.millis() - group.arrivedAt)) {
       long began = context.loop.nanos();
       run(group, position);
       heaviest.charge(call.address(), context.loop.nanos() - began);
@@ -274,7 +274,7 @@ final class RequestQueue {
     }
   }
 
-  /** While the queue is congested, an object whose calls have lately taken most of its time. */
+  /** An object whose calls have lately taken most of the time for which others were held up. */
   @Nullable Address takeHeaviest() {
     return heaviest.take();
   }

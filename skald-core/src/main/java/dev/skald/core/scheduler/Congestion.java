@@ -70,12 +70,19 @@ public final class Congestion {
   }
 
   /**
+   * Whether congestion is what made an entry wait that long. The state outlasts its cause, and a
+   * queue that is served at once has room, however little it was lately asked to serve.
+   */
+  public boolean holdsUp(long delayMillis) {
+    return congested && delayMillis >= TARGET_MILLIS / 2;
+  }
+
+  /**
    * For how long nothing more should join the queue, or 0 if it has room. {@code queued} is what it
    * holds, and {@code delayMillis} is how long the oldest of that has waited.
    */
   public long excessMillis(long queued, long delayMillis) {
-    // A queue that is served at once has room, however little it was lately asked to serve.
-    if (!congested || delayMillis < TARGET_MILLIS / 2) {
+    if (!holdsUp(delayMillis)) {
       return 0;
     }
     // The oldest entry's wait tells of the past. What a newcomer would wait follows from the rate.

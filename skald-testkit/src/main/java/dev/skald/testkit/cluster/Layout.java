@@ -1,13 +1,16 @@
 package dev.skald.testkit.cluster;
 
+import dev.skald.core.log.LogLimits;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The size of a simulated cluster, as it is founded.
  *
  * @param slowHandlers whether some turns take milliseconds, rather than no time at all
  * @param zones how many zones the nodes are dealt into, or 0
+ * @param log the sizes of each node's log, or null for tiny ones that the seed picks
  */
 public record Layout(
     int nodes,
@@ -16,7 +19,8 @@ public record Layout(
     Settings settings,
     boolean slowHandlers,
     Growth growth,
-    int zones) {
+    int zones,
+    @Nullable LogLimits log) {
   public Layout(int nodes, int loops, int shards, Settings settings, boolean slowHandlers) {
     this(
         nodes,
@@ -25,7 +29,8 @@ public record Layout(
         settings,
         slowHandlers,
         new Growth(0, Growth.DEFAULT_REBUILD_AFTER),
-        0);
+        0,
+        null);
   }
 
   public Layout(int nodes, int loops, int shards, Settings settings) {
@@ -33,6 +38,10 @@ public record Layout(
   }
 
   public Layout with(Growth growth, int zones) {
-    return new Layout(nodes, loops, shards, settings, slowHandlers, growth, zones);
+    return new Layout(nodes, loops, shards, settings, slowHandlers, growth, zones, log);
+  }
+
+  public Layout with(LogLimits log) {
+    return new Layout(nodes, loops, shards, settings, slowHandlers, growth, zones, log);
   }
 }

@@ -8,6 +8,7 @@ import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.Host;
 import dev.skald.core.host.Worker;
+import dev.skald.core.log.LogLimits;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Settings;
 import dev.skald.core.port.Storage;
@@ -49,7 +50,11 @@ public final class Node {
     this.index = index;
     this.random = random;
     app = cluster.app();
-    disk = new SimStorage(cluster.time()::afterMicros, random.split());
+    LogLimits log = cluster.layout().log();
+    disk =
+        log == null
+            ? new SimStorage(cluster.time()::afterMicros, random.split())
+            : new SimStorage(cluster.time()::afterMicros, random.split(), log);
     if (index < cluster.layout().nodes()) {
       disk.format(cluster.topology().shardsOn(index).stream().map(ShardSpec::id).toList());
     }

@@ -64,9 +64,17 @@ public final class SimStorage {
 
   /** Makes an empty disk, whose log retains about this much for peers that lag. */
   public SimStorage(Scheduler scheduler, RandomGenerator random, int retainedLogBytes) {
+    this(
+        scheduler,
+        random,
+        new LogLimits(1024, Math.max(1024, retainedLogBytes / 4), retainedLogBytes));
+  }
+
+  /** Makes an empty disk, whose log has those sizes. */
+  public SimStorage(Scheduler scheduler, RandomGenerator random, LogLimits limits) {
     this.scheduler = scheduler;
     this.random = random;
-    this.limits = new LogLimits(1024, Math.max(1024, retainedLogBytes / 4), retainedLogBytes);
+    this.limits = limits;
   }
 
   /** Founds the replicas of a new cluster. */

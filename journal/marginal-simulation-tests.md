@@ -1,0 +1,51 @@
+# Three simulation tests that passed or failed by chance
+
+**Found** when unrelated changes to the core tipped them. Each has a fixed seed, but any change redraws its random stream.
+
+| | test | figure, a 99th percentile in ms | limit |
+| --- | --- | --- | --- |
+| A | `AdmissionTest.undosAndCommandsPassAFloodOfStarts` | a declined checkout's undos | 120 |
+| B | `BadNeighboursTest.aFloodOfCallsToOneObjectGetsOnlyThatObjectRefused` | calls to other objects | 50 |
+| C | `BadNeighboursTest.aNodeDiesWhileAHandlerHangsAndACycleRuns` | checkouts | 100 |
+
+## Was it a regression?
+
+Each ran on seed 1's cluster with 12 different streams of requests. A's links let frames overtake in both versions.
+
+| | 0.2.0 (d5b40d9) | before these fixes (eda66421) |
+| --- | --- | --- |
+| A | 87 90 95 98 99 100 100 101 103 103 108 **124** | 90 94 95 97 103 104 108 112 113 **134 135 154** |
+| B | 24 24 25 26 33 34 35 35 38 41 42 49 | 25 26 28 30 30 31 31 32 39 39 42 **50** |
+| C | 72 79 81 83 84 89 91 92 94 98 **103 104** | 71 76 80 82 83 84 86 89 92 92 96 **101** |
+
+B and C have not moved. A looks a little worse, but 12 runs can't tell: over seeds 1 to 12 with links in order, 0.2.0 reached 161 and 63809784 only 122.
+Two small shifts were seen and not traced. A's flood finished about 1% fewer checkouts, and B's checkouts went from 73–83 ms to 75–89 ms.
+
+## A: a fault in the system
+
+The flood leaves a backlog of starts before it is found congested. While that drains, sagas begin in bursts, and
+[their calls crowded out undos](calls-crowd-out-undos.md). The slowest runs were those whose backlog outlasted the two seconds of warm-up.
+The test is unchanged. With the fix, the same 12 streams gave 84 85 91 92 95 95 98 104 104 104 106 108.
+
+## B and C: the tests measured the simulated log
+
+Their slow requests came in clumps, behind commits of 20 to 43 ms. One simulated write takes at most 12 ms. The traces showed commits waiting for
+the background thread to get a segment ready, which one time in 64 takes up to 40 ms. Simulated segments hold 2 to 32 KiB, so that short runs
+recycle them, and under these loads the writer outruns the pool. A real node's hold 1 to 32 MiB. In C only two nodes are left, so a stall of either stops every shard.
+
+So the tail did not come from the bad neighbour, and no real node can be set up that way. With segments of 1 MiB and the same workloads, over seeds 1 to 16,
+B gave 18 to 23 and C 34 to 48. `BadNeighboursTest` now uses that log. Its limits were lowered with the figures, so that a neighbour can do about as little harm unnoticed as before:
+
+| figure, on seed 1 | tiny segments | old limit | 1 MiB segments | new limit |
+| --- | --- | --- | --- | --- |
+| Checkouts in B | 89 | 100 | 56 | 70 |
+| Checkouts in C | 98 | 100 | 42 | 60 |
+| Checkouts in the other cases | 55 to 78 | 100 | 28 to 43 | 70 |
+| Other objects in B | 50 | 50 | 19 | 35 |
+| A sound handler beside one that hangs | 28 | 50 | 17 | 40 |
+| A slow handler for many keys | 130 | 250 | 111 | 230 |
+| A slow step | 125 | 300 | 114 | 290 |
+
+Every other test keeps the tiny segments. Keeping more segments ready was not tried: it would take real nodes' disk space to suit sizes that they never have.
+
+B's runs also showed a real bug, which did not set its tail: [bystanders were taken for heavy objects](bystander-taken-for-heavy.md).
