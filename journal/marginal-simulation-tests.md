@@ -26,6 +26,9 @@ Two small shifts were seen and not traced. A's flood finished about 1% fewer che
 The flood leaves a backlog of starts before it is found congested. While that drains, sagas begin in bursts, and
 [their calls crowded out undos](calls-crowd-out-undos.md). The slowest runs were those whose backlog outlasted the two seconds of warm-up.
 The test is unchanged. With the fix, the same 12 streams gave 84 85 91 92 95 95 98 104 104 104 106 108.
+After the pacer of calls had changed too, 32 streams gave a median of 97: 31 lay between 86 and 110, and one gave **128**. So a change to the core
+can still tip it, though seldom. That run was not traced. Its flood was refused more than most, as in the runs whose backlog lasted long.
+Undos still share their lane with steps' replies, and the flood's first two seconds gave 97 to 167.
 
 ## B and C: the tests measured the simulated log
 
