@@ -76,6 +76,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | entry | what it taught |
 | --- | --- |
 | [What a checkout costs](cost-of-a-checkout.md) | Cache misses set the cost, not allocation, and no single part can halve it. |
+| [What the fixes cost](cost-of-the-fixes.md) | A little more CPU came with a much longer tail, which halved the rate that meets the target. |
 | [The speed of a checkout](speed.md) | What each optimisation gained by itself, and where the floor lies. |
 | [Threading](threading.md) | Waking a thread costs so much that one thread should do both sockets and shards. |
 | [Messages that stay on a shard](own-messages.md) | Hashing the key alone puts a saga beside its order, and saves two commits. |
@@ -114,7 +115,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 ## Bugs
 
 Each bug since 0.2.0 has a file of its own, named for it: who found it, how it showed, its cause, the fix and the test. A few were made by an earlier fix, and
-an entry says so if its bug is only partly mended. The independent testers are models.
+an entry says so if its bug is still open. The independent testers are models.
 
 ### Storage
 
@@ -146,6 +147,10 @@ an entry says so if its bug is only partly mended. The independent testers are m
 - [The stalled list showed a key that the service never saw](stalled-list-hides-request-keys.md)
 - [Tidewell took any 400 for a refund](gateway-400-taken-for-refund.md)
 - [The Spring example lost the invoices of completed purchases](spring-example-loses-invoices.md)
+- [A paused leader sent a call that an operator had resolved](paused-leader-sends-resolved-call.md)
+- [A request to a fetched address was never repeated](fetched-path-stalls-retry.md)
+- [One 503 stalled an action with several well-keyed requests](resumed-batch-of-requests-stalls.md)
+- [One late handler makes other objects' calls give up as unknown](late-handler-drops-others-calls.md)
 
 ### Limits and pacing
 
@@ -154,6 +159,9 @@ an entry says so if its bug is only partly mended. The independent testers are m
 - [Requests that were held up on their way passed the declared rate](held-up-requests-pass-the-rate.md)
 - [A charge waited behind other sagas' failing refunds](charge-waits-behind-failing-refunds.md)
 - [One service's dead host names stopped another's calls](dead-names-hold-up-other-services.md)
+- [The provider was swamped after a host died](missing-calls.md)
+- [Calls to services crowded out undos](calls-crowd-out-undos.md)
+- [A bystander was refused along with a flooded object](bystander-taken-for-heavy.md)
 
 ### Values
 
@@ -182,6 +190,8 @@ an entry says so if its bug is only partly mended. The independent testers are m
 - [With `ignoreUnknown`, an older build erased added fields](ignore-unknown-drops-added-field.md)
 - [With `@JsonInclude`, an added field was null whatever `@Added` or the initial state said](json-include-skips-added-value.md)
 - [A fallback for unknown tags or constants let an older build erase them](fallback-erases-newer-tag.md)
+- [0.2.0 can't read a command's result that a newer node stored during the roll](command-result-stops-return-to-0.2.0.md)
+- [After a rollback, a null that 0.2.0 had omitted comes back as the initial value](rollback-revives-omitted-field.md)
 
 ### Sagas and deploys
 
@@ -199,6 +209,8 @@ an entry says so if its bug is only partly mended. The independent testers are m
 - [`skald upgrade` refused a rename with `@Named` if the class had a migration](renamed-class-refused-for-its-migration.md)
 - [An interrupted upgrade put a node back on the old code](interrupted-upgrade-reverts-node.md)
 - [A short `--timeout` made a sound build "not start"](short-timeout-fails-sound-build.md)
+- [A conditional step that gave null broke its plan](conditional-null-result-breaks-plan.md)
+- [`upgrade` put a node that timed out back on the old code](upgrade-reverts-node-that-has-run.md)
 
 ### Schedules and time
 
@@ -224,6 +236,7 @@ an entry says so if its bug is only partly mended. The independent testers are m
 - [After the nodes' addresses changed, no backup succeeded](backup-fails-after-address-change.md)
 - [The backup that was advised for going back could not be restored by 0.2.0](backup-before-upgrade-cannot-go-back.md)
 - [With one node's folder gone, `backup` and `remove-node` refused](lost-node-folder-stops-backups.md)
+- [A nightly backup lacked the secret of the day's last hours](nightly-backup-lacks-secret.md)
 
 ### Restores
 
@@ -251,6 +264,9 @@ an entry says so if its bug is only partly mended. The independent testers are m
 - [A split left a whole batch of calls without keys in doubt](split-fails-unkeyed-batch.md)
 - [A call whose handler hung was told that it had not run](abandoned-call-said-not-run.md)
 - [`skald retry` delivered refused events in random order](refused-events-retried-shuffled.md)
+- [A batch's write took effect behind a query that got 503](held-answer-reorders-batch.md)
+- [A repeat got 409 once its first body lay far back in the journal](repeat-conflicts-deep-in-journal.md)
+- [A repeat got 409 if its set's members had no `equals`](set-without-equals-repeat-conflicts.md)
 
 ### The Java client
 
@@ -273,6 +289,7 @@ an entry says so if its bug is only partly mended. The independent testers are m
 - [One journal entry stopped `skald follow` for good](follow-stuck-on-one-entry.md)
 - [A search for a prefix with a space found other keys](plus-sign-in-a-query.md)
 - [A listing ignored a filter's second value](repeated-filter-ignored.md)
+- [The feed skips expired entries with no 410, if a fast clock stamped earlier ones](feed-skips-after-fast-clock.md)
 
 ### Tokens and certificates
 
@@ -286,6 +303,8 @@ an entry says so if its bug is only partly mended. The independent testers are m
 - [Revoking a file's last token kept its node from starting](revoking-last-token-stops-node.md)
 - [A missing token file locked clients out](missing-token-file.md)
 - [`skald renew` issued a certificate to a removed node](renew-certifies-removed-node.md)
+- [An admin's cancel of an internal saga was not logged](admin-cancel-not-logged.md)
+- [A service's own trust manager can switch off the check of the host's name](own-trust-manager-skips-host-check.md)
 
 ### Erasure
 
@@ -345,6 +364,7 @@ an entry says so if its bug is only partly mended. The independent testers are m
 - [A late handler in the first shard put off every rebuild](late-handler-stops-rebuilds.md)
 - [A node that reached one peer kept all its replicas](cut-off-replica-never-rebuilt.md)
 - [`drain` counted nodes that could take nothing](drain-counts-unusable-nodes.md)
+- [A node whose store could not be written passed `/health`](failing-store-passes-health.md)
 
 ### Commands and the console
 
@@ -366,3 +386,4 @@ an entry says so if its bug is only partly mended. The independent testers are m
 
 - [The test kit listed only one page of stalled work](test-kit-lists-one-page.md)
 - [An audit that came too soon](audit-before-redelivery.md)
+- [Three simulation tests that passed or failed by chance](marginal-simulation-tests.md)
