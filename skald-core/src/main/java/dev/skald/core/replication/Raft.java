@@ -58,6 +58,7 @@ final class Raft {
 
   private boolean refusedEntries;
   private boolean frozen;
+  private long installedBy;
 
   /** {@code wake} must lead to {@link #campaignIfDue}. */
   Raft(ReplicaContext context, RestartGuard guard, RaftLog log, Runnable wake) {
@@ -106,8 +107,18 @@ final class Raft {
   }
 
   /** While frozen for a snapshot's installation, it takes no entries and does not campaign. */
-  void freeze(boolean frozen) {
-    this.frozen = frozen;
+  void freeze(long allowedMillis) {
+    frozen = true;
+    installedBy = context.now() + allowedMillis;
+  }
+
+  void thaw() {
+    frozen = false;
+  }
+
+  /** Whether it is frozen, and for no longer than a working disk would need. */
+  boolean installingOnTime() {
+    return frozen && context.now() < installedBy;
   }
 
   boolean frozen() {
@@ -192,7 +203,7 @@ final class Raft {
     pursuit.note(log.committed(), request.committed(), context.now());
     trailing = !pursuit.level(context.now());
     long waited = log.gate.waitedMillis();
-    if (frozen || (waited >= Timing.TICK && waited < Timing.STUCK_SYNC)) {
+    if (installingOnTime() || (waited >= Timing.TICK && waited < Timing.STUCK_SYNC)) {
       // Promises nothing, but keeps a slow sync or a long installation from looking like a failure.
       context.send(from, AppendAccepted.busy(term, refusedEntries));
     }

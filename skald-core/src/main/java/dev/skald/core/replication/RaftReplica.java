@@ -228,7 +228,7 @@ public final class RaftReplica implements Replica {
 
   @Override
   public boolean fetching() {
-    return installing() || snapshots.flowing();
+    return (raft != null && raft.installingOnTime()) || snapshots.flowing();
   }
 
   @Override

@@ -144,7 +144,7 @@ public interface Replica {
   /** Whether it is behind, or has failed to keep up with the commits that it has heard of. */
   boolean trailing();
 
-  /** Whether a snapshot is arriving, or being installed. */
+  /** Whether a snapshot is arriving or being installed, and has not stalled. */
   boolean fetching();
 
   /**

@@ -12,6 +12,9 @@ import org.slf4j.LoggerFactory;
 final class SnapshotInstaller {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotInstaller.class);
 
+  /** An installation that is slower than this, 10 MB/s, goes on but is taken to have stalled. */
+  private static final long SLOWEST_BYTES_PER_MILLI = 10_000;
+
   private final ReplicaContext context;
   private final BooleanSupplier mayFetch;
   private final Runnable installed;
@@ -90,7 +93,7 @@ final class SnapshotInstaller {
       whole.abandon();
       return;
     }
-    raft.freeze(true);
+    raft.freeze(Timing.STUCK_SYNC + whole.size() / SLOWEST_BYTES_PER_MILLI);
     whole.install(
         succeeded -> {
           if (context.closed()) {
@@ -101,7 +104,7 @@ final class SnapshotInstaller {
             installed.run();
           } else {
             LOG.warn("Shard {}: a snapshot could not be installed", context.spec.id());
-            raft.freeze(false);
+            raft.thaw();
           }
         });
   }

@@ -68,8 +68,12 @@ final class SnapshotReceiver {
     return pulling && context.now() - progressAt < Timing.LEADER_TIMEOUT;
   }
 
+  long size() {
+    return offer.parts().stream().mapToLong(Store.Part::size).sum();
+  }
+
   long percent() {
-    return 100 * received / Math.max(1, offer.parts().stream().mapToLong(Store.Part::size).sum());
+    return 100 * received / Math.max(1, size());
   }
 
   void take(Chunk chunk) {

@@ -149,6 +149,39 @@ class CatchUpTest {
   }
 
   @Test
+  void anInstallationThatStallsStopsCountingAsCopyingAndGivesUpItsTurn() {
+    group.run(2).installMillis = 30_000;
+    trimWhileNode2IsAway();
+    group.await(2000, () -> group.run(2).replica.installing());
+    group.pass(5000);
+    assertThat(group.run(0).replica.standing().copying()).isTrue();
+    assertThat(group.run(2).replica.fetching()).isTrue();
+
+    group.pass(4000);
+    for (int second = 0; second < 20; second++) {
+      assertThat(group.run(0).replica.standing().copying()).isFalse();
+      assertThat(group.run(2).replica.fetching()).isFalse();
+      assertThat(group.run(2).replica.installing()).isTrue();
+      group.commit(1, 8);
+      group.pass(1000);
+    }
+
+    group.run(2).installMillis = 0;
+    group.await(12_000, group::level);
+  }
+
+  @Test
+  void aLargerSnapshotHasLongerToBeInstalled() {
+    group.run(2).installMillis = 30_000;
+    trimWhileNode2IsAway();
+    group.snapshotBytes = 50 << 20;
+    group.await(5000, () -> group.run(2).replica.installing());
+    group.pass(9500);
+    assertThat(group.run(0).replica.standing().copying()).isTrue();
+    assertThat(group.run(2).replica.fetching()).isTrue();
+  }
+
+  @Test
   void bothEndsGiveUpAnAbandonedSnapshot() {
     trimWhileNode2IsAway();
     group.await(500, () -> group.run(2).replica.describe().startsWith("receiving a snapshot"));

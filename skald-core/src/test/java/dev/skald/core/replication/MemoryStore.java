@@ -126,7 +126,12 @@ final class MemoryStore extends PartialStore {
             if (ok) {
               run.machine.stored = contents;
             }
-            run.afterDisk(() -> done.accept(ok));
+            Runnable report = () -> run.afterDisk(() -> done.accept(ok));
+            if (run.installMillis == 0) {
+              report.run();
+            } else {
+              run.group.after(run.installMillis, report);
+            }
           });
     }
 

@@ -29,6 +29,7 @@ final class Run implements Loop, Replica.Owner {
   int restores;
   boolean backlogged;
   boolean mayFetch = true;
+  long installMillis;
   boolean dead;
   long pausedUntil;
   Runnable onApply = () -> {};
