@@ -6,6 +6,7 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.json.Json;
+import dev.skald.node.storage.FoundingFile;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -69,6 +70,41 @@ class ContainersTest {
     assertThat(Files.readString(temp.resolve("n2.log"))).doesNotContain("Founding this node");
     kill(1);
     assertThat(cluster.state("wallet/ann")).isEqualTo(json("{'balance':5,'spent':0}"));
+  }
+
+  @Test
+  void aTicketTakenJustBeforeACrashLeadsToALogAtTheNextStart() throws Exception {
+    install();
+    for (int index = 1; index <= 3; index++) {
+      startPod(index);
+    }
+    for (int index = 1; index <= 3; index++) {
+      assertThat(health(index).status()).isEqualTo(503);
+      kill(index);
+      FoundingFile file = FoundingFile.prepare(dataOn(index));
+      assertThat(file.take(file.state().id())).isTrue();
+    }
+
+    restartPodsOnTheirVolumes();
+    cluster.call("wallet/ann/deposit", "{'amount':5}");
+    restartPodsOnTheirVolumes();
+
+    assertThat(cluster.state("wallet/ann")).isEqualTo(json("{'balance':5,'spent':0}"));
+  }
+
+  private void restartPodsOnTheirVolumes() throws Exception {
+    stop();
+    volumes = 0;
+    for (int index = 1; index <= 3; index++) {
+      startPod(index);
+    }
+    for (int index = 1; index <= 3; index++) {
+      awaitHealthy(index);
+    }
+  }
+
+  private Path dataOn(int volume) throws IOException {
+    return Path.of(temp + "/volume" + volume + find("Dockerfile", "ENV SKALD_DATA=(.*)"));
   }
 
   /** Lays out what the image holds, and writes the nodes' folders that become their secrets. */
@@ -139,8 +175,7 @@ class ContainersTest {
     ProcessBuilder process = new ProcessBuilder(command).redirectErrorStream(true);
     process.environment().putAll(environment);
     process.environment().put("SKALD_JAVA_HOME", System.getProperty("java.home"));
-    String data = temp + "/volume" + ++volumes + find("Dockerfile", "ENV SKALD_DATA=(.*)");
-    process.environment().put("SKALD_DATA", data);
+    process.environment().put("SKALD_DATA", dataOn(++volumes).toString());
     running.put(index, process.redirectOutput(temp.resolve("n" + index + ".log").toFile()).start());
   }
 
