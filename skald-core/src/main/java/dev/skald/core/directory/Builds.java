@@ -18,6 +18,7 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
@@ -105,6 +106,12 @@ public final class Builds {
         rows.delete(key);
       }
     }
+  }
+
+  /** For a rehearsal's empty store, whose move to a new format would be logged as the cluster's. */
+  public static void beginAtNewestFormat(Rows rows) {
+    Agreement first = new Agreement(1, Format.newest(), null, null);
+    rows.put(key(AGREEMENT, 0), new Row.Raw(first.writeTo(new Output(16)).toBytes()));
   }
 
   BuildReport.Reply receive(int node, BuildReport report) {
