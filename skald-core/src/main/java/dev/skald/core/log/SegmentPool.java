@@ -57,9 +57,9 @@ final class SegmentPool {
     Segment newest = catalog.newest();
     this.nextSequence = newest == null ? 1 : newest.sequence + 1;
     lastOffered = nextSequence - 1;
-    // An earlier process may have closed these.
+    // An earlier process may have closed these, and stopped before it had deleted its free files.
     closedUpTo = lastOffered;
-    freeFilesFrom = closedUpTo;
+    freeFilesFrom = -1;
   }
 
   /** Takes a closed segment out of the log, keeping its blocks for another. */

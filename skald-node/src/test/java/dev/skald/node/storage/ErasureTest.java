@@ -147,6 +147,24 @@ class ErasureTest {
   }
 
   @Test
+  void aFileThatAnEarlierProcessKeptForReuseIsNotUsedAgain() throws IOException {
+    append(Rows.value(1, 100));
+    storage.eraser.pass();
+    log.trim(log.lastIndex(), 0);
+    storage.close();
+    // It stopped before it had deleted these, which were closed with the rest.
+    for (int i = 0; i < 8; i++) {
+      Files.writeString(data.resolve("log/00000000000" + i + ".log.free"), " ".repeat(60_000) + SECRET);
+    }
+    start();
+    for (int i = 0; i < 100; i++) {
+      append(Rows.value(i, 10));
+    }
+
+    await(() -> filesWithSecret().isEmpty());
+  }
+
+  @Test
   void checkpointedEntriesLeaveTheLogAfterTwoPassesThoughAPeerWantsThem() {
     // Enough for segments to be reused, which leaves old frames beyond the end of the new ones.
     for (int i = 0; i < 400; i++) {
