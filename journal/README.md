@@ -159,7 +159,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Requests that were held up on their way passed the declared rate](held-up-requests-pass-the-rate.md)
 - [A charge waited behind other sagas' failing refunds](charge-waits-behind-failing-refunds.md)
 - [One service's dead host names stopped another's calls](dead-names-hold-up-other-services.md)
-- [The provider was swamped after a host died](missing-calls.md)
+- [The provider is swamped after a host dies](missing-calls.md), and a fix that was taken back
 - [Calls to services crowded out undos](calls-crowd-out-undos.md)
 - [A bystander was refused along with a flooded object](bystander-taken-for-heavy.md)
 

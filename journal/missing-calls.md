@@ -19,3 +19,25 @@ the field that held the end of the slow start. Until it is made up for, or highe
 | --- | --- | --- |
 | New sagas were refused for over ten seconds after a brown-out had ended. | Not the starts that come back, as we had guessed. In the brown-out, deadlines dropped the last untried step, and admission took that for the end of the backlog, though 1,200 steps were waiting to be retried. It accepted some 2,000 more. | Steps that wait for a retry count as a backlog. |
 | 507 calls against 499, on one seed in eight, when 36 quiet shards paused together. | By calculation, a shard that had two calls just before the pause put the missing ones down to chance. | When the loop itself has stood still, chance is not allowed for. |
+
+## Taken back
+
+An independent tester then ran it on real nodes, as 5ccda439. With `bench host-death --scale 0.1` and seed 175594776, on shared cores, it did what it was for:
+
+| | two runs with it | one run of 0.2.0 |
+| --- | --- | --- |
+| Provider's peak over normal, behind charges | 1.45 and 1.13 | 4.72 |
+| The same, behind steps | 1.44 and 1.47 | 2.46 |
+| Backlog that missed its deadline | 33% and 25% | 59% |
+| New checkouts' p99 meanwhile | 26 s and 23 s | 10 s |
+
+But the same tester found three bugs that 0.2.0 does not have, each after an ordinary fault:
+
+| find | what happened | cause, by reading |
+| --- | --- | --- |
+| `hung-retries-refuse-healthy-sagas` | After 300 steps of one action had hung, every saga of the service's other action got 429 for six minutes. | Admission counted those retries as the whole service's backlog. That came with the mend for the brown-out. |
+| `pace-below-normal-rate-refuses-steady-load` | After one pause of 3 s, a steady 60 calls a second over 12 shards were paced at 56 to 59, and three shards still were two minutes later. | A quiet shard's pace came out below its own normal rate. |
+| `pacing-never-ends-under-batches` | After such a pause, uneven demand of 107 a second was held at 48, and 54% of it refused, for all the 80 s that were watched. | Any quiet second began the recovery's 10 s again. |
+
+The simulated market had only steady demand, and few quiet shards. Refusing sound load without end is worse than a surge of a second or two, so the change was reverted, and the provider can again be swamped.
+`PacingTest.clientsThatReturnLongAfterAPowerCutCauseNoSurge` is expected to fail. The design still looks right: start from that commit, give `RecoveryTest` these three cases, and bound a recovery's length.

@@ -9,8 +9,6 @@ import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
-import dev.skald.api.Step;
-import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
@@ -25,13 +23,11 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Timeline;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -58,22 +54,7 @@ final class Market {
     RETURNED
   }
 
-  /** A sale first takes something from its shelf, unless that is empty. */
-  record Sale(Card card, String shelf) {}
-
-  record Shelf(int taken) {
-    record Take() implements Step<Shelf> {
-      @Override
-      public Shelf apply(Shelf shelf, Turn<Shelf> turn) {
-        return new Shelf(shelf.taken + 1);
-      }
-
-      @Override
-      public Shelf undo(Shelf shelf, Turn<Shelf> turn) {
-        return new Shelf(shelf.taken - 1);
-      }
-    }
-  }
+  record Sale(Card card) {}
 
   record Gateway() {
     record Charge(String reference, Card card)
@@ -106,7 +87,6 @@ final class Market {
     final String id;
     final long at;
     final boolean patient;
-    String shelf = "";
     long wait = Long.MAX_VALUE;
     boolean accepted;
     boolean refused;
@@ -127,6 +107,9 @@ final class Market {
   final List<Long> calls = new ArrayList<>();
   final List<Long> failedRetries = new ArrayList<>();
 
+  /** When each start was sent that was not refused, by its shard. */
+  private final Map<Integer, List<Long>> taken = new HashMap<>();
+
   double rate;
   long latencyMillis = 50;
   double failingShare;
@@ -143,15 +126,6 @@ final class Market {
   /** The provider answers 429 to any call beyond so many at once. */
   int capacity = Integer.MAX_VALUE;
 
-  /** Whether each sale has a step on some other shard before its charge. */
-  boolean shelves;
-
-  /** Clients beyond so many wait for a connection, where the cluster can't see them. */
-  int connections = Integer.MAX_VALUE;
-
-  /** Until this time, no client's request reaches the cluster. */
-  long unreachableUntil;
-
   int refunds;
   int mostInFlight;
 
@@ -160,8 +134,6 @@ final class Market {
   private final Set<String> keysSeen = new HashSet<>();
   private final Set<String> brokenKeys = new HashSet<>();
   private final Map<String, Long> heldMillis = new HashMap<>();
-  private final Queue<Visit> outside = new ArrayDeque<>();
-  private int connected;
   private int ids;
 
   Market(long seed, int nodes, int shards, Duration deadline, int maxPerSecond, int maxInFlight) {
@@ -175,10 +147,6 @@ final class Market {
             Sale.class,
             plan -> {
               plan.deadline(deadline);
-              plan.stepIf(
-                  "take",
-                  (sale, done) -> !sale.shelf.isEmpty(),
-                  (sale, done) -> new Shelf.Take().to(sale.shelf));
               return plan.step("charge", (sale, done) -> new Gateway.Charge(done.id(), sale.card));
             });
     Saga<Sale, Boolean> loan =
@@ -192,7 +160,6 @@ final class Market {
             });
     App app =
         App.named("market")
-            .object("shelf", new Shelf(0))
             .saga(saga)
             .saga(loan)
             .service(
@@ -227,11 +194,7 @@ final class Market {
   private void arrive() {
     if (rate > 0) {
       visits.add(new Visit("s" + ids++, now(), true));
-      visits.getLast().shelf = shelves ? "shelf" + ids : "";
-      outside.add(visits.getLast());
-    }
-    for (; connected < connections && !outside.isEmpty(); connected++) {
-      start(outside.remove(), 0);
+      start(visits.getLast(), 0);
     }
     time.afterMicros((long) (random.nextExponential() * 1e6 / Math.max(rate, 10)), this::arrive);
   }
@@ -253,7 +216,7 @@ final class Market {
   /** Starts so many sagas of that type at once, and gives their ids. Nobody waits for them. */
   List<String> startAll(String type, Card card, int count) {
     List<String> started = IntStream.range(0, count).mapToObj(i -> "s" + ids++).toList();
-    started.forEach(id -> persist(Request.start(type, id, Json.write(new Sale(card, "")), 0)));
+    started.forEach(id -> persist(Request.start(type, id, Json.write(new Sale(card)), 0)));
     return started;
   }
 
@@ -278,38 +241,50 @@ final class Market {
         .collect(Collectors.joining());
   }
 
-  /** Starts so many sagas at once, on other shards, that each have a step on that shard. */
-  void floodShelves(int shard, int count) {
-    for (int started = 0; started < count; ) {
-      Visit visit = new Visit("s" + ids++, now(), false);
-      visit.shelf = "shelf" + ids;
-      if (cluster.topology().ordinalOf(new Address("shelf", visit.shelf).hash()) == shard
-          && cluster.topology().ordinalOf(new Address("sale", visit.id).hash()) != shard) {
-        flood.add(visit);
-        start(visit, 0);
-        started++;
-      }
-    }
-  }
-
   private void start(Visit visit, int failures) {
-    if (now() < unreachableUntil) {
-      time.afterMillis(random.nextLong(500, 1000), () -> start(visit, failures));
-      return;
-    }
     List<Node> up = cluster.nodes().stream().filter(Node::up).toList();
     up = up.isEmpty() ? cluster.nodes() : up;
-    byte[] sale = Json.write(new Sale(Card.GOOD, visit.shelf));
+    byte[] sale = Json.write(new Sale(Card.GOOD));
+    long sentAt = now();
+    takenLike(visit).add(sentAt);
     up.get(random.nextInt(up.size()))
         .submit(
             List.of(Request.start("sale", visit.id, sale, 30_000)),
-            answers -> answered(visit, failures, answers.getFirst()));
+            answers -> answered(visit, sentAt, failures, answers.getFirst()));
   }
 
-  private void answered(Visit visit, int failures, Response answer) {
+  private List<Long> takenLike(Visit visit) {
+    int shard = cluster.topology().ordinalOf(new Address("sale", visit.id).hash());
+    return taken.computeIfAbsent(shard, unused -> new ArrayList<>());
+  }
+
+  /**
+   * The sum of each shard's demand around that second: its starts, or its share of {@code normal}
+   * if that is more.
+   */
+  long demand(long second, int normal) {
+    long sum = 0;
+    for (List<Long> starts : taken.values()) {
+      long most = normal / taken.size();
+      for (long around = second - 1000; around <= second + 500; around += 250) {
+        most = Math.max(most, inSecond(starts, around));
+      }
+      sum += most;
+    }
+    return sum;
+  }
+
+  static long inSecond(List<Long> times, long from) {
+    return times.stream().filter(at -> at >= from && at < from + 1000).count();
+  }
+
+  private void answered(Visit visit, long sentAt, int failures, Response answer) {
     boolean refused = answer.status() == 429;
     visit.refused |= refused;
     visit.accepted |= answer.status() < 300;
+    if (refused) {
+      takenLike(visit).remove(takenLike(visit).lastIndexOf(sentAt));
+    }
     if (answer.status() == 200) {
       visit.over = true;
       visit.missedDeadline = !new String(answer.body(), UTF_8).contains("\"completed\"");
@@ -324,7 +299,6 @@ final class Market {
           (refused ? 1000 : 0) + random.nextLong(backOff / 2, backOff),
           () -> start(visit, failures + 1));
     }
-    connected -= visit.over && visit.patient ? 1 : 0;
   }
 
   private CompletionStage<Http.Response> deliver(Http.Request request) {

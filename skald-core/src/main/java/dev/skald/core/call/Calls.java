@@ -109,8 +109,8 @@ public final class Calls implements CallIntake {
 
   private void noticePause() {
     long now = context.loop.millis();
-    if (now - ranAt > Pacer.HOLD_UP_MILLIS) {
-      services.values().forEach(throttle -> throttle.pacer.resumed(ranAt, now));
+    if (now - ranAt > Throttle.HOLD_MILLIS) {
+      services.values().forEach(Throttle::resumed);
     }
     ranAt = now;
   }
@@ -133,11 +133,7 @@ public final class Calls implements CallIntake {
   @Override
   public boolean admits(String service, int saga, long deadlineMillis) {
     Throttle throttle = services.get(service);
-    if (throttle == null || throttle.admits(saga, deadlineMillis)) {
-      return true;
-    }
-    throttle.refused(saga);
-    return false;
+    return throttle == null || throttle.admits(saga, deadlineMillis);
   }
 
   @Override

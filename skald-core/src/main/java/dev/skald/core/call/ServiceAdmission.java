@@ -9,23 +9,13 @@ import java.util.function.ToLongFunction;
  * would wait too long, or would take a turn that held-back steps need to meet their own deadlines.
  */
 final class ServiceAdmission {
-  /** Where a saga's call would wait. */
-  enum Place {
-    /** Nowhere, and it would take nothing from the backlog. */
-    FREE,
-    /** Ahead of the backlog, in room that the backlog could have used. */
-    AHEAD,
-    /** In the backlog, because the service has no room for it now. */
-    BEHIND,
-    /** In the backlog, because it has been refused before. */
-    RETURNING
-  }
-
-  /** The share of the paced rate that a backlog gets while new calls come at the normal rate. */
-  private static final double LEFT_OVER = 0.25;
+  /**
+   * The share of the service's rate that a backlog gets while new calls come at the normal rate.
+   */
+  private static final double LEFT_OVER = 1 - 1 / Budget.PACE;
 
   /** The share of a saga's deadline within which the backlog must be gone. */
-  private static final double DEADLINE_SHARE = 0.9;
+  private static final double DEADLINE_SHARE = 0.8;
 
   /**
    * While calls wait, the expected rate falls by this factor a second, down to the measured one.
@@ -40,8 +30,11 @@ final class ServiceAdmission {
   /** The whole deadline of the oldest held-back step, taken as typical of the rest. */
   private long heldDeadlineMillis = Long.MAX_VALUE;
 
-  /** The attempts of this second that shortened a queue. */
+  // In this second: the attempts that shortened a queue, and those that the service settled.
   private int drained;
+  private int answers;
+
+  private int answersPerSecond;
 
   /** {@code declaredRate} is the shard's share of the service's limit a second, or 0. */
   ServiceAdmission(ServiceQueue calls, double declaredRate, double pace, long now) {
@@ -53,6 +46,11 @@ final class ServiceAdmission {
 
   void ended(boolean firstAttempt, boolean answered) {
     drained += firstAttempt || answered ? 1 : 0;
+    answers += answered ? 1 : 0;
+  }
+
+  int answersPerSecond() {
+    return answersPerSecond;
   }
 
   void advance(long now, double pace, ToLongFunction<Call> millisLeft) {
@@ -68,54 +66,38 @@ final class ServiceAdmission {
               Long.MAX_VALUE - Math.max(0, heldDeadlineMillis));
     }
     if (newSecond) {
+
       expectedRate =
           Math.max(drained, hasBacklog() ? DECAY * expectedRate : Math.max(pace, declaredRate));
-      drained = 0;
+      answersPerSecond = answers;
+      drained = answers = 0;
       secondEnd = now + 1000;
     }
   }
 
   boolean hasBacklog() {
-    return isBehind(CallQueue.NEW) || isBehind(CallQueue.HELD_STEPS) || stepsAwaitRetries();
-  }
-
-  private boolean isBehind(CallQueue queue) {
-    return calls.waitedMillis(queue) > Pacer.HOLD_UP_MILLIS;
-  }
-
-  /** These outlast the untried steps, which their deadlines drop while the service still fails. */
-  private boolean stepsAwaitRetries() {
-    Key oldest = isBehind(CallQueue.RETRIES) ? calls.firstDue(CallQueue.RETRIES) : null;
-    return oldest != null && calls.get(oldest).purpose() == Call.Purpose.STEP;
+    return Math.max(calls.waitedMillis(CallQueue.NEW), calls.waitedMillis(CallQueue.HELD_STEPS))
+        > Throttle.HOLD_MILLIS;
   }
 
   /**
-   * A backlog can have the whole rate, if new sagas are refused for its sake. So they are refused
-   * only once it needs most of that rate, and work is accepted into it on the hope of twice what is
-   * left over. Clients that come back are given half of it, or they would keep the backlog just
-   * long enough to have new sagas refused in their turn.
+   * Held-back steps count only if the saga's call would join them, or take their share of a
+   * declared limit. Where only the budget holds them, a refusal would gain nothing: its client
+   * would come back as a new one.
    */
-  boolean admits(long deadlineMillis, int inFlight, Place place) {
+  boolean admits(long deadlineMillis, int inFlight, boolean wouldBeHeld, boolean limited) {
     // New calls go in order, at the whole rate. In a burst, all in flight may be about to end.
     double newWaited = Math.max(1, calls.waitedMillis(CallQueue.NEW));
     double newMillis =
         calls.size(CallQueue.NEW) / Math.max(expectedRate / 1000, inFlight / newWaited);
     double held =
         calls.size(CallQueue.HELD_STEPS) + Math.max(0, calls.size(CallQueue.RETRIES) - inFlight);
-    double share =
-        switch (place) {
-          case FREE, AHEAD -> 1 - LEFT_OVER;
-          case BEHIND -> 2 * LEFT_OVER;
-          case RETURNING -> LEFT_OVER / 2;
-        };
     double heldMillis =
-        calls.waitedMillis(CallQueue.HELD_STEPS) + 1000 * held / (share * expectedRate);
+        calls.waitedMillis(CallQueue.HELD_STEPS) + 1000 * held / (LEFT_OVER * expectedRate);
     long forHeld =
-        switch (place) {
-          case FREE -> Long.MAX_VALUE;
-          case AHEAD -> heldDeadlineMillis;
-          case BEHIND, RETURNING -> Math.min(deadlineMillis, heldDeadlineMillis);
-        };
+        wouldBeHeld
+            ? Math.min(deadlineMillis, heldDeadlineMillis)
+            : limited ? heldDeadlineMillis : Long.MAX_VALUE;
     return newWaited + newMillis <= DEADLINE_SHARE * deadlineMillis
         && heldMillis <= DEADLINE_SHARE * forHeld;
   }

@@ -11,12 +11,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses which of one shard's calls to one service goes next. New calls go first, and as fast as
- * their {@link Window} and the {@link Pacer} allow. A call that a fault has delayed is <em>held
- * back</em>: it waits in another queue, for the room that new calls leave.
+ * their {@link Window} allows. A call that a fault has delayed is <em>held back</em>: it waits in
+ * another queue, and spends the {@link Budget}.
  */
 final class Throttle {
-  /** Under a declared limit, each new call earns held-back calls this part of a turn. */
+  /** A new call that a fault has kept waiting for this long is held back. */
+  static final long HOLD_MILLIS = 250;
+
+  /** Each new call earns held-back calls this part of a call, so that they never starve. */
   static final double HELD_SHARE = 0.2;
+
+  /** Held-back calls may use their share in advance, by up to this many calls. */
+  private static final int TURNS_REMEMBERED = 8;
+
+  /** The longest slow start after a time without a leader. */
+  private static final long AFTER_OUTAGE_MILLIS = 10_000;
 
   // The first size of the window for an action's new calls, and for each line of the other queues.
   private static final int NEW_WINDOW = 512;
@@ -40,10 +49,13 @@ final class Throttle {
   /** Only for a service with declared limits. */
   final @Nullable Permits permits;
 
-  final Pacer pacer;
-
   private final Context context;
+  private final Demand demand;
+  private final Lateness lateness;
+  private final RefusedStarts refused = new RefusedStarts();
+  private final Budget budget;
   private final ServiceAdmission admission;
+  private final CommitWait commits = new CommitWait();
   private final Map<String, Window> actionWindows = new LinkedHashMap<>();
   private final Map<String, Window> undoWindows = new LinkedHashMap<>();
   private final Map<CallLine, Window> heldWindows = new HashMap<>();
@@ -52,16 +64,16 @@ final class Throttle {
   private int nextHeld;
   private double turnsOwed;
 
-  /** When a new call was last held back, on the loop's clock. */
-  private long heldBackAt = Long.MIN_VALUE;
+  // Times on the loop's clock.
+  private long slowStartUntil;
 
-  /** What is saved of the pacer's state, even if no queue changes again. */
-  private Pacer.State saved;
+  private long heldBackAt;
+  private long resumedAt;
 
   Throttle(Context context, String service) {
     this.context = context;
     calls = new ServiceQueue(context, service);
-    ServiceModel model = context.catalog.service(service);
+    ServiceModel model = context.env.catalog().service(service);
     int perSecond = model == null ? 0 : model.service().maxPerSecond();
     int atOnce = model == null ? 0 : model.service().maxInFlight();
     permits = perSecond == 0 && atOnce == 0 ? null : new Permits(context, service);
@@ -74,10 +86,34 @@ final class Throttle {
                 PROBE_MILLIS,
                 10 * PROBE_MILLIS);
     long now = context.loop.millis();
-    double share = context.shard.share();
-    saved = calls.pace();
-    pacer = new Pacer(saved, context.time.idleMillis(), share, permits != null, now);
-    admission = new ServiceAdmission(calls, perSecond * share, pacer.budget.pace(), now);
+    demand = new Demand(calls.normalRate(), now);
+    lateness = new Lateness(demand, now);
+    budget = new Budget(context.shard.share(), permits != null, now);
+    budget.advance(now, demand.normalRate());
+    admission = new ServiceAdmission(calls, perSecond * context.shard.share(), budget.pace(), now);
+    slowStartUntil = now;
+    heldBackAt = resumedAt = now - AFTER_OUTAGE_MILLIS;
+    startSlowly(Math.min(calls.slowStartUntil() - context.passed(), AFTER_OUTAGE_MILLIS));
+    if (context.time.idleMillis() > Lateness.LATE_MILLIS) {
+      // Long enough to make up for the time without a leader.
+      startSlowly(
+          Math.min((long) (context.time.idleMillis() / (Budget.PACE - 1)), AFTER_OUTAGE_MILLIS));
+    }
+  }
+
+  private void startSlowly(long millis) {
+    if (budget.applies()) {
+      slowStartUntil = Math.max(slowStartUntil, context.loop.millis() + millis);
+    }
+  }
+
+  private boolean inSlowStart(long now) {
+    return now < slowStartUntil;
+  }
+
+  /** Whether the oldest new call came in a slow start. Such calls stay paced after it ends. */
+  private boolean cameInSlowStart(long now) {
+    return inSlowStart(now - Math.min(calls.waitedMillis(CallQueue.NEW), 2 * HOLD_MILLIS));
   }
 
   String service() {
@@ -90,48 +126,35 @@ final class Throttle {
 
   /** Whether calls may be waiting for the budget. */
   boolean paced() {
-    return pacer.recovering() || (pacer.applies() && backlogMillis() > Pacer.HOLD_UP_MILLIS);
+    return budget.applies() && (inSlowStart(context.loop.millis()) || hasBacklog());
   }
 
-  /**
-   * How long the oldest call has been due, apart from those that keep failing. It is 0 for none.
-   */
-  private long backlogMillis() {
-    long longest = calls.waitedMillis(CallQueue.NEW);
+  private boolean hasBacklog() {
     for (CallQueue queue : HELD) {
-      if (queue != CallQueue.FAILING && calls.firstDue(queue) != null) {
-        longest = Math.max(longest, 1 + calls.waitedMillis(queue));
+      if (queue != CallQueue.FAILING && calls.waitedMillis(queue) > HOLD_MILLIS) {
+        return true;
       }
     }
-    return longest;
+    return false;
+  }
+
+  /** The loop did not run for a while. What it now finds in its sockets has waited that long. */
+  void resumed() {
+    resumedAt = context.loop.millis();
   }
 
   /** Queues a call whose cause arose {@code age} milliseconds ago, and returns its due time. */
   long add(Call call, long age) {
-    calls.add(
-        arrived(call, age) ? CallQueue.NEW : CallQueue.heldBack(call), context.passed(), call);
-    return context.passed();
-  }
-
-  /** Counts a call that has not been tried, and says whether it is new rather than held back. */
-  boolean arrived(Call call, long age) {
     long now = context.loop.millis();
-    if (windowOf(call).congested(now)) {
-      pacer.blocked(now);
-      return false;
-    }
-    return !pacer.arrived(call, age, now)
-        && !pacer.overflows(calls.size(CallQueue.NEW) + 1)
-        // Under a declared limit there is always something to wait for, and purchases come first.
-        && (permits == null || call.purpose() != Call.Purpose.UNDO);
-  }
-
-  private Window windowOf(Call call) {
-    Map<String, Window> windows = call.purpose() == Call.Purpose.UNDO ? undoWindows : actionWindows;
-    Window known = windows.get(call.action());
-    return known != null
-        ? known
-        : windows.computeIfAbsent(call.action(), unused -> new Window(NEW_WINDOW, probeMillis));
+    boolean late = refused.contains(call.owner().hash(), now) || lateness.wasHeldUp(call, age, now);
+    boolean held =
+        late || Math.abs(now - age - resumedAt) < Lateness.LATE_MILLIS || commits.overdue(now);
+    // Under a declared limit there is always something to wait for, and purchases come first.
+    boolean yields = permits != null && call.purpose() == Call.Purpose.UNDO;
+    CallQueue queue =
+        (held && budget.applies()) || yields ? CallQueue.heldBack(call) : CallQueue.NEW;
+    calls.add(queue, context.passed(), call);
+    return context.passed();
   }
 
   /** Whether a saga that starts now can expect its call to be made within that deadline. */
@@ -140,60 +163,65 @@ final class Throttle {
       return true;
     }
     long now = context.loop.millis();
-    ServiceAdmission.Place place;
-    if (pacer.wasRefused(saga, now)) {
-      place = ServiceAdmission.Place.RETURNING;
-    } else if (congested(now)
-        || pacer.overflows(calls.size(CallQueue.NEW) + 1)
-        || (permits != null && heldBackAt > now - 1000)) {
-      place = ServiceAdmission.Place.BEHIND;
-    } else if (permits != null || pacer.recovering()) {
-      place = ServiceAdmission.Place.AHEAD;
-    } else {
-      place = ServiceAdmission.Place.FREE;
+    boolean congested =
+        actionWindows.values().stream()
+            .anyMatch(window -> window.closed() || window.congested(now));
+    boolean wouldBeHeld =
+        congested
+            || inSlowStart(now)
+            || (budget.applies() && refused.contains(saga, now))
+            || (permits != null && now - heldBackAt < 1000);
+    if (admission.admits(deadlineMillis, inFlight, wouldBeHeld, permits != null)) {
+      return true;
     }
-    return admission.admits(deadlineMillis, inFlight, place);
-  }
-
-  void refused(int saga) {
-    long now = context.loop.millis();
-    pacer.refused(saga, congested(now), now);
-  }
-
-  private boolean congested(long now) {
-    return actionWindows.values().stream()
-        .anyMatch(window -> window.closed() || window.congested(now));
+    refused.add(saga, now);
+    return false;
   }
 
   /** Begins a round of choices. */
   void advance(Calls.Listener listener) {
     long now = context.loop.millis();
-    pacer.advance(now, backlogMillis(), calls.size(CallQueue.NEW));
-    admission.advance(now, pacer.budget.pace(), step -> listener.deadline(step) - context.passed());
+    if (inSlowStart(now)) {
+      demand.distort(0);
+    }
+    demand.advance(now, hasBacklog());
+    budget.advance(now, demand.normalRate());
+    admission.advance(now, budget.pace(), step -> listener.deadline(step) - context.passed());
   }
 
   @Nullable Choice next() {
     long now = context.loop.millis();
     Choice fresh = firstNew(now);
-    if ((permits != null && !permits.any()) || !pacer.hasRoomForNew()) {
+    if (permits != null && !permits.any()) {
       return null;
     }
-    boolean heldMayGo = (fresh == null || turnsOwed >= 1) && pacer.hasRoomForHeld();
-    Choice held = heldMayGo ? firstHeld(now) : null;
-    return held != null ? held : fresh;
+    boolean mayGo = !cameInSlowStart(now) || budget.roomForNew() > 0;
+    // New calls may be taking the whole budget. Held-back ones then have only the turns owed.
+    boolean owed = turnsOwed >= 1;
+    boolean heldMayGo =
+        (fresh == null || owed)
+            && (budget.roomForHeld() > 0 || (owed && (inSlowStart(now) || demand.surging())));
+    // Calls that were marked during an overdue commit would all leave at its end.
+    Choice held = mayGo && heldMayGo && !commits.overdue(now) ? firstHeld(now) : null;
+    return held != null ? held : mayGo ? fresh : null;
   }
 
-  /** The first new call, if its window has room. It holds back any that can't go soon. */
+  /** The first new call, if its window has room. It holds back any that a fault keeps waiting. */
   private @Nullable Choice firstNew(long now) {
     for (Key row; (row = calls.firstDue(CallQueue.NEW)) != null; ) {
       Call call = calls.get(row);
-      Window window = windowOf(call);
+      Window window =
+          (call.purpose() == Call.Purpose.UNDO ? undoWindows : actionWindows)
+              .computeIfAbsent(call.action(), unused -> new Window(NEW_WINDOW, probeMillis));
+      boolean congested = window.congested(now);
+      if (congested && call.purpose() != Call.Purpose.UNDO) {
+
+        demand.distort(inSlowStart(now) ? 0 : admission.answersPerSecond());
+      }
       long due = calls.due(row);
-      boolean stuck =
-          window.congested(now)
-              || pacer.overflows(calls.size(CallQueue.NEW))
-              || (permits != null && context.passed() - due > Pacer.HOLD_UP_MILLIS);
-      if (!stuck) {
+      boolean waitedLong =
+          context.passed() - due > HOLD_MILLIS && (permits != null || cameInSlowStart(now));
+      if (!congested && !waitedLong) {
         return window.room(now) > 0 ? new Choice(this, CallQueue.NEW, row, call, window) : null;
       }
       if (!context.hasRoom()) {
@@ -233,8 +261,8 @@ final class Throttle {
    */
   long marginMillis(Choice choice) {
     long waited = context.passed() - calls.due(choice.row);
-    return waited > Pacer.HOLD_UP_MILLIS
-        ? Math.min(waited / 4, 2 * Pacer.HOLD_UP_MILLIS + (long) (3 * choice.window.usualMillis()))
+    return waited > HOLD_MILLIS
+        ? Math.min(waited / 4, 2 * HOLD_MILLIS + (long) (3 * choice.window.usualMillis()))
         : 0;
   }
 
@@ -259,15 +287,18 @@ final class Throttle {
   void began(InFlightCall flight, CallQueue from) {
     inFlight++;
     flight.window.began(flight.markedAt, flight.weight);
-    turnsOwed = from == CallQueue.NEW ? Math.min(1, turnsOwed + HELD_SHARE) : 0;
-    pacer.budget.marked(flight.markedAt);
+    turnsOwed += from == CallQueue.NEW ? HELD_SHARE : -1;
+    turnsOwed = Math.clamp(turnsOwed, -TURNS_REMEMBERED, 1 + HELD_SHARE);
+    budget.began();
+    commits.marked(flight.markedAt);
     if (permits != null) {
       permits.use(flight);
     }
   }
 
   void launched(InFlightCall flight) {
-    pacer.budget.launched(flight.markedAt, context.loop.millis());
+    long now = context.loop.millis();
+    budget.launched(now, commits.launched(now));
     if (permits != null) {
       permits.launched(flight);
     }
@@ -284,14 +315,14 @@ final class Throttle {
 
   /** Saves what the next leader must know. An idle shard's rate falls to 0, and then it rests. */
   void tick() {
+    int rate = demand.normalRate();
     long now = context.loop.millis();
-    actionWindows.values().forEach(window -> pacer.overdue(window.overdue(now), now));
-    Pacer.State state = pacer.state();
-    int rate = saved.normalRate();
-    boolean changed =
-        Math.abs(state.normalRate() - rate) > rate / 32
-            || Math.abs(state.missing() - saved.missing()) > rate;
-    saved = changed ? state : saved;
-    calls.setPace(state, changed);
+    // The next leader can't tell refused clients from new ones, so it must start slowly.
+    long left = Math.max(slowStartUntil - now, refused.millisLeft(now));
+    long until = left > 0 ? context.passed() + left : 0;
+    if (Math.abs(rate - calls.normalRate()) > calls.normalRate() / 32
+        || Math.abs(until - calls.slowStartUntil()) > HOLD_MILLIS) {
+      calls.savePace(rate, until);
+    }
   }
 }

@@ -154,7 +154,8 @@ class ErasureTest {
     storage.close();
     // It stopped before it had deleted these, which were closed with the rest.
     for (int i = 0; i < 8; i++) {
-      Files.writeString(data.resolve("log/00000000000" + i + ".log.free"), " ".repeat(60_000) + SECRET);
+      Files.writeString(
+          data.resolve("log/00000000000" + i + ".log.free"), " ".repeat(60_000) + SECRET);
     }
     start();
     for (int i = 0; i < 100; i++) {
