@@ -423,6 +423,22 @@ class RestoreTest {
   @ParameterizedTest
   @ValueSource(strings = {"4 21", "4 24 24 23", "3 8 4 4 7", "1 8 16 8 16 8 15"})
   void theLatestBackupHasTheKeysUntilTheNextIsDue(String schedule) throws IOException {
+    assertTheLatestBackupHasTheKeys(schedule);
+  }
+
+  @Test
+  @ExpectedToFail("The time from a trial backup to the first nightly one is taken for the period")
+  void aTrialBackupDoesNotCostTheFirstNightlyOneItsKeys() throws IOException {
+    assertTheLatestBackupHasTheKeys("4 8 23");
+  }
+
+  @Test
+  @ExpectedToFail("A backup shortly before the nightly one is taken for it")
+  void anEveningBackupDoesNotCostTheNextNightlyOneItsKeys() throws IOException {
+    assertTheLatestBackupHasTheKeys("4 24 21 3 23");
+  }
+
+  private void assertTheLatestBackupHasTheKeys(String schedule) throws IOException {
     List<Duration> waits =
         Stream.of(schedule.split(" ")).map(Long::valueOf).map(Duration::ofHours).toList();
     buy("early");
