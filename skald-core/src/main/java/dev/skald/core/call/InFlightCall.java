@@ -340,8 +340,13 @@ final class InFlightCall {
 
   /** Whether anything that the attempt began is known to be going on, even after its end. */
   boolean hasOpenWork() {
+    return hasOpenStages() || busyThreads.get() > 0;
+  }
+
+  /** Whether a request or blocking call has no outcome yet, and is within the time-out. */
+  boolean hasOpenStages() {
     // A stage that an abandoned thread asked for never completes.
-    return (openStages.get() > 0 && context.loop.millis() <= deadline) || busyThreads.get() > 0;
+    return openStages.get() > 0 && context.loop.millis() <= deadline;
   }
 
   /** Its leader has ended, so nothing more of it may begin. */

@@ -50,6 +50,9 @@ final class Resolutions {
   private static final Codec<Finding> FINDING = Codec.of(Finding.class);
   private static final Response DONE = Response.ok(new JsonObject().toBytes());
 
+  private static final String STILL_OPEN =
+      "nothing was recorded, since a request of an attempt that has ended may still be sent: wait for the action's time-out, look the key up again, and then resolve it";
+
   /** How long a call rests after an attempt that outlasted an operator's wait. */
   private static final long REST_MILLIS = 60_000;
 
@@ -62,6 +65,9 @@ final class Resolutions {
 
   /** By the row of the attempt. An entry stays until that ends, even if nobody waits any more. */
   private final Map<Key, List<Waiter>> waiting = new LinkedHashMap<>();
+
+  /** Attempts that have ended before their requests, which may therefore still leave. */
+  private final List<InFlightCall> lingering = new ArrayList<>();
 
   Resolutions(Context context, KeyAges ages, Outcomes outcomes) {
     this.context = context;
@@ -110,6 +116,9 @@ final class Resolutions {
     if (!resolution.applied) {
       requireNoEarlierSender(calls, row);
     }
+    if (mayBeOvertaken(calls.get(row), resolution)) {
+      throw new Failure(ResultCode.CONFLICT, STILL_OPEN);
+    }
     if (calls.isTaken(row)) {
       long until = context.loop.millis() + Request.OPERATOR_WAIT_MILLIS;
       waiting
@@ -119,6 +128,14 @@ final class Resolutions {
       record(calls, row, resolution, listener);
       answer.accept(DONE);
     }
+  }
+
+  /** Whether a request that outlives its attempt could yet make the finding false. */
+  private boolean mayBeOvertaken(Call call, Resolution resolution) {
+    String key = call.idempotencyKey();
+    return !resolution.applied
+        && lingering.stream()
+            .anyMatch(each -> each.hasOpenStages() && each.call().idempotencyKey().equals(key));
   }
 
   /**
@@ -158,6 +175,9 @@ final class Resolutions {
 
   /** Records how an attempt has ended, and then the resolutions that waited for it. */
   void ended(InFlightCall flight, Ending ending, Calls.Listener listener) {
+    if (!(ending instanceof Ending.Applied) && flight.hasOpenStages()) {
+      lingering.add(flight);
+    }
     List<Waiter> waiters = waiting.isEmpty() ? null : waiting.remove(flight.row);
     outcomes.ended(flight, ending, waiters == null ? 0 : REST_MILLIS, listener);
     if (waiters == null) {
@@ -172,6 +192,10 @@ final class Resolutions {
       StalledWork.Item item =
           context.stalledWork.find(call.owner(), StalledWork.Kind.CALL, call.idempotencyKey());
       if (item != null) {
+        if (mayBeOvertaken(call, waiter.resolution)) {
+          waiter.answer.accept(Response.problem(ResultCode.CONFLICT, STILL_OPEN));
+          continue;
+        }
         settled = waiter.resolution;
         record(flight.throttle.calls, new Key(item.work()), settled, listener);
       }
@@ -197,6 +221,7 @@ final class Resolutions {
 
   /** Turns away the resolutions that have waited as long as their requests may. */
   void tick(long now) {
+    lingering.removeIf(flight -> !flight.hasOpenStages());
     for (List<Waiter> waiters : waiting.values()) {
       while (!waiters.isEmpty() && waiters.getFirst().until <= now) {
         String why =

@@ -1,0 +1,134 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.Action;
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Http;
+import dev.skald.api.Retry;
+import dev.skald.api.Service;
+import dev.skald.api.Turn;
+import dev.skald.core.json.Json;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Resolving a call whose action has stopped waiting for a request that is still open. */
+class EndedAttemptTest {
+  /** The stages that its attempts have returned, which the test ends. */
+  record Bank(List<CompletableFuture<String>> stages) {
+    record Charge() implements Action<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        CompletableFuture<String> stage =
+            attempt
+                .http(Http.post(URI.create("http://bank.test/"), this), answer -> "ok")
+                .toCompletableFuture();
+        bank.stages.add(stage);
+        return stage;
+      }
+
+      @Override
+      public Retry retry(Retry usual) {
+        return new Retry(Duration.ofMinutes(1), Duration.ofMinutes(1), usual.timeout());
+      }
+    }
+  }
+
+  record Order() {
+    @Exposed
+    record Pay() implements Event<Order> {
+      @Override
+      public Order apply(Order order, Turn<Order> turn) {
+        turn.call(new Bank.Charge());
+        return order;
+      }
+    }
+  }
+
+  private final List<CompletableFuture<String>> stages = new ArrayList<>();
+  private final Cluster cluster =
+      new Cluster(
+          App.named("shop")
+              .object("order", new Order())
+              .service(Service.of("bank", Bank.class, new Bank(stages))),
+          new Layout(1, 1, 1, Settings.DEFAULT),
+          1,
+          null,
+          null);
+  private String key = "";
+
+  @BeforeEach
+  void beginARetryOfAListedCall() {
+    cluster.outside().serve("bank.test", any -> new CompletableFuture<>());
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    ask(Request.call("order", "o", "pay", Json.write(new Order.Pay()), ""));
+    cluster.time().runFor(600_000);
+    key = stalled().findValue("call").asString();
+    int before = stages.size();
+    cluster.time().runUntil(() -> stages.size() > before, 600_000);
+    cluster.time().runFor(1000);
+    assertThat(stages.getLast()).isNotDone();
+  }
+
+  @Test
+  void aCallIsNotTakenAsUnappliedUntilItsRequestIsOver() {
+    giveUp();
+    cluster.time().runFor(1000);
+    assertThat(resolve(false)).isEqualTo(ResultCode.CONFLICT);
+
+    cluster.time().runFor(10_000);
+    assertThat(resolve(false)).isEqualTo(ResultCode.OK);
+  }
+
+  @Test
+  void norByAResolutionThatWaitedForTheAttempt() {
+    cluster.time().afterMillis(1000, this::giveUp);
+
+    assertThat(resolve(false)).isEqualTo(ResultCode.CONFLICT);
+    assertThat(stalled().findValuesAsString("call")).containsExactly(key);
+  }
+
+  @Test
+  void itIsTakenAsAppliedAtOnce() {
+    giveUp();
+    cluster.time().runFor(1000);
+
+    assertThat(resolve(true)).isEqualTo(ResultCode.OK);
+  }
+
+  /** Does what {@link CompletableFuture#orTimeout} would. */
+  private void giveUp() {
+    stages.getLast().completeExceptionally(new TimeoutException());
+  }
+
+  private ResultCode resolve(boolean applied) {
+    byte[] finding = Json.write(Map.of("applied", applied, "repeat", !applied));
+    return ask(Request.resolve("order", "o", key, finding)).code();
+  }
+
+  private JsonNode stalled() {
+    return Json.tree(ask(new Request.ListStalled(0, "", 10)).body());
+  }
+
+  private Response ask(Request request) {
+    return cluster.ask(cluster.node(0), request);
+  }
+}
