@@ -14,3 +14,5 @@ within 300 ms in the last 30 s, or has had none yet. So that a few calls that ha
 **Test.** `DeclaredLimitsTest.requestsThatAreHeldUpOnTheirWayDoNotBunch`.
 
 `requestsToASlowServiceThatAreHeldUpDoNotBunch` shows what is still open, and is expected to fail: 101 requests arrive within 552 ms, at a rate of 100 a second.
+
+**Later.** This rule caused two regressions, and was narrowed: see [quick answers](quick-refusal-cuts-declared-rate.md) and [hanging refunds](hanging-refunds-take-declared-rate.md).

@@ -10,11 +10,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A service never sees more than its declared limits. */
+/** A service never sees more than its declared limits, and gets most of what they allow. */
 class DeclaredLimitsTest {
   private int open;
   private int mostOpen;
   private int returned;
+  private int prints;
 
   @Test
   void callsOfLeadersThatHaveEndedStillCountAsInFlight() {
@@ -57,24 +58,30 @@ class DeclaredLimitsTest {
 
   @Test
   void requestsThatAreHeldUpOnTheirWayDoNotBunch() {
-    assertHeldUpRequestsKeepToTheRate(20);
+    assertHeldUpRequestsKeepToTheRate(20, 900);
+  }
+
+  @Test
+  @ExpectedToFail("A call with no answer after a second is taken to have arrived")
+  void requestsThatAreHeldUpForSecondsDoNotBunch() {
+    assertHeldUpRequestsKeepToTheRate(20, 2500);
   }
 
   @Test
   @ExpectedToFail("A service that is always slow gets more than its rate after a hold-up")
   void requestsToASlowServiceThatAreHeldUpDoNotBunch() {
-    assertHeldUpRequestsKeepToTheRate(400);
+    assertHeldUpRequestsKeepToTheRate(400, 900);
   }
 
-  private static void assertHeldUpRequestsKeepToTheRate(long millisToAnswer) {
+  private static void assertHeldUpRequestsKeepToTheRate(long millisToAnswer, long blockedMillis) {
     PrintShop shop = new PrintShop(4, service -> service.withLimits(100, 0));
     List<Long> arrivals = new ArrayList<>();
     long start = shop.time.trueMillis();
     shop.serve(
         request -> {
-          // The way is blocked for the last 900 ms of every three seconds.
+          // The way is blocked for the last part of every three seconds.
           long phase = (shop.time.trueMillis() - start) % 3000;
-          long heldUp = phase < 2100 ? 0 : 3000 - phase;
+          long heldUp = phase < 3000 - blockedMillis ? 0 : 3000 - phase;
           arrivals.add(shop.time.trueMillis() + heldUp);
           return shop.answerAfter(heldUp + millisToAnswer, 200);
         });
@@ -84,5 +91,33 @@ class DeclaredLimitsTest {
     for (int i = 100; i < arrivals.size(); i++) {
       assertThat(arrivals.get(i) - arrivals.get(i - 100)).isGreaterThanOrEqualTo(1000);
     }
+  }
+
+  @Test
+  void aFewQuickAnswersDoNotCutASlowServicesRate() {
+    PrintShop shop = new PrintShop(1, service -> service.withLimits(20, 0));
+    shop.serve(request -> shop.answerAfter(prints++ % 50 == 0 ? 1 : 3000, 200));
+    for (int job = 0; job < 420; job++) {
+      shop.submit("job" + job, Kind.PRINT);
+      shop.time.runFor(70);
+    }
+    assertThat(prints).isGreaterThan(400);
+  }
+
+  @Test
+  void hangingCallsDoNotKeepTheRateUntilTheyTimeOut() {
+    PrintShop shop = new PrintShop(1, service -> service.withLimits(10, 0));
+    shop.serve(
+        request -> {
+          boolean print = request.uri().getPath().equals("/Print");
+          prints += print ? 1 : 0;
+          return shop.answerAfter(print ? 1 : 60_000, 200);
+        });
+    shop.time.runFor(3000);
+    IntStream.range(0, 10).forEach(job -> shop.submit("job" + job, Kind.STAPLE));
+    shop.time.runFor(2000);
+    shop.submit("healthy", Kind.PRINT);
+    shop.time.runFor(1000);
+    assertThat(prints).isEqualTo(1);
   }
 }
