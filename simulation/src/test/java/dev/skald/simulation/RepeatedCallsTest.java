@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.sun.management.ThreadMXBean;
 import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
@@ -36,6 +37,7 @@ import dev.skald.testkit.cluster.Hang;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.ConnectException;
 import java.net.URI;
 import java.time.Duration;
@@ -548,6 +550,85 @@ class RepeatedCallsTest {
 
     assertThat(posts()).hasSize(1);
     assertThat(stalled().toString()).contains("could be applied twice");
+  }
+
+  @Test
+  void aResumedBatchIsMatchedWithLittleMemory() {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    List<Long> allocated = new ArrayList<>();
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenCompose(
+                    found -> {
+                      int first = posts().isEmpty() ? 0 : 300;
+                      int end = posts().isEmpty() ? 300 : 400;
+                      List<CompletableFuture<?>> page = new ArrayList<>();
+                      long before = threads.getCurrentThreadAllocatedBytes();
+                      for (int item = first; item < end; item++) {
+                        page.add(
+                            refund(attempt, "-refund-" + item, Map.of("item", item))
+                                .toCompletableFuture());
+                      }
+                      allocated.add(threads.getCurrentThreadAllocatedBytes() - before);
+                      return CompletableFuture.allOf(page.toArray(CompletableFuture<?>[]::new))
+                          .thenCompose(
+                              done ->
+                                  first == 0
+                                      ? CompletableFuture.failedStage(new IOException("no page"))
+                                      : CompletableFuture.completedStage("done"));
+                    });
+    answers(200);
+    sell(false);
+    pass(20);
+
+    assertThat(posts()).hasSize(400);
+    assertThat(stalled()).isEmpty();
+    assertThat(allocated).hasSize(2);
+    assertThat(allocated.getLast()).isLessThan(16L << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ada o17, ada o17 web", "ada, ada o17", "ada o17, o17"})
+  void aKeyRenamedToAnotherValueOfItsBodyStallsItsCall(String oldBody, String newBody) {
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenCompose(
+                    token ->
+                        posts().isEmpty()
+                            ? refund(attempt, "-refund-ada", List.of(oldBody.split(" ")))
+                            : refund(attempt, "-refund-o17", List.of(newBody.split(" "))));
+    answers(200, LOST, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(posts()).hasSize(1);
+    assertThat(stalled().toString()).contains("could be applied twice");
+  }
+
+  @Test
+  @ExpectedToFail("An item that is also a value in another's body looks like a renamed key")
+  void aBatchMayLeaveOutAnItemThatIsAValueInAnothersBody() {
+    List<Integer> open = new ArrayList<>(List.of(1, 2, 3));
+    bank.run =
+        (unused, attempt) -> {
+          CompletionStage<?> all = attempt.fetch(Http.get(CHARGES));
+          for (Integer item : open) {
+            Object body = Map.of("item", item, "quantity", 1);
+            all =
+                all.thenCompose(done -> refund(attempt, "-refund-" + item, body))
+                    .thenRun(() -> open.remove(item));
+          }
+          return all.thenApply(done -> "done");
+        };
+    answers(200, 200, 503, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(open).isEmpty();
   }
 
   private static CompletionStage<String> refund(Attempt attempt, String suffix, Object body) {

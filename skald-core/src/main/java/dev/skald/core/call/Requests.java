@@ -7,6 +7,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,8 +66,11 @@ final class Requests {
   /** Whether the action has asked for two requests under the call's own key. */
   private boolean keyShared;
 
-  /** Whether the action may have put the attempt's number in its requests. */
-  private boolean numberRead;
+  /** The attempt's number, once the action may have put it in its requests. */
+  private @Nullable String numberRead;
+
+  /** The requests that have been compared as items of a batch. Most attempts compare none. */
+  private @Nullable IdentityHashMap<SavedRequest, Resemblance.Words> words;
 
   Requests(Call call) {
     number = call.history().attempts();
@@ -81,7 +85,7 @@ final class Requests {
 
   /** The attempt's number, for the action. */
   synchronized int number() {
-    numberRead = true;
+    numberRead = Integer.toString(number);
     return number;
   }
 
@@ -191,7 +195,15 @@ final class Requests {
     return place == Place.LATER
         && isDerived(old)
         && isDerived(fresh)
-        && Resemblance.areTwoItems(old, fresh, numberRead ? number : 0);
+        && !old.digested()
+        && Resemblance.areTwoItems(wordsOf(old), wordsOf(fresh), numberRead);
+  }
+
+  private Resemblance.Words wordsOf(SavedRequest request) {
+    if (words == null) {
+      words = new IdentityHashMap<>();
+    }
+    return words.computeIfAbsent(request, Resemblance.Words::new);
   }
 
   /** Why a request may not be the one that was saved under its key, or null. */

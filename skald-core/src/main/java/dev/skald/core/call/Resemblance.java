@@ -3,16 +3,16 @@ package dev.skald.core.call;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
-import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What two requests that differ show of whether they are meant to have one effect or two. */
 final class Resemblance {
-  private static final String LETTER = "[\\p{L}\\p{N}]";
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[^\\p{L}\\p{N}]+");
 
   /** What follows a word in the name of a JSON member or a form's field. */
-  private static final String REST_OF_NAME = "[\\w-]{0,64}(\"\\s*:|=)";
+  private static final Pattern REST_OF_NAME = Pattern.compile("[\\w-]{0,64}(\"\\s*:|=)");
 
   private Resemblance() {}
 
@@ -42,43 +42,78 @@ final class Resemblance {
   }
 
   /**
-   * Whether they are for two items of a batch: their bodies differ, and the words in which their
-   * keys differ are values in their own bodies. A key that has only been renamed is not like that.
+   * Whether they are for two items of a batch: the words in which their keys differ are values in
+   * their own bodies, and not all in the other's. A key that has only been renamed is not like
+   * that. Every new request of a batch meets every skipped one here, so this must not allocate.
    *
-   * @param attempt the attempt's number if the action knows it, since that is no item; else 0
+   * @param attempt the attempt's number if the action knows it, since that is no item
    */
-  static boolean areTwoItems(SavedRequest old, SavedRequest fresh, int attempt) {
-    if (old.digested() || Arrays.equals(old.body(), fresh.body())) {
+  static boolean areTwoItems(Words old, Words fresh, @Nullable String attempt) {
+    int start = 0;
+    int oldEnd = old.key.length;
+    int freshEnd = fresh.key.length;
+    while (start < oldEnd && start < freshEnd && old.key[start].equals(fresh.key[start])) {
+      start++;
+    }
+    while (start < oldEnd
+        && start < freshEnd
+        && old.key[oldEnd - 1].equals(fresh.key[freshEnd - 1])) {
+      oldEnd--;
+      freshEnd--;
+    }
+    for (int i = start; i < freshEnd; i++) {
+      if (attempt != null && fresh.key[i].endsWith(attempt)) {
+        return false;
+      }
+    }
+    return old.holdsAll(old.key, start, oldEnd)
+        && fresh.holdsAll(fresh.key, start, freshEnd)
+        && !old.holdsAll(fresh.key, start, freshEnd)
+        && !fresh.holdsAll(old.key, start, oldEnd);
+  }
+
+  /** Whether {@link #BETWEEN_WORDS} leaves it in a word. */
+  private static boolean isInWord(int codePoint) {
+    int type = Character.getType(codePoint);
+    return Character.isLetterOrDigit(codePoint)
+        || type == Character.LETTER_NUMBER
+        || type == Character.OTHER_NUMBER;
+  }
+
+  /** A request's key and body, read once for many comparisons. Not thread-safe. */
+  static final class Words {
+    private final String[] key;
+    private final String body;
+    private final Matcher restOfName;
+
+    Words(SavedRequest request) {
+      key = BETWEEN_WORDS.split(request.key());
+      body = new String(request.body(), UTF_8);
+      restOfName = REST_OF_NAME.matcher(body);
+    }
+
+    private boolean holdsAll(String[] words, int from, int to) {
+      for (int i = from; i < to; i++) {
+        if (!hasValue(words[i])) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private boolean hasValue(String word) {
+      if (word.isEmpty()) {
+        return false;
+      }
+      for (int at = body.indexOf(word); at >= 0; at = body.indexOf(word, at + 1)) {
+        int end = at + word.length();
+        if ((at == 0 || !isInWord(body.codePointBefore(at)))
+            && (end == body.length() || !isInWord(body.codePointAt(end)))
+            && !restOfName.region(end, body.length()).lookingAt()) {
+          return true;
+        }
+      }
       return false;
     }
-    List<String> before = List.of(BETWEEN_WORDS.split(old.key()));
-    List<String> now = List.of(BETWEEN_WORDS.split(fresh.key()));
-    int start = sharedStart(before, now);
-    before = before.subList(start, before.size()).reversed();
-    now = now.subList(start, now.size()).reversed();
-    int end = sharedStart(before, now);
-    before = before.subList(end, before.size());
-    now = now.subList(end, now.size());
-    return (attempt == 0 || now.stream().noneMatch(word -> word.endsWith("" + attempt)))
-        && areValuesOf(old, before)
-        && areValuesOf(fresh, now);
-  }
-
-  private static int sharedStart(List<String> one, List<String> other) {
-    int count = 0;
-    while (count < Math.min(one.size(), other.size()) && one.get(count).equals(other.get(count))) {
-      count++;
-    }
-    return count;
-  }
-
-  private static boolean areValuesOf(SavedRequest request, List<String> words) {
-    String body = new String(request.body(), UTF_8);
-    return !words.isEmpty() && words.stream().allMatch(word -> isValue(word, body));
-  }
-
-  private static boolean isValue(String word, String body) {
-    String value = "(?<!%s)%s(?!%s|%s)".formatted(LETTER, word, LETTER, REST_OF_NAME);
-    return Pattern.compile(value).matcher(body).find();
   }
 }
