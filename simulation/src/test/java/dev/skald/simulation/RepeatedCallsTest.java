@@ -610,7 +610,12 @@ class RepeatedCallsTest {
   }
 
   @Test
-  @ExpectedToFail("An item that is also a value in another's body looks like a renamed key")
+  @ExpectedToFail("A word that is replaced in both the key and the body passes for another item")
+  void aDeployThatReplacesAWordInBothKeyAndBodyStallsItsCall() {
+    aKeyRenamedToAnotherValueOfItsBodyStallsItsCall("ada", "o17");
+  }
+
+  @Test
   void aBatchMayLeaveOutAnItemThatIsAValueInAnothersBody() {
     List<Integer> open = new ArrayList<>(List.of(1, 2, 3));
     bank.run =

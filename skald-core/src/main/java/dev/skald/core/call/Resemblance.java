@@ -43,8 +43,9 @@ final class Resemblance {
 
   /**
    * Whether they are for two items of a batch: the words in which their keys differ are values in
-   * their own bodies, and not all in the other's. A key that has only been renamed is not like
-   * that. Every new request of a batch meets every skipped one here, so this must not allocate.
+   * their own bodies, which hold one of them more often than the other body does. A key that has
+   * only been renamed is not like that. Every new request of a batch meets every skipped one here,
+   * so this must be quick and not allocate.
    *
    * @param attempt the attempt's number if the action knows it, since that is no item
    */
@@ -66,10 +67,7 @@ final class Resemblance {
         return false;
       }
     }
-    return old.holdsAll(old.key, start, oldEnd)
-        && fresh.holdsAll(fresh.key, start, freshEnd)
-        && !old.holdsAll(fresh.key, start, freshEnd)
-        && !fresh.holdsAll(old.key, start, oldEnd);
+    return old.namesOwnItem(start, oldEnd, fresh) && fresh.namesOwnItem(start, freshEnd, old);
   }
 
   /** Whether {@link #BETWEEN_WORDS} leaves it in a word. */
@@ -86,34 +84,45 @@ final class Resemblance {
     private final String body;
     private final Matcher restOfName;
 
+    /** How often each word of the key is a value in the body, or -1 until that is needed. */
+    private final int[] counts;
+
     Words(SavedRequest request) {
       key = BETWEEN_WORDS.split(request.key());
       body = new String(request.body(), UTF_8);
       restOfName = REST_OF_NAME.matcher(body);
+      counts = new int[key.length];
+      Arrays.fill(counts, -1);
     }
 
-    private boolean holdsAll(String[] words, int from, int to) {
+    private boolean namesOwnItem(int from, int to, Words other) {
+      boolean own = false;
       for (int i = from; i < to; i++) {
-        if (!hasValue(words[i])) {
+        if (counts[i] < 0) {
+          counts[i] = countValues(key[i]);
+        }
+        if (counts[i] == 0) {
           return false;
         }
+        own = own || counts[i] > other.countValues(key[i]);
       }
-      return true;
+      return own;
     }
 
-    private boolean hasValue(String word) {
+    private int countValues(String word) {
       if (word.isEmpty()) {
-        return false;
+        return 0;
       }
+      int count = 0;
       for (int at = body.indexOf(word); at >= 0; at = body.indexOf(word, at + 1)) {
         int end = at + word.length();
         if ((at == 0 || !isInWord(body.codePointBefore(at)))
             && (end == body.length() || !isInWord(body.codePointAt(end)))
             && !restOfName.region(end, body.length()).lookingAt()) {
-          return true;
+          count++;
         }
       }
-      return false;
+      return count;
     }
   }
 }
