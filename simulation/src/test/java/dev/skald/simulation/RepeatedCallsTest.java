@@ -599,8 +599,8 @@ class RepeatedCallsTest {
                 .thenCompose(
                     token ->
                         posts().isEmpty()
-                            ? refund(attempt, "-refund-ada", List.of(oldBody.split(" ")))
-                            : refund(attempt, "-refund-o17", List.of(newBody.split(" "))));
+                            ? refund(attempt, "-refund-ada", List.of(oldBody.split(" ", -1)))
+                            : refund(attempt, "-refund-o17", List.of(newBody.split(" ", -1))));
     answers(200, LOST, 200);
     sell(false);
     pass(5);
@@ -617,11 +617,11 @@ class RepeatedCallsTest {
 
   @Test
   void aBatchMayLeaveOutAnItemThatIsAValueInAnothersBody() {
-    List<Integer> open = new ArrayList<>(List.of(1, 2, 3));
+    List<String> open = new ArrayList<>(List.of("1", "2", "3"));
     bank.run =
         (unused, attempt) -> {
           CompletionStage<?> all = attempt.fetch(Http.get(CHARGES));
-          for (Integer item : open) {
+          for (String item : open) {
             Object body = Map.of("item", item, "quantity", 1);
             all =
                 all.thenCompose(done -> refund(attempt, "-refund-" + item, body))
