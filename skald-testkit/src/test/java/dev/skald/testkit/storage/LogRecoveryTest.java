@@ -85,6 +85,10 @@ class LogRecoveryTest {
       return history.getLast();
     }
 
+    boolean cleared(State state) {
+      return state.entries().isEmpty();
+    }
+
     int lastSynced() {
       return history.size() - 1 - (int) (log.written() - log.synced());
     }
@@ -268,6 +272,11 @@ class LogRecoveryTest {
         assertThat(first).as("nothing unreleased is trimmed").isLessThanOrEqualTo(needed);
         assertThat(held.stream().filter(entry -> entry.index() >= needed).count())
             .isEqualTo(Math.max(0, state.last() - needed + 1));
+      }
+      // Entries that a lost clear has brought back were released before it, and still are.
+      if (model.history.subList(found + 1, model.history.size()).stream()
+          .anyMatch(model::cleared)) {
+        model.trimmed = model.mostReleased;
       }
       model.history.subList(found, model.history.size()).clear();
       model.history.add(
