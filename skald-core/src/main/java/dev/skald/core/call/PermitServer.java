@@ -148,7 +148,7 @@ final class PermitServer {
     bucket.fill(now, rate, 1 + BURST_SECONDS * rate);
     lastSecond.advance(now);
     Set<Holder> served = new LinkedHashSet<>();
-    while (!asking.isEmpty() && hasRoom(rate) && (!urgent.isEmpty() || hasRoomForHeld(now))) {
+    while (!asking.isEmpty() && hasRoom(rate) && (!urgent.isEmpty() || hasRoomForHeld(rate, now))) {
       boolean heldTurn = urgent.isEmpty() || turnsOwed >= 1;
       turnsOwed = heldTurn ? 0 : turnsOwed + Throttle.HELD_SHARE;
       Holder holder = (heldTurn ? asking : urgent).removeFirst();
@@ -168,10 +168,11 @@ final class PermitServer {
         && (service.maxInFlight() == 0 || inFlight < service.maxInFlight());
   }
 
-  private boolean hasRoomForHeld(long now) {
-    return service.maxInFlight() == 0
-        || now - urgentAt >= NEW_CALLS_EXPECTED_MILLIS
-        || inFlight < HELD_IN_FLIGHT * service.maxInFlight();
+  /** While new calls are expected, held-back ones leave them a burst's worth of the rate too. */
+  private boolean hasRoomForHeld(double rate, long now) {
+    return now - urgentAt >= NEW_CALLS_EXPECTED_MILLIS
+        || ((rate == 0 || lastSecond.count() < (1 - BURST_SECONDS) * rate)
+            && (service.maxInFlight() == 0 || inFlight < HELD_IN_FLIGHT * service.maxInFlight()));
   }
 
   private void announce(Holder holder, long total) {

@@ -7,8 +7,11 @@ import dev.skald.core.port.Storage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -81,12 +84,13 @@ class LogRecoveryTest {
     /** The most trimmed since the last start, which holds if a clear since then is lost. */
     long mostReleased;
 
+    /**
+     * What had been trimmed before each clear since the last start, by its place in the history.
+     */
+    final NavigableMap<Integer, Long> releasedBeforeClear = new TreeMap<>();
+
     State now() {
       return history.getLast();
-    }
-
-    boolean cleared(State state) {
-      return state.entries().isEmpty();
     }
 
     int lastSynced() {
@@ -165,6 +169,7 @@ class LogRecoveryTest {
         append(model, now.last() + 2 + random.nextInt(5));
       } else if (choice < 57) {
         model.log.clear();
+        model.releasedBeforeClear.put(model.history.size(), model.trimmed);
         model.history.add(new State(now.term(), now.vote(), 1, List.of(), now.committed()));
         model.trimmed = 0;
       } else if (choice < 61) {
@@ -274,10 +279,9 @@ class LogRecoveryTest {
             .isEqualTo(Math.max(0, state.last() - needed + 1));
       }
       // Entries that a lost clear has brought back were released before it, and still are.
-      if (model.history.subList(found + 1, model.history.size()).stream()
-          .anyMatch(model::cleared)) {
-        model.trimmed = model.mostReleased;
-      }
+      Map.Entry<Integer, Long> lostClear = model.releasedBeforeClear.higherEntry(found);
+      model.trimmed = lostClear == null ? model.trimmed : lostClear.getValue();
+      model.releasedBeforeClear.clear();
       model.history.subList(found, model.history.size()).clear();
       model.history.add(
           new State(state.term(), state.vote(), state.first(), state.entries(), committed));
