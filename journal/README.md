@@ -76,7 +76,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | entry | what it taught |
 | --- | --- |
 | [What a checkout costs](cost-of-a-checkout.md) | Cache misses set the cost, not allocation, and no single part can halve it. |
-| [What the fixes cost](cost-of-the-fixes.md) | A little more CPU came with a much longer tail, which halved the rate that meets the target. |
+| [What the fixes cost](cost-of-the-fixes.md) | A little more CPU came with a much longer tail, and our first guess at its cause was wrong. |
 | [The speed of a checkout](speed.md) | What each optimisation gained by itself, and where the floor lies. |
 | [Threading](threading.md) | Waking a thread costs so much that one thread should do both sockets and shards. |
 | [Messages that stay on a shard](own-messages.md) | Hashing the key alone puts a saga beside its order, and saves two commits. |
@@ -148,8 +148,11 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Tidewell took any 400 for a refund](gateway-400-taken-for-refund.md)
 - [The Spring example lost the invoices of completed purchases](spring-example-loses-invoices.md)
 - [A paused leader sent a call that an operator had resolved](paused-leader-sends-resolved-call.md)
+- [A request outlived its attempt, and was sent after the call had been resolved](ended-attempt-sends-resolved-call.md)
+- [A renamed key passed for another item of a batch, and the card was charged twice](renamed-key-passes-for-another-item.md)
 - [A request to a fetched address was never repeated](fetched-path-stalls-retry.md)
 - [One 503 stalled an action with several well-keyed requests](resumed-batch-of-requests-stalls.md)
+- [One 503 in a paged batch quarantined its saga](resumed-batch-quarantines-saga.md)
 - [One late handler makes other objects' calls give up as unknown](late-handler-drops-others-calls.md)
 
 ### Limits and pacing
@@ -159,6 +162,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Requests that were held up on their way passed the declared rate](held-up-requests-pass-the-rate.md)
 - [A charge waited behind other sagas' failing refunds](charge-waits-behind-failing-refunds.md)
 - [One service's dead host names stopped another's calls](dead-names-hold-up-other-services.md)
+- [A few quick answers cut a slow service to a quarter of its declared rate](quick-refusal-cuts-declared-rate.md)
+- [Hanging refunds took the whole of a declared rate](hanging-refunds-take-declared-rate.md)
+- [Failing calls used up a declared rate, and new calls waited](failing-calls-use-up-declared-rate.md)
 - [The provider is swamped after a host dies](missing-calls.md), and a fix that was taken back
 - [Calls to services crowded out undos](calls-crowd-out-undos.md)
 - [A bystander was refused along with a flooded object](bystander-taken-for-heavy.md)
@@ -211,6 +217,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A short `--timeout` made a sound build "not start"](short-timeout-fails-sound-build.md)
 - [A conditional step that gave null broke its plan](conditional-null-result-breaks-plan.md)
 - [`upgrade` put a node that timed out back on the old code](upgrade-reverts-node-that-has-run.md)
+- [Every starting node logged that the cluster now writes the newest format](warm-up-announces-format.md)
 
 ### Schedules and time
 
@@ -237,6 +244,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The backup that was advised for going back could not be restored by 0.2.0](backup-before-upgrade-cannot-go-back.md)
 - [With one node's folder gone, `backup` and `remove-node` refused](lost-node-folder-stops-backups.md)
 - [A nightly backup lacked the secret of the day's last hours](nightly-backup-lacks-secret.md)
+- [One backup by hand makes the next nightly one lack the secret of its day](manual-backup-costs-nightly-its-secret.md)
 
 ### Restores
 
@@ -313,6 +321,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Deleted data outlived `eraseWithin` in the other half of a split](split-copy-outlives-erasure.md)
 - [One journal file from a fast clock kept every later one](fast-clock-keeps-later-journals.md)
 - [A refused message outlived its deleted receiver](refused-message-outlives-receiver.md)
+- [A restart could reuse a log file that erasure had closed](old-log-file-reused-after-erasure.md)
 
 ### Halts and memory
 
@@ -364,6 +373,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A late handler in the first shard put off every rebuild](late-handler-stops-rebuilds.md)
 - [A node that reached one peer kept all its replicas](cut-off-replica-never-rebuilt.md)
 - [`drain` counted nodes that could take nothing](drain-counts-unusable-nodes.md)
+- [A newcomer whose disk stalled while it installed a snapshot stopped every rebuild](stalled-install-blocks-rebuilds.md)
 - [A node whose store could not be written passed `/health`](failing-store-passes-health.md)
 
 ### Commands and the console
@@ -387,3 +397,4 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The test kit listed only one page of stalled work](test-kit-lists-one-page.md)
 - [An audit that came too soon](audit-before-redelivery.md)
 - [Three simulation tests that passed or failed by chance](marginal-simulation-tests.md)
+- [The log's property tests failed about once in ten runs of CI](log-property-fails-now-and-then.md)

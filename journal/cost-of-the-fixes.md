@@ -1,10 +1,12 @@
 # What the fixes of 0.3.0 cost
 
-Each fix was kept whatever it cost, and few were timed by themselves. So we timed them together: 0.2.0 (d5b40d9) against 8222b71d, with [the sweep in the manual](../docs/performance.md#030-against-020).
-The two took turns for three runs each, 0.2.0 first, with no run thrown away. The machine's 32 cores ran nothing else, and waited for their host for 2.4 s at most in a run of two minutes.
+Each fix was kept whatever it cost, and few were timed by themselves. So we timed them together against 0.2.0 (d5b40d9), twice, with [the sweep in the manual](../docs/performance.md#030-against-020).
+Each time the two builds took turns for three runs each, 0.2.0 first, on a fresh machine of 32 cores that ran nothing else. No run was thrown away. Every audit passed, and the share
+that finished was 100%, to three digits, at every rate.
 
-**The highest rate with a p99 of at most 100 ms fell from 30,000 a second to 15,000, in all three pairs.** The steps are 5,000 apart, so the fall is at least a third. Every audit passed,
-and the share that finished was 100%, to three digits, at every rate.
+## With the pacing by missing calls: 8222b71d
+
+The highest rate with a p99 of at most 100 ms fell from 30,000 a second to 15,000, in all three pairs. This sweep had two more rates than the manual's.
 
 | checkouts a second | p99 in each run, ms: 0.2.0 | 8222b71d | CPU-µs a checkout: 0.2.0 | 8222b71d |
 | --- | --- | --- | --- | --- |
@@ -16,21 +18,31 @@ and the share that finished was 100%, to three digits, at every rate.
 | 30,000 | 66; 72; 73 | 165; 350; 217 | 333; 340; 336 | 343; 356; 352 |
 | 35,000 | 106; 151; 100 | 2,261; 4,325; 5,407 | 296; 299; 294 | 324; 330; 336 |
 
-At no rate do the two releases' ranges overlap.
+## Without it: 6d6055ff
+
+That pacing was [taken back](missing-calls.md) for other reasons. This build also has later fixes, such as [the change to when calls run](calls-crowd-out-undos.md). The highest rate fell from 20,000 to 15,000,
+in all three pairs. In the first pair, the cores waited for their host for 9 s and 4 s in all, against about 1 s in the others.
+
+| checkouts a second | p99 in each run, ms: 0.2.0 | 6d6055ff | CPU-µs a checkout: 0.2.0 | 6d6055ff |
+| --- | --- | --- | --- | --- |
+| 5,000 | 25; 19; 21 | 121; 114; 84 | 1,274; 1,240; 1,239 | 1,315; 1,295; 1,274 |
+| 15,000 | 39; 28; 29 | 93; 63; 90 | 566; 554; 562 | 611; 597; 600 |
+| 20,000 | 68; 77; 58 | 116; 124; 121 | 460; 455; 459 | 501; 492; 487 |
+| 25,000 | 174; 129; 113 | 1,049; 330; 283 | 399; 396; 399 | 433; 425; 413 |
+| 30,000 | 141; 153; 111 | 3,293; 2,195; 258 | 352; 350; 356 | 389; 367; 360 |
+
+0.2.0 did worse here than before, on another machine and with other steps, so the smaller fall is no sign that the newer build is better.
 
 ## What it shows
 
-We expected more CPU, from reading back every value, hashing every body with SHA-256, and encoding rows to learn their size. The medians rose by 5% to 11%.
+We expected more CPU, from reading back every value, hashing every body with SHA-256, and encoding rows to learn their size. The medians rose by 5% to 11% the first time, and by 4% to 7% the second.
 
-We did not expect the tail. At 5,000 a second the nodes are about half idle, yet the p99 is four times what it was, and worse than at 15,000. That suggests a wait and not work.
-We did not find which. Two guesses are untested:
+We did not expect the tail. In both comparisons, the two builds' ranges of p99 overlap at no rate. At 5,000 a second the nodes are about half idle, yet the p99 is four or five times what it was,
+and worse than at 15,000. That suggests a wait and not work, and we did not find which.
 
-- Each rate begins after a pause, and is measured from 2 s later. Calls are now [paced until those that went missing are made up for](missing-calls.md), and a pause may look like such a gap.
-  A steady load would then do better than this sweep.
+Our first guess was the new pacing, since each rate begins after a pause, which might look like missing calls. That was wrong: the tail stayed when the pacing went. Two guesses are untested:
+
 - The log does more at each sync, and [writes a block when it goes quiet](truncated-log-accepted.md).
+- Each rate is measured from 2 s after it begins, and something may now be slower to follow a step in the load. A run with `--rate 5000` would tell.
 
-One run at a fixed rate, with `--rate 5000`, would tell whether the pause matters.
-
-## Not measured
-
-No fix was timed by itself here, and no bad day was run. Later commits were not timed, among them [the change to when calls run](calls-crowd-out-undos.md).
+No fix was timed by itself, no bad day was run, and later commits were not timed.
