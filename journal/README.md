@@ -379,6 +379,7 @@ an entry says so if its bug is still open. The independent testers are models.
 ### Commands and the console
 
 - [`skald up` took a copy's nodes for its own](up-of-copy-adopts-original.md)
+- [The new commands refused a running cluster of 0.2.0](new-commands-refuse-running-0.2.0.md)
 - [A power cut soon after `skald up` left empty jars](power-cut-after-up.md)
 - [An embedded node that crashed in its first start never started again](embedded-first-start-crash.md)
 - [Moving a cluster's folder rewrote paths outside it](moved-folder-rewrites-other-paths.md)
