@@ -16,3 +16,5 @@ strands an action that rightly skips a registration.
 of those on a later attempt: that looks just like a renamed key ([since narrowed](resumed-batch-of-requests-stalls.md)). A deploy that changes both a request's own key and its path still can't be recognised.
 
 **Test.** `RepeatedCallsTest.aDeployThat*`, `aLaterRequestWhoseKey*` and `anHttpActionIsNotGiven*`, which failed before. `LedgerTest` audits random deploys.
+
+**Since replaced** by [a rule that compares no words](requests-matched-by-resemblance.md).

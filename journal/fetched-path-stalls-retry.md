@@ -13,3 +13,5 @@ call stalled for good. Release 0.2.0 sends the saved request again.
 A key of the request's own avoids the stall. An action that breaks the one-key rule with equal bodies, and loses its first answer, is not caught.
 
 **Test.** `RepeatedCallsTest.aRequestToAFetchedAddress*`. Its first case failed before, and the others keep the stall.
+
+**Since replaced** by [a rule that compares no words](requests-matched-by-resemblance.md).

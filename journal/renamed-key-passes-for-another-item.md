@@ -17,3 +17,5 @@ asked whether the other body held them too.
 the old word with the new in both key and body still passes for another item, as in 0.2.0. `aDeployThatReplacesAWordInBothKeyAndBodyStallsItsCall` is expected to fail.
 
 **Test.** `RepeatedCallsTest.aKeyRenamedToAnotherValueOfItsBodyStallsItsCall`. All three of its cases sent two requests before.
+
+**Since replaced** by [a rule that compares no words](requests-matched-by-resemblance.md).

@@ -17,3 +17,5 @@ can't be told from a renamed key. A key that changes together with the same word
 
 **Test.** `RepeatedCallsTest.chainsOfRequests*` and `aBatchMayLeaveOut*`, which failed before. `aDeployThatChangesARequestsKeyAndBody*` keeps the stall. The first version of the
 chains' test scripted its answers by position, and failed with the fix too. It now answers by key.
+
+**Since replaced** by [a rule that compares no words](requests-matched-by-resemblance.md).

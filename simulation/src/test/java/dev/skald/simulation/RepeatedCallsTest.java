@@ -389,7 +389,6 @@ class RepeatedCallsTest {
   }
 
   @Test
-  @ExpectedToFail("It looks like an action that skips one request and makes another")
   void aDeployThatChangesBothARequestsOwnKeyAndItsPathRepeatsNothing() {
     bank.run = (unused, attempt) -> post(attempt, "/v1/charges", "-charge");
     loseTheFirstAnswer();
@@ -454,21 +453,25 @@ class RepeatedCallsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "/uploads/7f, /uploads/c2, invoice, invoice, true",
-    "/customers, /charges, order, order, false",
-    "/orders/7, /orders/7/charges, order, order, false",
-    "/charges/1/refund, /charges/2/refund, five, six, false",
-    "/charges/1/refund, /charges/2/refund, '', '', false"
+    "/uploads/7f, /uploads/c2, invoice, invoice, -upload",
+    "/uploads/7f, /uploads/c2, invoice, invoice, ''",
+    "/orders/o17, /orders/confirm, order, order, ''",
+    "/customers, /charges, order, order, ''",
+    "/orders/7, /orders/7/charges, order, order, ''",
+    "/charges/1/refund, /charges/2/refund, five, six, ''",
+    "/charges/1/refund, /charges/2/refund, '', '', ''"
   })
-  void aRequestToAFetchedAddressIsRepeatedUnlessItMayBeAnother(
-      String firstPath, String laterPath, String firstBody, String laterBody, boolean repeated) {
+  void aRequestToAFetchedAddressIsRepeatedOnlyIfItHasItsOwnKey(
+      String firstPath, String laterPath, String firstBody, String laterBody, String suffix) {
+    boolean repeated = !suffix.isEmpty();
     bank.run =
         (unused, attempt) -> {
           boolean first = attempt.number() == 1;
           Http.Request request =
               Http.post(
-                  CHARGES.resolve(first ? firstPath : laterPath),
-                  (first ? firstBody : laterBody).getBytes(UTF_8));
+                      CHARGES.resolve(first ? firstPath : laterPath),
+                      (first ? firstBody : laterBody).getBytes(UTF_8))
+                  .header("Idempotency-Key", attempt.idempotencyKey() + suffix);
           return attempt
               .fetch(Http.get(CHARGES))
               .thenCompose(address -> attempt.http(request, Bank::read));
@@ -610,9 +613,108 @@ class RepeatedCallsTest {
   }
 
   @Test
-  @ExpectedToFail("A word that is replaced in both the key and the body passes for another item")
   void aDeployThatReplacesAWordInBothKeyAndBodyStallsItsCall() {
     aKeyRenamedToAnotherValueOfItsBodyStallsItsCall("ada", "o17");
+  }
+
+  @ParameterizedTest
+  @CsvSource({LOST + ", 200", "200, 503"})
+  void aRequestWithARandomIdInItsKeyAndBodyIsNotSentAgain(int toRefund, int toReceipt) {
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenApply(token -> "id" + seen.size() + "x")
+                .thenCompose(id -> refund(attempt, "-" + id, Map.of("id", id)))
+                .thenCompose(done -> post(attempt, "/receipts", "-receipt"));
+    answers(200, toRefund, toReceipt, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(posts()).filteredOn(sent -> sent.path().equals("/refunds")).hasSize(1);
+    assertThat(stalled().toString()).contains("still in doubt");
+  }
+
+  @Test
+  @ExpectedToFail("It asks for just what a batch does that has finished one item")
+  void aRandomKeyIsNotSentAgainThoughItsFirstWasAnswered() {
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenApply(token -> "id" + seen.size() + "x")
+                .thenCompose(id -> refund(attempt, "-" + id, Map.of("id", id)))
+                .thenCompose(done -> attempt.http(Http.get(REFUNDS), Bank::read));
+    answers(200, 200, 503, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(posts()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, " + LOST, "false, 200", "true, " + LOST, "true, 200"})
+  void onlyTheBuildThatSentARequestMayLeaveItOut(boolean deploy, int firstAnswer) {
+    pass(5); // The cluster agrees on its format.
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenCompose(found -> post(attempt, "/customers", "-customer"))
+                .thenCompose(done -> CompletableFuture.failedStage(new IOException("no luck")));
+    answers(200, firstAnswer);
+    sell(false);
+    cluster.time().runUntil(() -> !posts().isEmpty(), 1000);
+    pass(0.03);
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenCompose(found -> post(attempt, "/charges", "-pay"));
+    answers(200);
+    restartOn(deploy ? shop().service(Service.of("bank", Bank.class, bank)) : cluster.app());
+    pass(5);
+
+    assertThat(posts()).hasSize(deploy ? 1 : 2);
+    assertThat(stalled().toString().contains("another build")).isEqualTo(deploy);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBatchIsResumedWhateverItsItemsAreCalled(boolean restart) {
+    pass(restart ? 5 : 0); // The cluster agrees on its format.
+    List<String> open = new ArrayList<>(List.of("SKU-1", "2", "SKU-1-XL"));
+    bank.run =
+        (unused, attempt) -> {
+          CompletionStage<?> all = attempt.fetch(Http.get(CHARGES));
+          for (String item : open) {
+            all =
+                all.thenCompose(done -> refund(attempt, "-" + item, Map.of("ref", item.hashCode())))
+                    .thenRun(() -> open.remove(item));
+          }
+          return all.thenApply(done -> "done");
+        };
+    answers(200, 200, restart ? SILENT : 503, 200);
+    sell(false);
+    cluster.time().runUntil(() -> posts().size() == 2, 1000);
+    if (restart) {
+      restartOn(cluster.app());
+    }
+    pass(5);
+
+    assertThat(open).isEmpty();
+    assertThat(posts()).hasSize(4);
+  }
+
+  @Test
+  void aDeployThatMovesTheCallsKeyAndTheChargesPathRepeatsNoCharge() {
+    loseTheFirstAnswer();
+    bank.run =
+        (unused, attempt) ->
+            post(attempt, "/customers", "").thenCompose(id -> post(attempt, "/v2/charges", "-pay"));
+    pass(5);
+
+    assertThat(keys()).containsOnly(keys().getFirst());
   }
 
   @Test

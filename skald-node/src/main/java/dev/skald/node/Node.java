@@ -121,6 +121,7 @@ final class Node {
     host =
         new Host(
             app,
+            CodeDigest.of(app),
             clusterMap,
             config.node(),
             config.settings(),

@@ -75,6 +75,9 @@ final class AttemptHandle implements Attempt {
     synchronized (this) {
       underWay = true;
       returnedLastChange = stage == lastChange;
+      if (changes == 0) {
+        requests.lookedUp(); // It may be waiting for a client of its own.
+      }
     }
     finishedOne();
   }
@@ -152,15 +155,24 @@ final class AttemptHandle implements Attempt {
   public <T> CompletionStage<T> http(Http.Request request, Reader<T> reader) {
     requireOpen();
     if (Requests.changesNothing(request)) {
+      requests.lookedUp();
       return watch(flight.fetch(requests.traced(request)), null, reader::read);
     }
     Requests.Asked asked = requests.ask(request, place());
+    Reader<T> noting =
+        response -> {
+          T result = reader.read(response);
+          if (response.status() / 100 == 2) {
+            requests.finished(asked);
+          }
+          return result;
+        };
     if (!requests.isEarly(asked)) {
-      return change(send(asked), reader);
+      return change(send(asked), noting);
     }
     // Chains that run side by side need not ask in the order of the last attempt.
     Early held = new Early(asked, new CompletableFuture<>());
-    CompletionStage<T> answer = change(held.turn.thenCompose(this::send), reader);
+    CompletionStage<T> answer = change(held.turn.thenCompose(this::send), noting);
     synchronized (this) {
       early.add(held);
     }
@@ -180,12 +192,14 @@ final class AttemptHandle implements Attempt {
   @Override
   public CompletionStage<Http.Response> fetch(Http.Request request) {
     requireOpen();
+    requests.lookedUp();
     return watch(flight.fetch(requests.traced(request)), null, response -> response);
   }
 
   @Override
   public <T> CompletionStage<T> blocking(Callable<T> work) {
     requireOpen();
+    requests.lookedUp();
     // What the work throws says nothing of its effects, even if it comes from an unsent request.
     AtomicBoolean began = new AtomicBoolean();
     Callable<T> noted =

@@ -79,6 +79,7 @@ public final class Calls implements CallIntake {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
   private final KeyAges ages;
+  private final RequestNotes notes;
   private final Outcomes outcomes;
   private final Resolutions resolutions;
   private final long openedAt;
@@ -88,6 +89,7 @@ public final class Calls implements CallIntake {
   public Calls(Context context) {
     this.context = context;
     ages = new KeyAges(context);
+    notes = new RequestNotes(context);
     outcomes = new Outcomes(context, ages);
     resolutions = new Resolutions(context, ages, outcomes);
     openedAt = nextDeadlineCheck = ranAt = context.loop.millis();
@@ -241,6 +243,7 @@ public final class Calls implements CallIntake {
             row,
             marked,
             ages.millisLeft(calls.name, call),
+            notes,
             bodiesOf(throttle),
             ended::add,
             tasks::add);

@@ -23,7 +23,6 @@ import dev.skald.core.port.NotSentException;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -64,6 +63,7 @@ final class InFlightCall {
   private final Consumer<InFlightCall> onEnd;
   private final Consumer<Runnable> inNextTurn;
   private final Requests requests;
+  private final RequestNotes notes;
   private final BodyBudget bodies;
   private final BodyBudget.Share share;
   private final AttemptHandle attempt;
@@ -109,6 +109,7 @@ final class InFlightCall {
       Key row,
       Call marked,
       long keyMillisLeft,
+      RequestNotes notes,
       BodyBudget bodies,
       Consumer<InFlightCall> onEnd,
       Consumer<Runnable> inNextTurn) {
@@ -127,7 +128,8 @@ final class InFlightCall {
     keyEndsAt = markedAt + keyMillisLeft;
     this.bodies = bodies;
     share = bodies.open();
-    requests = new Requests(marked);
+    this.notes = notes;
+    requests = new Requests(marked, notes.recall(marked), context.env.build());
     attempt = new AttemptHandle(this, requests);
     ServiceModel model = context.env.catalog().service(throttle.service());
     policy = model == null ? Retry.DEFAULT : model.service().retry();
@@ -163,7 +165,7 @@ final class InFlightCall {
       share.complete();
     }
     savedAtMark = requests.saved();
-    call = call.with(call.history().sending(savedAtMark));
+    call = notes.keep(call, requests.noted(savedAtMark));
   }
 
   private void charge(Http.Request outgoing) {
@@ -384,7 +386,7 @@ final class InFlightCall {
       sent.complete(sender.get());
       return;
     }
-    call = call.with(call.history().sending(saved));
+    call = notes.keep(call, requests.noted(saved));
     context.rows.put(row, call);
     context.afterCommit(() -> sent.complete(sender.get()));
   }
@@ -444,9 +446,6 @@ final class InFlightCall {
     String objection = requests.objection();
     if (objection != null) {
       cause = new Failure(ResultCode.FAILED, objection);
-      if (context.rows.format() >= Format.V3) {
-        call = call.with(call.history().sending(requests.marked(requests.saved())));
-      }
     }
     if (cause == null) {
       try {
@@ -455,6 +454,9 @@ final class InFlightCall {
         cause = failure;
       }
     }
+    // A request that was asked for but not saved in the row has not left.
+    int stored = call.history().requests().size();
+    call = notes.keep(call, requests.noted(requests.saved().subList(0, stored)));
     if (cause instanceof Refusal refusal) {
       return new Ending.Refused(
           Failure.shorten(refusal.getMessage()),

@@ -5,19 +5,19 @@ import dev.skald.core.json.Json;
 import dev.skald.core.wire.Bytes;
 import java.net.URI;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one attempt's HTTP requests safe to repeat. Each has an idempotency key, and a key is only
- * ever sent with the method, path and body that it first had. A request that may be a saved one
- * under another key, or another one under a saved key, is not sent at all. An action may call from
- * any thread.
+ * ever sent with the method, path and body that it first had. A new key is sent only once the
+ * attempt has asked again for every saved request, or {@linkplain #whyNotLeftOut may leave it out}.
+ * An action may call from any thread.
  */
 final class Requests {
   private static final String KEY = "Idempotency-Key";
@@ -55,8 +55,13 @@ final class Requests {
   private final int number;
   private final String trace;
 
-  /** The requests that this attempt has been given, before any was replaced. */
-  private final List<SavedRequest> given = new ArrayList<>(1);
+  private final long build;
+
+  /** The requests that this attempt has been given, before any was replaced, by key. */
+  private final Map<String, SavedRequest> given = new HashMap<>(2);
+
+  /** The keys of the requests that this attempt has finished. */
+  private final Set<String> finished = new HashSet<>(0);
 
   private List<SavedRequest> saved;
 
@@ -66,17 +71,15 @@ final class Requests {
   /** Whether the action has asked for two requests under the call's own key. */
   private boolean keyShared;
 
-  /** The attempt's number, once the action may have put it in its requests. */
-  private @Nullable String numberRead;
+  /** Whether the action has had a way to learn what earlier attempts have done. */
+  private boolean lookedUp;
 
-  /** The requests that have been compared as items of a batch. Most attempts compare none. */
-  private @Nullable IdentityHashMap<SavedRequest, Resemblance.Words> words;
-
-  Requests(Call call) {
+  Requests(Call call, List<SavedRequest> saved, long build) {
+    this.build = build;
     number = call.history().attempts();
     callKey = call.idempotencyKey();
     trace = call.trace();
-    saved = call.history().requests();
+    this.saved = saved;
   }
 
   String callKey() {
@@ -84,9 +87,17 @@ final class Requests {
   }
 
   /** The attempt's number, for the action. */
-  synchronized int number() {
-    numberRead = Integer.toString(number);
+  int number() {
     return number;
+  }
+
+  synchronized void lookedUp() {
+    lookedUp = true;
+  }
+
+  /** The request has had a 2xx answer, and the action has accepted that. */
+  synchronized void finished(Asked asked) {
+    finished.add(asked.fresh.key());
   }
 
   /** What must be durable before the requests so far leave. It is a new list after any change. */
@@ -98,11 +109,20 @@ final class Requests {
     return objection;
   }
 
-  /** {@code requests}, marked with what this attempt has shown of their keys. */
-  synchronized List<SavedRequest> marked(List<SavedRequest> requests) {
-    return !keyShared
-        ? requests
-        : requests.stream().map(each -> isBare(each) ? each.withKeyShared() : each).toList();
+  /** {@code requests}, with what this attempt has shown of them. */
+  synchronized List<SavedRequest> noted(List<SavedRequest> requests) {
+    return requests.stream().map(each -> each.with(notesOf(each))).toList();
+  }
+
+  private SavedRequest.Notes notesOf(SavedRequest request) {
+    SavedRequest.Notes old = request.notes();
+    if (isBare(request)) {
+      return keyShared ? new SavedRequest.Notes(true, 0, false) : old;
+    }
+    SavedRequest again = given.get(request.key());
+    return again == null || !again.sameTarget(request)
+        ? old
+        : new SavedRequest.Notes(false, build, old.finished() || finished.contains(request.key()));
   }
 
   static boolean changesNothing(Http.Request request) {
@@ -130,7 +150,7 @@ final class Requests {
         request, describe(request, ownKey == null ? callKey : ownKey), ownKey == null, place);
   }
 
-  /** Whether it has a new key, and can't be told from a saved request unless that comes first. */
+  /** Whether it has a new key, and may be sent only after a saved request has been asked for. */
   synchronized boolean isEarly(Asked asked) {
     return objection == null
         && find(saved, asked.fresh.key()) == null
@@ -145,7 +165,7 @@ final class Requests {
         && saved.getFirst().sameTarget(fresh)) {
       earlier = saved.getFirst();
     }
-    SavedRequest sibling = find(given, fresh.key());
+    SavedRequest sibling = given.get(fresh.key());
     if (sibling != null
         && (unkeyed || !(sibling.sameAs(fresh) || (earlier != null && earlier.sameAs(fresh))))) {
       keyShared |= isBare(fresh);
@@ -162,48 +182,54 @@ final class Requests {
       save(fresh);
     }
     if (sibling == null) {
-      given.add(fresh);
+      given.put(fresh.key(), fresh);
     }
     return earlier == null ? fresh : earlier.digested() ? earlier.with(fresh.body()) : earlier;
   }
 
   /** Why a request with a new key may be a saved one all the same, or null. */
   private @Nullable String whyNotNew(SavedRequest fresh, Place place) {
-    Map<String, SavedRequest> asked = new HashMap<>();
-    given.forEach(each -> asked.put(each.key(), each));
+    boolean sameTargetLeftOut = false;
+    SavedRequest unfinished = null;
     for (SavedRequest old : saved) {
-      SavedRequest again = asked.get(old.key());
-      boolean suspect =
-          again != null
-              ? old.sameTarget(fresh) && !old.sameTarget(again)
-              : place == Place.ONLY
-                  || (old.sameTarget(fresh) && !areTwoItems(old, fresh, place))
-                  || isBare(old)
-                  || (isBare(fresh) && Arrays.equals(old.body(), fresh.body()))
-                  || (!isDerived(fresh) && (given.isEmpty() || !isDerived(old)));
-      if (suspect) {
-        return "A request's Idempotency-Key differs from an earlier attempt's, so it could be"
-            + " applied twice. Make it from attempt.idempotencyKey(), alike in every attempt and"
-            + " build, or resolve the call";
+      SavedRequest again = given.get(old.key());
+      if (again != null) {
+        // A key that has moved to another path may have left its request to the new key.
+        if (!old.sameTarget(again) && (isBare(old) || old.sameTarget(fresh))) {
+          return newKey(old.key(), "whose key it has used for another method or path");
+        }
+        continue;
       }
+      String why = whyNotLeftOut(old, fresh, place);
+      if (why != null) {
+        return newKey(old.key(), why);
+      }
+      sameTargetLeftOut |= old.sameTarget(fresh);
+      unfinished = old.notes().finished() ? unfinished : old;
     }
-    return null;
+    return sameTargetLeftOut && unfinished != null
+        ? newKey(unfinished.key(), "which is still in doubt")
+        : null;
   }
 
-  /** An action that has looked at what is left to do may skip the items that are done. */
-  private boolean areTwoItems(SavedRequest old, SavedRequest fresh, Place place) {
-    return place == Place.LATER
-        && isDerived(old)
-        && isDerived(fresh)
-        && !old.digested()
-        && Resemblance.areTwoItems(wordsOf(old), wordsOf(fresh), numberRead);
+  /**
+   * An action may look up what is done, and leave that out. Only the code that gave a request its
+   * key can be taken to mean another request by another key.
+   */
+  private @Nullable String whyNotLeftOut(SavedRequest old, SavedRequest fresh, Place place) {
+    if (isBare(old) || !old.key().contains(callKey)) {
+      return "which has no key of its own that is made from the call's";
+    } else if (old.notes().build() != build) {
+      return "which another build sent";
+    } else if (place == Place.ONLY || !lookedUp) {
+      return "and has looked nothing up";
+    }
+    return old.sameAs(fresh) ? "which has the same method, path and body" : null;
   }
 
-  private Resemblance.Words wordsOf(SavedRequest request) {
-    if (words == null) {
-      words = new IdentityHashMap<>();
-    }
-    return words.computeIfAbsent(request, Resemblance.Words::new);
+  private static String newKey(String savedKey, String why) {
+    return "A request has a new Idempotency-Key, and could be applied twice, since this attempt has not asked for the saved one under %s, %s. Ask for the same requests in every attempt and build, under keys made from attempt.idempotencyKey(), or resolve the call"
+        .formatted(savedKey, why);
   }
 
   /** Why a request may not be the one that was saved under its key, or null. */
@@ -212,25 +238,20 @@ final class Requests {
       return null;
     } else if (earlier.digested()) {
       return "The request differs from the first attempt's, which was too large to save";
-    } else if (earlier.keyShared()) {
+    } else if (earlier.notes().keyShared()) {
       return OWN_KEYS;
     }
     // The call's own key names no request in particular.
-    boolean mayBeAnother =
-        place == Place.LATER
-            ? !Resemblance.isReaddressed(earlier, fresh)
-            : place == Place.ONLY && saved.size() > 1;
+    boolean mayBeAnother = place == Place.LATER || (place == Place.ONLY && saved.size() > 1);
     return isBare(fresh) && mayBeAnother && !earlier.sameTarget(fresh)
-        ? "An earlier attempt used the call's key for another method or path. " + OWN_KEYS
+        ? "An earlier attempt used the call's key for another method or path. Give a request whose"
+            + " address varies, or that is one of several, its own Idempotency-Key header, such as"
+            + " attempt.idempotencyKey() + \"-upload\""
         : null;
   }
 
   private boolean isBare(SavedRequest request) {
     return request.key().equals(callKey);
-  }
-
-  private boolean isDerived(SavedRequest request) {
-    return request.key().contains(callKey);
   }
 
   private void save(SavedRequest request) {
@@ -266,7 +287,7 @@ final class Requests {
         type != null ? type : json ? "application/json" : "",
         body instanceof byte[] raw ? raw.clone() : json ? Json.write(body) : Bytes.EMPTY,
         false,
-        false);
+        SavedRequest.Notes.NONE);
   }
 
   /** Takes the host, query and other headers from {@code request}, and the rest from {@code as}. */

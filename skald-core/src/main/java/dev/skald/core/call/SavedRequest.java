@@ -11,7 +11,6 @@ import java.util.Arrays;
  *
  * @param contentType the body's, or empty
  * @param body the body or, if {@code digested}, its SHA-256
- * @param keyShared whether the action has been seen to ask for another request under this key
  */
 public record SavedRequest(
     String key,
@@ -20,11 +19,22 @@ public record SavedRequest(
     String contentType,
     byte[] body,
     boolean digested,
-    boolean keyShared) {
-  private static final int DIGESTED = 1;
+    Notes notes) {
+  /**
+   * What attempts have shown of a request. They are stored from format 3.
+   *
+   * @param keyShared whether the action has been seen to ask for another request under its key
+   * @param build the last that asked for it under a key of its own, or 0
+   * @param finished whether it has had a 2xx answer that the action accepted
+   */
+  public record Notes(boolean keyShared, long build, boolean finished) {
+    static final Notes NONE = new Notes(false, 0, false);
+  }
 
-  /** From format 3. */
+  private static final int DIGESTED = 1;
   private static final int KEY_SHARED = 2;
+  private static final int HAS_BUILD = 4;
+  private static final int FINISHED = 8;
 
   /** Most bodies are the action itself, which the call's row holds already. */
   static SavedRequest read(Input in, byte[] actionBody) {
@@ -34,8 +44,9 @@ public record SavedRequest(
     String contentType = in.string();
     byte[] body = in.bool() ? actionBody : in.bytes();
     int flags = in.u8();
-    return new SavedRequest(
-        key, method, path, contentType, body, (flags & DIGESTED) != 0, (flags & KEY_SHARED) != 0);
+    long build = (flags & HAS_BUILD) != 0 ? in.i64() : 0;
+    Notes notes = new Notes((flags & KEY_SHARED) != 0, build, (flags & FINISHED) != 0);
+    return new SavedRequest(key, method, path, contentType, body, (flags & DIGESTED) != 0, notes);
   }
 
   void writeTo(Output out, byte[] actionBody) {
@@ -44,7 +55,14 @@ public record SavedRequest(
     if (!isAction) {
       out.bytes(body);
     }
-    out.u8((digested ? DIGESTED : 0) | (keyShared ? KEY_SHARED : 0));
+    out.u8(
+        (digested ? DIGESTED : 0)
+            | (notes.keyShared ? KEY_SHARED : 0)
+            | (notes.build != 0 ? HAS_BUILD : 0)
+            | (notes.finished ? FINISHED : 0));
+    if (notes.build != 0) {
+      out.i64(notes.build);
+    }
   }
 
   int weight() {
@@ -62,11 +80,13 @@ public record SavedRequest(
 
   /** This request with the body of which it has the digest. */
   SavedRequest with(byte[] whole) {
-    return new SavedRequest(key, method, path, contentType, whole, false, keyShared);
+    return new SavedRequest(key, method, path, contentType, whole, false, notes);
   }
 
-  SavedRequest withKeyShared() {
-    return new SavedRequest(key, method, path, contentType, body, digested, true);
+  SavedRequest with(Notes changed) {
+    return changed.equals(notes)
+        ? this
+        : new SavedRequest(key, method, path, contentType, body, digested, changed);
   }
 
   /** This request with only the digest of its body. */
@@ -81,7 +101,7 @@ public record SavedRequest(
               contentType,
               MessageDigest.getInstance("SHA-256").digest(body),
               true,
-              keyShared);
+              notes);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("Every JVM has SHA-256", e);
     }

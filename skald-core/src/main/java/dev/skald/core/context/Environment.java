@@ -13,6 +13,8 @@ import dev.skald.core.routing.Leaders;
  *
  * @param run names this run of the node's process, and so the origin of its loops' clocks. It is
  *     random, and 0 only outside a cluster.
+ * @param build names the code that the node runs. Nodes with the same number run the same code. It
+ *     is never 0.
  */
 public record Environment(
     int node,
@@ -24,7 +26,8 @@ public record Environment(
     RejoinPacer rejoinPacer,
     SlowCode slowCode,
     Observer observer,
-    long run) {
+    long run,
+    long build) {
 
   /** For a leader that runs outside any cluster. */
   public Environment(
@@ -37,7 +40,18 @@ public record Environment(
       RejoinPacer rejoinPacer,
       SlowCode slowCode,
       Observer observer) {
-    this(node, clusterMap, catalog, settings, growth, leaders, rejoinPacer, slowCode, observer, 0);
+    this(
+        node,
+        clusterMap,
+        catalog,
+        settings,
+        growth,
+        leaders,
+        rejoinPacer,
+        slowCode,
+        observer,
+        0,
+        1);
   }
 
   /** The latest known. A later call may give another. */

@@ -48,9 +48,14 @@ public final class Host {
   private final FailureDetector detector;
   private final List<FrameRouter> routers = new ArrayList<>();
 
-  /** Throws IllegalArgumentException if the application is not well formed. */
+  /**
+   * Throws IllegalArgumentException if the application is not well formed.
+   *
+   * @param build see {@link Environment#build}
+   */
   public Host(
       App app,
+      long build,
       ClusterMap clusterMap,
       int node,
       Settings settings,
@@ -71,7 +76,8 @@ public final class Host {
             new RejoinPacer(),
             new SlowCode(),
             observer,
-            loops.getFirst().random().nextLong() | 1);
+            loops.getFirst().random().nextLong() | 1,
+            build);
     SavedMap map =
         new SavedMap(
             clusterMap,

@@ -10,6 +10,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.shard.ShardStatus;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -31,6 +32,7 @@ public final class Cluster {
   private final Network network;
   private final Outside outside;
   private final List<Node> nodes = new ArrayList<>();
+  private final IdentityHashMap<App, Integer> builds = new IdentityHashMap<>();
   private Topology topology;
   private Consumer<ShardSpec> onChange = shard -> {};
 
@@ -69,6 +71,12 @@ public final class Cluster {
 
   public App app() {
     return app;
+  }
+
+  /** Each instance of an application counts as a build of its own. They are numbered from 1. */
+  int numberOf(App build) {
+    builds.putIfAbsent(build, builds.size() + 1);
+    return builds.get(build);
   }
 
   public Layout layout() {

@@ -146,6 +146,7 @@ public final class Node {
     host =
         new Host(
             app,
+            cluster.numberOf(app),
             cluster.newClusterMap(),
             index,
             settings != null ? settings : layout.settings(),
