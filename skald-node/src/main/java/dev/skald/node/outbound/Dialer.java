@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,9 +97,22 @@ final class Dialer extends ChannelInboundHandlerAdapter {
         });
     Future<?> reached = tunnel == null ? connecting : tunnel.connectFuture();
     Future<?> ready = secure == null ? reached : secure.handshakeFuture();
-    after(
-        connecting,
-        () -> after(reached, () -> after(ready, () -> chooseProtocol(channel, secure))));
+    Runnable begin =
+        () -> {
+          if (tls != null && TlsContexts.isOwn(tls)) {
+            checkHost(requireNonNull(secure));
+          }
+          chooseProtocol(channel, secure);
+        };
+    after(connecting, () -> after(reached, () -> after(ready, begin)));
+  }
+
+  private void checkHost(SslHandler secure) {
+    try {
+      HostNames.check(secure.engine());
+    } catch (SSLPeerUnverifiedException wrongHost) {
+      opened.completeExceptionally(wrongHost);
+    }
   }
 
   private void after(Future<?> step, Runnable next) {

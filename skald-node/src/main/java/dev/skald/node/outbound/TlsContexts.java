@@ -24,23 +24,32 @@ final class TlsContexts {
           ApplicationProtocolNames.HTTP_2,
           ApplicationProtocolNames.HTTP_1_1);
 
+  private static final class Own extends JdkSslContext {
+    Own(SSLContext own) {
+      super(
+          own,
+          true,
+          null,
+          IdentityCipherSuiteFilter.INSTANCE,
+          PROTOCOLS,
+          ClientAuth.NONE,
+          null,
+          false);
+    }
+  }
+
   private static @Nullable SslContext system;
 
   private TlsContexts() {}
 
   /** With null, it trusts the JVM's trust store. It may read files, so call it off the loops. */
   static SslContext of(@Nullable SSLContext own) throws IOException {
-    return own == null
-        ? system()
-        : new JdkSslContext(
-            own,
-            true,
-            null,
-            IdentityCipherSuiteFilter.INSTANCE,
-            PROTOCOLS,
-            ClientAuth.NONE,
-            null,
-            false);
+    return own == null ? system() : new Own(own);
+  }
+
+  /** Whether it is an application's, whose trust manager may not check the host's name. */
+  static boolean isOwn(SslContext tls) {
+    return tls instanceof Own;
   }
 
   private static synchronized SslContext system() throws IOException {

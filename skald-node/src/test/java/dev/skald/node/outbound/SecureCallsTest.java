@@ -67,7 +67,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls over TLS and HTTP/2, to a server that echoes each request's body. */
 @Timeout(120)
@@ -114,7 +113,6 @@ class SecureCallsTest {
   }
 
   @Test
-  @ExpectedToFail("A call goes to a host that its certificate does not name")
   void theHostIsCheckedThoughTheApplicationsTrustManagerDoesNot() throws Exception {
     SslContext tls = SslContextBuilder.forServer(certificate, key).build();
     URI uri = serve("https", channel -> speakHttp1(secure(channel, tls)));
@@ -124,7 +122,10 @@ class SecureCallsTest {
     service = Service.of("pinning", String.class, "").withTls(own);
 
     assertThatThrownBy(post(URI.create("https://localhost:" + uri.getPort()))::get)
+        .hasCauseInstanceOf(NotSentException.class)
         .hasMessageContaining("SSL");
+    assertThat(paths).isEmpty();
+    assertThat(post(uri).get().status()).isEqualTo(200);
   }
 
   @Test
