@@ -13,7 +13,11 @@ there was no time, and would not help one that is already on its way.
 
 **Cost.** Such a call can't be resolved as not applied for up to its time-out. If its attempts keep overlapping, the operator may have to try several times. No format changes.
 
-**What is left,** by reading. Only the leader remembers, so a change of leader within that time-out lets the finding through. A blocking call that ignores its interrupt
-is not waited for beyond the time-out. And the late request's answer is not read, so one that is sent and answered between the look-up and `resolve` goes unnoticed.
+**Later.** Only the leader remembered, so a change of leader let the finding through. From format 3 the call's row says that an attempt was left open, and a new leader then waits
+as it does for one whose end was never recorded. It says so too if an attempt that could not begin is counted as a failure, which had made the counts look as if every
+attempt had ended. Blocking code is now waited for as long as its thread is busy.
 
-**Test.** `EndedAttemptTest`, of which two cases failed before.
+**What is left,** by reading. A new leader waits for the time-out only, and can't see blocking code that ignores its interrupt on another node, or from before a split. The late request's
+answer is not read, so one that is sent and answered between the look-up and `resolve` goes unnoticed. `--applied` does not wait: work done by hand is done before Skald hears of it.
+
+**Test.** `EndedAttemptTest`, of which two cases failed before, and two more before the later change. No test covers the counts.

@@ -33,7 +33,7 @@ import tools.jackson.databind.JsonNode;
 /** Resolving a call whose action has stopped waiting for a request that is still open. */
 class EndedAttemptTest {
   /** The stages that its attempts have returned, which the test ends. */
-  record Bank(List<CompletableFuture<String>> stages) {
+  record Bank(List<CompletableFuture<String>> stages, List<Attempt> attempts) {
     record Charge() implements Action<Bank, String> {
       @Override
       public CompletionStage<String> run(Bank bank, Attempt attempt) {
@@ -42,6 +42,7 @@ class EndedAttemptTest {
                 .http(Http.post(URI.create("http://bank.test/"), this), answer -> "ok")
                 .toCompletableFuture();
         bank.stages.add(stage);
+        bank.attempts.add(attempt);
         return stage;
       }
 
@@ -64,11 +65,12 @@ class EndedAttemptTest {
   }
 
   private final List<CompletableFuture<String>> stages = new ArrayList<>();
+  private final List<Attempt> attempts = new ArrayList<>();
   private final Cluster cluster =
       new Cluster(
           App.named("shop")
               .object("order", new Order())
-              .service(Service.of("bank", Bank.class, new Bank(stages))),
+              .service(Service.of("bank", Bank.class, new Bank(stages, attempts))),
           new Layout(1, 1, 1, Settings.DEFAULT),
           1,
           null,
@@ -104,6 +106,36 @@ class EndedAttemptTest {
 
     assertThat(resolve(false)).isEqualTo(ResultCode.CONFLICT);
     assertThat(stalled().findValuesAsString("call")).containsExactly(key);
+  }
+
+  @Test
+  void norByTheNextLeader() {
+    giveUp();
+    cluster.time().runFor(500);
+    cluster.node(0).crash();
+    cluster.node(0).start();
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    assertThat(resolve(false)).isEqualTo(ResultCode.CONFLICT);
+
+    cluster.time().runFor(11_000);
+    assertThat(resolve(false)).isEqualTo(ResultCode.OK);
+  }
+
+  @Test
+  void norWhileBlockingCodeOutlastsItsTimeOut() {
+    List<ResultCode> answers = new ArrayList<>();
+    attempts
+        .getLast()
+        .blocking(
+            () -> {
+              // The cluster goes on while this does not return.
+              cluster.time().runFor(15_000);
+              return answers.add(resolve(false));
+            });
+    cluster.time().runFor(1000);
+
+    assertThat(answers).containsExactly(ResultCode.CONFLICT);
+    assertThat(resolve(false)).isEqualTo(ResultCode.OK);
   }
 
   @Test

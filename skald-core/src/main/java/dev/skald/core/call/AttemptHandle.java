@@ -248,7 +248,7 @@ final class AttemptHandle implements Attempt {
     }
     stage.whenComplete(
         (answer, thrown) -> {
-          Throwable cause = InFlightCall.unwrap(thrown);
+          Throwable cause = Ending.unwrap(thrown);
           note(neverLeft, answer, cause);
           flight.continueInTurn(
               () -> {

@@ -74,6 +74,9 @@ public record Call(
     History history = History.read(in, body);
     String trace = in.remaining() == 0 ? "" : in.string(); // Format 1 has none.
     long name = in.remaining() == 0 ? 0 : in.i64(); // From format 3.
+    if (in.remaining() > 0 && in.bool()) { // From format 3.
+      history = history.withLeftOpen();
+    }
     return new Call(owner, key, purpose, action, body, result, replyTo, trace, history, name);
   }
 
@@ -83,8 +86,11 @@ public record Call(
     ReplyTo.write(replyTo, out);
     history.writeTo(out, body);
     out.string(trace);
-    if (name != 0) {
+    if (name != 0 || history.leftOpen()) {
       out.i64(name);
+    }
+    if (history.leftOpen()) {
+      out.bool(true);
     }
   }
 

@@ -1,5 +1,13 @@
 package dev.skald.core.call;
 
+import dev.skald.api.RetryLater;
+import dev.skald.core.context.Failure;
+import dev.skald.core.port.NotSentException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** How an attempt ended. */
 sealed interface Ending {
   record Applied(byte[] result) implements Ending {}
@@ -26,5 +34,28 @@ sealed interface Ending {
     /** The application's code threw before it could ask the service. */
     APPLICATION,
     OTHER
+  }
+
+  static Failed failed(Throwable cause, boolean metOverload, boolean neverSent) {
+    boolean ours =
+        cause instanceof RetryLater
+            || cause instanceof Failure
+            || cause instanceof NotSentException;
+    long waitMillis =
+        cause instanceof RetryLater later ? TimeUnit.MILLISECONDS.convert(later.delay()) : 0;
+    return new Failed(
+        ours ? Failure.shorten(cause.getMessage()) : Failure.describe(cause),
+        cause instanceof Failure ? Cause.APPLICATION : metOverload ? Cause.OVERLOAD : Cause.OTHER,
+        Math.clamp(waitMillis, 0, Integer.MAX_VALUE),
+        neverSent);
+  }
+
+  static @Nullable Throwable unwrap(@Nullable Throwable thrown) {
+    Throwable cause = thrown;
+    while ((cause instanceof CompletionException || cause instanceof ExecutionException)
+        && cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    return cause;
   }
 }

@@ -15,6 +15,8 @@ import java.util.List;
  * @param newKeys how often an operator has had it repeated under a new key
  * @param lastFailure why the last attempt failed, or empty
  * @param requests what may have been sent under its present key
+ * @param leftOpen whether an attempt may have gone on unseen though the counts don't show it. The
+ *     call stores it, from format 3.
  */
 public record History(
     long firstAt,
@@ -23,14 +25,16 @@ public record History(
     int attemptsGranted,
     int newKeys,
     String lastFailure,
-    List<SavedRequest> requests) {
-  static final History NONE = new History(0, 0, 0, 0, 0, "", List.of());
+    List<SavedRequest> requests,
+    boolean leftOpen) {
+  static final History NONE = new History(0, 0, 0, 0, 0, "", List.of(), false);
 
   static History read(Input in, byte[] actionBody) {
     long firstAt = in.varlong();
     int failures = in.varint();
     if (in.remaining() == 0) { // Format 1 ends here.
-      return new History(firstAt, failures, firstAt == 0 ? 0 : failures + 1, 0, 0, "", List.of());
+      return new History(
+          firstAt, failures, firstAt == 0 ? 0 : failures + 1, 0, 0, "", List.of(), false);
     }
     return new History(
         firstAt,
@@ -39,7 +43,8 @@ public record History(
         in.varint(),
         in.varint(),
         in.string(),
-        in.list(item -> SavedRequest.read(item, actionBody)));
+        in.list(item -> SavedRequest.read(item, actionBody)),
+        false);
   }
 
   void writeTo(Output out, byte[] actionBody) {
@@ -66,37 +71,47 @@ public record History(
   /** With one more attempt begun. {@code date} is that of the first that may have been made. */
   History begun(long date) {
     return new History(
-        date, failures, attempts + 1, attemptsGranted, newKeys, lastFailure, requests);
+        date, failures, attempts + 1, attemptsGranted, newKeys, lastFailure, requests, leftOpen);
   }
 
   /** Takes back the count of an attempt of which nothing could run. */
   History notBegun() {
     return new History(
-        firstAt, failures, attempts - 1, attemptsGranted, newKeys, lastFailure, requests);
+        firstAt, failures, attempts - 1, attemptsGranted, newKeys, lastFailure, requests, leftOpen);
+  }
+
+  History withLeftOpen() {
+    return new History(
+        firstAt, failures, attempts, attemptsGranted, newKeys, lastFailure, requests, true);
   }
 
   History dated(long date) {
-    return new History(date, failures, attempts, attemptsGranted, newKeys, lastFailure, requests);
+    return new History(
+        date, failures, attempts, attemptsGranted, newKeys, lastFailure, requests, leftOpen);
   }
 
   History sending(List<SavedRequest> saved) {
-    return new History(firstAt, failures, attempts, attemptsGranted, newKeys, lastFailure, saved);
+    return new History(
+        firstAt, failures, attempts, attemptsGranted, newKeys, lastFailure, saved, leftOpen);
   }
 
   History failed(String reason) {
-    return new History(firstAt, failures + 1, attempts, attemptsGranted, newKeys, reason, requests);
+    return new History(
+        firstAt, failures + 1, attempts, attemptsGranted, newKeys, reason, requests, leftOpen);
   }
 
   /** It is now known that no attempt was applied. */
   History neverApplied() {
-    return new History(0, failures, attempts, attemptsGranted, newKeys, lastFailure, List.of());
+    return new History(
+        0, failures, attempts, attemptsGranted, newKeys, lastFailure, List.of(), false);
   }
 
   History grantedOneMore() {
-    return new History(firstAt, failures, attempts, attempts + 1, newKeys, lastFailure, requests);
+    return new History(
+        firstAt, failures, attempts, attempts + 1, newKeys, lastFailure, requests, leftOpen);
   }
 
   History underNewKey() {
-    return new History(0, 0, 0, 0, newKeys + 1, "", List.of());
+    return new History(0, 0, 0, 0, newKeys + 1, "", List.of(), false);
   }
 }

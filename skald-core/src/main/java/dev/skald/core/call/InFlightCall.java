@@ -23,14 +23,12 @@ import dev.skald.core.port.NotSentException;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -88,10 +86,7 @@ final class InFlightCall {
   private long launchedAt;
   private boolean ended;
 
-  /** Its requests and blocking calls that have no outcome yet. */
-  private final AtomicInteger openStages = new AtomicInteger();
-
-  private final AtomicInteger busyThreads = new AtomicInteger();
+  private final OpenWork open = new OpenWork();
 
   /** The action's continuations that are waiting for a turn. */
   private final AtomicInteger awaitingTurn = new AtomicInteger();
@@ -158,7 +153,7 @@ final class InFlightCall {
     if (action == null) {
       // None of the action could run, so this counts towards no limit, and its own is unknown.
       policy = policy.withMaxAttempts(0);
-      call = call.with(call.history().notBegun());
+      takeBackCount();
     }
     if (request != null) {
       charge(request);
@@ -166,6 +161,20 @@ final class InFlightCall {
     }
     savedAtMark = requests.saved();
     call = notes.keep(call, requests.noted(savedAtMark));
+  }
+
+  private void takeBackCount() {
+    call = call.with(call.history().notBegun());
+    if (call.history().attempts() > call.history().failures()) {
+      noteLeftOpen(); // Its failure would make up for an attempt whose end nobody saw.
+    }
+  }
+
+  /** Tells later leaders that something may still be sent. */
+  private void noteLeftOpen() {
+    if (context.rows.format() >= Format.V3) {
+      call = call.with(call.history().withLeftOpen());
+    }
   }
 
   private void charge(Http.Request outgoing) {
@@ -222,7 +231,7 @@ final class InFlightCall {
       return;
     }
     if (request == null && bodies.overdrawn()) {
-      call = call.with(call.history().notBegun());
+      takeBackCount();
       end(null, new NotSentException("the shard's other calls hold too much memory", null));
       return;
     }
@@ -318,37 +327,17 @@ final class InFlightCall {
   }
 
   <T> CompletionStage<T> block(Callable<T> work) {
-    // The stage fails at the time-out, but a thread that ignores its interrupt goes on.
-    Callable<T> counted =
-        () -> {
-          busyThreads.incrementAndGet();
-          try {
-            return work.call();
-          } finally {
-            busyThreads.decrementAndGet();
-          }
-        };
-    return whileOpen(context.loop.blocking(service(), counted, timeLeft()));
+    return open.stage(context.loop.blocking(service(), open.thread(work), timeLeft()));
   }
 
   private CompletionStage<Http.Response> http(Http.Request outgoing, long millis, long sendBy) {
-    return whileOpen(context.loop.http(service(), outgoing, millis, sendBy));
-  }
-
-  private <T> CompletionStage<T> whileOpen(CompletionStage<T> stage) {
-    openStages.incrementAndGet();
-    return stage.whenComplete((result, failure) -> openStages.decrementAndGet());
+    return open.stage(context.loop.http(service(), outgoing, millis, sendBy));
   }
 
   /** Whether anything that the attempt began is known to be going on, even after its end. */
   boolean hasOpenWork() {
-    return hasOpenStages() || busyThreads.get() > 0;
-  }
-
-  /** Whether a request or blocking call has no outcome yet, and is within the time-out. */
-  boolean hasOpenStages() {
     // A stage that an abandoned thread asked for never completes.
-    return openStages.get() > 0 && context.loop.millis() <= deadline;
+    return open.anyThread() || (open.anyStage() && context.loop.millis() <= deadline);
   }
 
   /** Its leader has ended, so nothing more of it may begin. */
@@ -442,7 +431,7 @@ final class InFlightCall {
   }
 
   Ending ending() {
-    Throwable cause = unwrap(error);
+    Throwable cause = Ending.unwrap(error);
     String objection = requests.objection();
     if (objection != null) {
       cause = new Failure(ResultCode.FAILED, objection);
@@ -457,33 +446,15 @@ final class InFlightCall {
     // A request that was asked for but not saved in the row has not left.
     int stored = call.history().requests().size();
     call = notes.keep(call, requests.noted(requests.saved().subList(0, stored)));
+    if (hasOpenWork()) {
+      noteLeftOpen();
+    }
     if (cause instanceof Refusal refusal) {
       return new Ending.Refused(
           Failure.shorten(refusal.getMessage()),
           refusal.isKeyChecked() || !(earlierInDoubt || attempt.leftInDoubt()));
     }
-    boolean ours =
-        cause instanceof RetryLater
-            || cause instanceof Failure
-            || cause instanceof NotSentException;
-    long waitMillis =
-        cause instanceof RetryLater later ? TimeUnit.MILLISECONDS.convert(later.delay()) : 0;
-    return new Ending.Failed(
-        ours ? Failure.shorten(cause.getMessage()) : Failure.describe(cause),
-        cause instanceof Failure
-            ? Ending.Cause.APPLICATION
-            : attempt.metOverload() ? Ending.Cause.OVERLOAD : Ending.Cause.OTHER,
-        Math.clamp(waitMillis, 0, Integer.MAX_VALUE),
-        !earlierInDoubt && attempt.sentNothing());
-  }
-
-  static @Nullable Throwable unwrap(@Nullable Throwable thrown) {
-    Throwable cause = thrown;
-    while ((cause instanceof CompletionException || cause instanceof ExecutionException)
-        && cause.getCause() != null) {
-      cause = cause.getCause();
-    }
-    return cause;
+    return Ending.failed(cause, attempt.metOverload(), !earlierInDoubt && attempt.sentNothing());
   }
 
   private byte[] encodeResult() throws Failure {

@@ -51,7 +51,7 @@ final class Resolutions {
   private static final Response DONE = Response.ok(new JsonObject().toBytes());
 
   private static final String STILL_OPEN =
-      "nothing was recorded, since a request of an attempt that has ended may still be sent: wait for the action's time-out, look the key up again, and then resolve it";
+      "nothing was recorded, since a request of an attempt that has ended may still be sent: wait for the action's time-out, look the key up again, and then resolve it. If its blocking code never returns, restart the node that leads its shard";
 
   /** How long a call rests after an attempt that outlasted an operator's wait. */
   private static final long REST_MILLIS = 60_000;
@@ -135,18 +135,20 @@ final class Resolutions {
     String key = call.idempotencyKey();
     return !resolution.applied
         && lingering.stream()
-            .anyMatch(each -> each.hasOpenStages() && each.call().idempotencyKey().equals(key));
+            .anyMatch(each -> each.hasOpenWork() && each.call().idempotencyKey().equals(key));
   }
 
   /**
-   * An attempt whose end was never recorded may still be waiting to send, on a node that was paused
-   * or cut off. Waiting it out here would not do: the operator's finding would be older than that.
+   * An attempt whose end was never recorded, or that ended before its requests, may still be
+   * waiting to send on another node. Waiting it out here would not do: the operator's finding would
+   * be older than that.
    */
   private void requireNoEarlierSender(ServiceQueue calls, Key row) throws Failure {
     Call call = calls.get(row);
     History history = call.history();
     int ours = calls.isTaken(row) ? 1 : 0;
-    if (!history.inDoubt() || history.attempts() == history.failures() + ours) {
+    if (!history.inDoubt()
+        || (history.attempts() == history.failures() + ours && !history.leftOpen())) {
       return;
     }
     long left =
@@ -175,7 +177,7 @@ final class Resolutions {
 
   /** Records how an attempt has ended, and then the resolutions that waited for it. */
   void ended(InFlightCall flight, Ending ending, Calls.Listener listener) {
-    if (!(ending instanceof Ending.Applied) && flight.hasOpenStages()) {
+    if (!(ending instanceof Ending.Applied) && flight.hasOpenWork()) {
       lingering.add(flight);
     }
     List<Waiter> waiters = waiting.isEmpty() ? null : waiting.remove(flight.row);
@@ -221,7 +223,7 @@ final class Resolutions {
 
   /** Turns away the resolutions that have waited as long as their requests may. */
   void tick(long now) {
-    lingering.removeIf(flight -> !flight.hasOpenStages());
+    lingering.removeIf(flight -> !flight.hasOpenWork());
     for (List<Waiter> waiters : waiting.values()) {
       while (!waiters.isEmpty() && waiters.getFirst().until <= now) {
         String why =
