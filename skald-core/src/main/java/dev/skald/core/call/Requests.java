@@ -220,7 +220,7 @@ final class Requests {
     if (isBare(old) || !old.key().contains(callKey)) {
       return "which has no key of its own that is made from the call's";
     } else if (old.notes().build() != build) {
-      return "which another build sent";
+      return "which another build may have sent";
     } else if (place == Place.ONLY || !lookedUp) {
       return "and has looked nothing up";
     }
