@@ -15,4 +15,5 @@ mean holding all. Never replacing the secret at a backup was rejected too: the c
 covered half a retention.
 
 **Test.** `RestoreTest.aLaterBackup*` and `aRepeatGetsItsOldKeysForTheWholeRetention*`, which failed before, and `theLatestOfRegularBackups*`.
-`aRepeatKeepsItsKeyThoughTheSecretChangedAfterTheBackup` shows what is left, and is expected to fail.
+
+**Since then,** [counts of uses and eras](manual-backup-costs-nightly-its-secret.md) have replaced this design, and mended what it called beyond fixing.

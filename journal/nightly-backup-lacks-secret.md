@@ -18,3 +18,5 @@ Keeping it longer would give an id that only the old cluster saw its old keys wh
 
 **Test.** `RestoreTest.theLatestBackupHasTheKeys*`, three of whose four schedules failed before. `anExtraBackup*` guards against the rejected fix.
 `aRepeatGetsItsOldKeysForTheWholeRetention*` needs two purchases under one secret, so it now takes its first backup before both.
+
+**Since then,** [counts of uses and eras](manual-backup-costs-nightly-its-secret.md) have replaced `BackupTimes`.

@@ -20,7 +20,8 @@ The keys of outside calls now come from a hash that ignores the order of arrays,
 secret, so an older backup still gives its own keys.
 
 What is left: once the first body is gone (a short journal retention, a deleted object, a purged saga), only the same JSON counts as a
-repeat. And after a restore, the calls of a `plan.each` over a set are numbered in the order of the repeat.
+repeat. And after a restore, the calls of a `plan.each` over a set are numbered in the order of the repeat. Both were mended later: see
+[the first](repeat-conflicts-once-first-body-is-gone.md) and [the second](set-order-swaps-call-keys.md).
 
 ## Cost
 

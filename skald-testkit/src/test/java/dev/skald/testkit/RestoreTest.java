@@ -42,7 +42,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The idempotency keys that a service sees, before and after a restore. */
@@ -83,12 +82,32 @@ class RestoreTest {
             return plan.step("pay", (input, done) -> new Till.Pay());
           });
 
+  private static final Saga<Basket, Integer> SCAN =
+      Saga.of(
+          "scan",
+          Basket.class,
+          plan ->
+              plan.each("items", in -> List.copyOf(in.items()), Till.Scan::new).map(List::size));
+
   /** It answers with its troubles in turn, and then applies every call. */
   record Till(List<String> keys, Queue<Exception> troubles) {
     record Pay() implements ExternalStep<Till, String> {
       @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
         return till.note(attempt);
+      }
+
+      @Override
+      public CompletionStage<?> undo(Till till, String result, Attempt attempt) {
+        return till.note(attempt);
+      }
+    }
+
+    record Scan(String item) implements ExternalStep<Till, String> {
+      @Override
+      public CompletionStage<String> run(Till till, Attempt attempt) {
+        till.keys.add(item + " under " + attempt.idempotencyKey());
+        return CompletableFuture.completedStage("ok");
       }
 
       @Override
@@ -178,6 +197,7 @@ class RestoreTest {
             .saga(BUY)
             .saga(LINGER)
             .saga(VISIT)
+            .saga(SCAN)
             .saga(
                 Saga.of(
                     "fill", Basket.class, plan -> plan.step("pay", (in, done) -> new Till.Pay())))
@@ -327,6 +347,21 @@ class RestoreTest {
   }
 
   @Test
+  void andSoIsItsRepeatSinceTheOldClusterMayHaveUsedThatKeyToo() throws IOException {
+    Snapshot backup = backUp();
+    restore(backup, Duration.ofMinutes(1));
+    buy("lost");
+    String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
+    ask(Request.resolve("buy", "lost", call, Json.write(Map.of("applied", false, "repeat", true))));
+    troubles.add(new Refusal("bad token"));
+    ask(new Request.ReleaseCalls(0));
+    pass(Duration.ofMinutes(3));
+
+    assertThat(status("buy", "lost")).isEqualTo("completed");
+    assertThat(keys).containsOnly(call + "-r1");
+  }
+
+  @Test
   void aHeldCallThatIsTooOldToSendSaysSoAtTheRelease() throws IOException {
     write();
     restore(backUp(), Duration.ofDays(2));
@@ -376,7 +411,6 @@ class RestoreTest {
 
   @Test
   void aRepeatGetsItsOldKeysForTheWholeRetentionAfterTheRelease() throws IOException {
-    backUp(); // The first replaces the secret, and both purchases must share one.
     buy("early");
     pass(Duration.ofHours(11));
     Snapshot backup = backUp();
@@ -386,13 +420,11 @@ class RestoreTest {
     backUp();
     pass(Duration.ofHours(20));
 
-    buy("early");
     buy("lost");
-    assertThat(keys).as("the first is still remembered").containsExactly(before.getLast());
+    assertThat(keys).containsExactly(before.getLast());
 
-    pass(Duration.ofHours(5));
     buy("early");
-    assertThat(keys).hasSize(2).doesNotContain(before.getFirst());
+    assertThat(keys).as("its retention has passed").hasSize(2).doesNotContain(before.getFirst());
   }
 
   @Test
@@ -427,13 +459,11 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail("The time from a trial backup to the first nightly one is taken for the period")
   void aTrialBackupDoesNotCostTheFirstNightlyOneItsKeys() throws IOException {
     assertTheLatestBackupHasTheKeys("4 8 23");
   }
 
   @Test
-  @ExpectedToFail("A backup shortly before the nightly one is taken for it")
   void anEveningBackupDoesNotCostTheNextNightlyOneItsKeys() throws IOException {
     assertTheLatestBackupHasTheKeys("4 24 21 3 23");
   }
@@ -465,11 +495,98 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail("No backup can hold a secret that is made after it")
-  void aRepeatKeepsItsKeyThoughTheSecretChangedAfterTheBackup() throws IOException {
+  void aRepeatKeepsItsKeyThoughTheNextBackupWasOverdue() throws IOException {
     Snapshot backup = backUp();
     pass(RETENTION.plusHours(1));
     assertARepeatKeepsItsKey(backup);
+  }
+
+  @Test
+  void aBackupHasTheKeysOfPurchasesThatFollowedLaterBackups() throws IOException {
+    Snapshot first = backUp();
+    for (int night = 0; night < 3; night++) {
+      pass(RETENTION);
+      backUp();
+    }
+    assertARepeatKeepsItsKey(first);
+  }
+
+  @Test
+  void aRepeatOfAnIdsSecondUseGetsTheKeysOfThatUse() throws IOException {
+    buy("lost");
+    Snapshot backup = backUp();
+    pass(RETENTION.plusHours(1));
+    assertARepeatKeepsItsKey(backup);
+  }
+
+  @Test
+  void anIdThatOnlyTheOldClusterSawIsNewOnceItCannotBeARepeat() throws IOException {
+    Snapshot backup = backUp();
+    buy("lost");
+    String key = keys.getLast();
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    pass(RETENTION.plusMinutes(1));
+    buy("lost");
+
+    assertThat(keys).hasSize(1).doesNotContain(key);
+  }
+
+  @Test
+  void aBackupOfARestoredClusterHasTheKeysOfItsNextEra() throws IOException {
+    restoreAndRelease(backUp(), Duration.ZERO);
+    Snapshot backup = backUp();
+    pass(RETENTION.multipliedBy(2).plusHours(1));
+    assertARepeatKeepsItsKey(backup);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {23, 25})
+  void aCallIsHeldIfItsFirstMayHaveComeInEitherOfTwoEras(int hours) throws IOException {
+    restoreAndRelease(backUp(), Duration.ZERO);
+    Snapshot backup = backUp();
+    pass(Duration.ofHours(hours));
+    buy("lost");
+    press();
+    restoreAndRelease(backup, Duration.ofHours(2));
+    buy("lost");
+    press();
+    ask(Request.retry("buy", "lost"));
+
+    assertThat(keys).isEmpty();
+    assertThat(stalled()).contains("under another key");
+
+    pass(RETENTION.minusMinutes(30));
+    buy("new");
+    assertThat(keys).hasSize(1);
+    assertThat(status("buy", "new")).isEqualTo("completed");
+  }
+
+  @Test
+  void anEraThatWouldEndSoonAfterTheReleaseWaitsForTheRepeats() throws IOException {
+    buy("early");
+    cluster.time().skip(RETENTION.multipliedBy(32).minusHours(1).toMillis());
+    cluster.time().runFor(10_000);
+    Snapshot backup = backUp();
+    buy("lost");
+    String key = keys.getLast();
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    pass(Duration.ofHours(20));
+    buy("lost");
+
+    assertThat(keys).containsExactly(key);
+  }
+
+  @Test
+  void eachItemOfASetKeepsItsKeyThoughTheRepeatHasThemInAnotherOrder() throws IOException {
+    Snapshot backup = backUp();
+    Set<String> charged = new HashSet<>();
+    for (List<String> items : List.of(List.of("a", "b"), List.of("b", "a"))) {
+      ask(Request.start("scan", "s", Json.write(Map.of("items", items)), 5000));
+      charged.addAll(keys);
+      restoreAndRelease(backup, Duration.ofMinutes(1));
+    }
+
+    assertThat(charged).hasSize(2);
   }
 
   private void assertARepeatKeepsItsKey(Snapshot backup) {
@@ -484,7 +601,7 @@ class RestoreTest {
   @Test
   void repeatsGetTheirOldKeysOnlyOnceCallsAreReleased() throws IOException {
     buy("early");
-    new Pace(cluster).advance(RETENTION.minusMinutes(5)); // The first secret is about to end.
+    new Pace(cluster).advance(RETENTION.minusMinutes(5));
     Snapshot backup = backUp();
     keys.clear();
     buy("lost");

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
 import dev.skald.api.Command;
+import dev.skald.api.Event;
 import dev.skald.api.Exposed;
+import dev.skald.api.ObjectType;
 import dev.skald.api.Reply;
 import dev.skald.api.Saga;
 import dev.skald.api.StepWithResult;
@@ -17,6 +19,7 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Pace;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -29,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeat is the same value under the same key, however it is written. */
 class SameValueTest {
@@ -71,12 +73,29 @@ class SameValueTest {
     }
   }
 
+  public record Brief() {
+    @Exposed
+    public record Pay(Set<Set<String>> tags, List<Integer> lines) implements Event<Brief> {
+      @Override
+      public Brief apply(Brief brief, Turn<Brief> turn) {
+        return brief;
+      }
+    }
+  }
+
   private static final String FIRST = "{'tags':[['a','b'],['c']],'lines':[1,2]}";
 
   private final Cluster cluster =
       new Cluster(
           App.named("tills")
               .object("till", new Till(0))
+              .object(
+                  ObjectType.of("brief", new Brief()).withJournalRetention(Duration.ofMinutes(1)))
+              .saga(
+                  Saga.of(
+                      "slow",
+                      Till.Pay.class,
+                      plan -> plan.awaitSignal("go", Till.Pay.class, Duration.ofDays(2))))
               .saga(
                   Saga.of(
                       "print",
@@ -208,12 +227,38 @@ class SameValueTest {
   }
 
   @Test
-  @ExpectedToFail("With the first body gone, only the same JSON is known for a repeat")
   void theSameValueIsARepeatEvenAfterAPurge() {
     startOrder(FIRST);
     signal(FIRST);
     assertThat(ask(new Request.Purge(new Address("order", "o"), "")).status()).isEqualTo(200);
-    assertThat(startOrder("{'tags':[['c'],['a','b']],'lines':[1,2]}").status()).isEqualTo(200);
+    String same = "{'tags':[['c'],['a','b']],'lines':[1,2],'note':null}";
+    assertThat(List.of(startOrder(same), signal(same))).allMatch(answer -> answer.status() == 200);
+    String other = same.replace("1,2", "2,1");
+    assertThat(List.of(startOrder(other), signal(other)))
+        .allMatch(answer -> answer.status() == 409);
+  }
+
+  @Test
+  void orOnceItsJournalEntryHasExpired() {
+    Function<String, Integer> pay =
+        body -> ask(Request.call("brief", "t", "pay", json(body), "key")).status();
+    assertThat(pay.apply(FIRST)).isEqualTo(200);
+    new Pace(cluster).advance(Duration.ofHours(1));
+
+    assertThat(pay.apply("{'tags':[['c'],['b','a']],'lines':[1,2]}")).isEqualTo(200);
+    assertThat(pay.apply("{'tags':[['c'],['b','a']],'lines':[2,1]}")).isEqualTo(409);
+  }
+
+  @Test
+  void orIfItsSagaRanForLongerThanTheRetention() {
+    ask(Request.start("slow", "s", json(FIRST), 0));
+    new Pace(cluster).advance(Settings.DEFAULT.retention().plusHours(1));
+    ask(Request.signal("slow", "s", "go", json(FIRST)));
+    cluster.time().runFor(1000);
+
+    Response repeat =
+        ask(Request.start("slow", "s", json("{'tags':[['c'],['b','a']],'lines':[1,2]}"), 0));
+    assertThat(repeat.body()).asString(UTF_8).contains("completed");
   }
 
   private static byte[] json(String text) {

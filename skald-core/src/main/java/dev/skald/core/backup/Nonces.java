@@ -1,5 +1,8 @@
 package dev.skald.core.backup;
 
+import dev.skald.core.backup.Secret.Brief;
+import dev.skald.core.backup.Secret.Lasting;
+import dev.skald.core.port.Store;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
@@ -8,72 +11,38 @@ import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
-import java.security.DigestException;
+import dev.skald.core.wire.Sha256;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the number from which a saga's or a client call's idempotency keys are made. It is a hash
- * of the request and of a secret that the shard stores, so a request that is repeated after a
- * restore gets the keys that it had before.
+ * of the request and of the shard's {@link Secret}, so a request that is repeated after a restore
+ * gets the keys that it had before, whenever the backup was taken.
  *
- * <p>An id must meet another secret when it is used again, so that it is a new request to every
- * service. A secret therefore lasts no longer than the retention. The exception is one that came
- * with a restore: it serves for a whole retention after calls are released, and until then no id
- * that was used with it is {@linkplain #keepsIdsFrom forgotten}.
+ * <p>A request that comes again once it has been forgotten must be a new one to every service. So
+ * the hash also takes in how often it has come before. Those counts can't be kept for ever, and
+ * start again in each of the secret's eras.
  */
 public final class Nonces {
-  private static final Key KEY = Key.of(Table.BACKUP.key().u8(1));
-
-  /** The {@code usedUntil} of a restored secret while calls are held. */
-  private static final long HELD = Long.MAX_VALUE;
-
-  /**
-   * Format 2 has only the first three fields.
-   *
-   * @param endsAt no id that is used with it expires sooner
-   * @param namesCalls whether keys come from what calls are, and not from their positions. It goes
-   *     with the secret, so that a request gets the same form of key from any backup of it.
-   * @param backups when they have been taken
-   * @param usedUntil the end of one that came with a restore, or 0
-   */
-  private record Secret(
-      long value, long madeAt, long endsAt, boolean namesCalls, BackupTimes backups, long usedUntil)
-      implements Row {
-    static Secret read(Input in) {
-      long value = in.i64();
-      long madeAt = in.varlong();
-      long endsAt = in.varlong();
-      return in.remaining() == 0
-          ? new Secret(value, madeAt, endsAt, false, BackupTimes.NONE, 0)
-          : new Secret(value, madeAt, endsAt, in.bool(), BackupTimes.read(in), in.varlong());
+  /** How many requests with one id and body have been given a nonce in one era. */
+  private record Uses(long expiresAt, int count) implements Row {
+    static Uses read(Input in) {
+      return new Uses(in.i64(), in.varint());
     }
 
     @Override
     public void writeTo(Output out) {
-      out.i64(value).varint(madeAt).varint(endsAt);
-      if (namesCalls || backups.lastAt() != 0 || usedUntil != 0) {
-        backups.writeTo(out.bool(namesCalls)).varint(usedUntil);
-      }
-    }
-
-    long lastsUntil() {
-      return Math.max(endsAt, usedUntil);
-    }
-
-    Secret with(long endsAt, BackupTimes backups, long usedUntil) {
-      return new Secret(value, madeAt, endsAt, namesCalls, backups, usedUntil);
+      out.i64(expiresAt).varint(count);
     }
   }
 
   private final Rows rows;
   private final long retentionMillis;
   private final LongSupplier random;
-  private final MessageDigest sha256;
-  private final byte[] buffer = new byte[32];
+  private final MessageDigest sha256 = Sha256.newDigest();
   private @Nullable Secret secret;
 
   /** Whether any backup may hold the present secret. */
@@ -84,51 +53,57 @@ public final class Nonces {
     this.rows = rows;
     this.retentionMillis = retentionMillis;
     this.random = random;
-    try {
-      sha256 = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("Every JVM has SHA-256", e);
-    }
-    Secret stored = rows.get(KEY, Secret::read);
-    secret = stored;
-    if (stored != null && stored.madeAt + retentionMillis < stored.endsAt) {
-      save(stored.with(stored.madeAt + retentionMillis, stored.backups, stored.usedUntil));
+    secret = Secret.load(rows);
+    if (secret instanceof Brief(long value, long madeAt, long endsAt, long usedUntil)
+        && madeAt + retentionMillis < endsAt) {
+      save(new Brief(value, madeAt, madeAt + retentionMillis, usedUntil));
     }
   }
 
-  /** Keeps the secret of a shard that is being restored, however old, until {@link #release}. */
+  /** Marks the secret of a shard that is being restored, until {@link #release}. */
   public static void inherit(Rows rows) {
-    Secret stored = rows.get(KEY, Secret::read);
+    Secret stored = Secret.load(rows);
     if (stored != null) {
-      rows.put(KEY, stored.with(stored.endsAt, BackupTimes.NONE, HELD));
+      rows.put(Secret.KEY, stored.restored());
     }
   }
 
   /** The cluster that was backed up has stopped, so its clients have a retention left to repeat. */
-  public void release(long now) {
-    if (secret != null && secret.usedUntil == HELD) {
-      save(secret.with(secret.endsAt, secret.backups, now + retentionMillis));
+  public void release(long passed, long now) {
+    if (secret != null) {
+      Secret last =
+          secret instanceof Lasting lasting ? lasting.at(passed, retentionMillis) : secret;
+      save(last.released(now, retentionMillis));
     }
   }
 
-  /** Ids that would expire from this time on must be kept, since their secret is still in use. */
+  /** Ids that would expire from this time on must be kept, since nothing else counts their uses. */
   public long keepsIdsFrom(long passed) {
-    return keepsIdsFrom(secret, passed);
+    return secret instanceof Brief brief ? brief.keepsFrom(passed) : Long.MAX_VALUE;
   }
 
-  /** The same for any time, from a replica's rows. */
-  static LongUnaryOperator keepsIdsFrom(Rows rows) {
-    Secret stored = rows.get(KEY, Secret::read);
-    return passed -> keepsIdsFrom(stored, passed);
+  /** For any time, the expiry from which a replica must keep ids and counts of uses. */
+  static LongUnaryOperator keepsFrom(Rows rows) {
+    Secret stored = Secret.load(rows);
+    return passed -> stored == null ? Long.MAX_VALUE : stored.keepsFrom(passed);
   }
 
-  private static long keepsIdsFrom(@Nullable Secret secret, long passed) {
-    return secret != null && passed < secret.usedUntil ? secret.endsAt : Long.MAX_VALUE;
+  /**
+   * Whether a request that got its nonce then may repeat one that the cluster that was backed up
+   * gave another. It may if an era began in the time that was lost.
+   */
+  public boolean isUnsure(long givenAt) {
+    return secret instanceof Lasting lasting
+        && lasting.unsureFrom() <= givenAt
+        && givenAt < lasting.unsureUntil();
   }
 
-  /** Whether the calls of a request that gets its nonce now have keys from {@link #forCall}. */
+  /**
+   * Whether the calls of a request that gets its nonce now have keys from {@link #forCall}. It goes
+   * with the secret, so that a request gets the same form of key from any backup of it.
+   */
   public boolean namesCalls(long passed, long now) {
-    return current(passed, now).namesCalls;
+    return current(passed, now) instanceof Lasting;
   }
 
   /**
@@ -139,71 +114,91 @@ public final class Nonces {
    * @param earlier how many calls of that action the step or the turn has made before it
    */
   public long forCall(long nonce, String step, String service, String action, int earlier) {
-    Output name = new Output(64).i64(nonce).string(step).string(service).string(action);
-    return Bytes.getLong(sha256.digest(name.varint(earlier).toBytes()), 0);
-  }
-
-  private Secret current(long passed, long now) {
-    return secret == null || secret.lastsUntil() <= now || isOutdated(secret)
-        ? renew(passed)
-        : secret;
-  }
-
-  /** One of the old form is replaced early only if no backup can lose by that. */
-  private boolean isOutdated(Secret old) {
-    return !old.namesCalls && !backedUp && rows.format() >= Format.V3;
+    return hash(
+        new Output(64).i64(nonce).string(step).string(service).string(action).varint(earlier));
   }
 
   /**
-   * The nonce of the request that is remembered under {@code row}.
+   * The nonce of the request that is remembered under {@code row}. It stays the same until it is
+   * {@linkplain #spend spent}.
    *
    * @param contents tells apart different requests under one id
    * @param passed a time that has certainly passed
    * @param now a time that is not behind the true one
    */
   public long of(Key row, long contents, long passed, long now) {
-    Secret current = current(passed, now);
-    Bytes.setLong(buffer, 0, current.value);
-    Bytes.setLong(buffer, Long.BYTES, contents);
-    sha256.update(buffer, 0, 2 * Long.BYTES);
-    sha256.update(row.bytes());
-    try {
-      sha256.digest(buffer, 0, buffer.length);
-    } catch (DigestException e) {
-      throw new IllegalStateException("The buffer fits a digest", e);
-    }
-    return Bytes.getLong(buffer, 0);
+    return switch (current(passed, now)) {
+      case Brief brief -> hash(new Output(64).i64(brief.value()).i64(contents).raw(row.bytes()));
+      case Lasting lasting -> {
+        long first = firstNonce(lasting, row, contents);
+        int earlier = uses(usesKey(row, first));
+        yield earlier == 0 ? first : hash(new Output(16).i64(first).varint(earlier));
+      }
+    };
   }
 
-  /**
-   * Sees to it that a backup holds the secret that will be in use until the next. A new secret is
-   * lost to every earlier backup, so it is made only if the old one would not last that long.
-   */
+  /** Records that the request has been given its nonce, so that its next use gets another. */
+  public void spend(Key row, long contents, long passed, long now) {
+    if (current(passed, now) instanceof Lasting lasting) {
+      Key key = usesKey(row, firstNonce(lasting, row, contents));
+      rows.put(key, new Uses(lasting.usesExpireAt(), uses(key) + 1));
+    }
+  }
+
+  private long firstNonce(Lasting lasting, Key row, long contents) {
+    return hash(
+        new Output(96).i64(lasting.value()).i64(lasting.from()).i64(contents).raw(row.bytes()));
+  }
+
+  /** It goes with the request's owner in a split, but holds nothing of its name. */
+  private static Key usesKey(Key row, long firstNonce) {
+    return Key.of(
+        Table.CLIENT_KEY.key(14).i32(row.from(1).i32()).u8(Store.LONG_LIVED).i64(firstNonce));
+  }
+
+  private int uses(Key key) {
+    Uses uses = rows.get(key, Uses::read);
+    return uses == null ? 0 : uses.count();
+  }
+
+  private long hash(Output parts) {
+    return Bytes.getLong(sha256.digest(parts.toBytes()), 0);
+  }
+
+  /** Sees to it that a backup holds a secret that will go on being used. */
   public void beforeCut(long passed) {
-    Secret taken = current(passed, passed);
-    // Format 2 records no times, so there each backup would be the first, and cost the last its
-    // keys.
-    boolean timed = rows.format() >= Format.V3;
-    long needed = timed ? taken.backups.untilNext(passed, retentionMillis) : retentionMillis / 2;
-    if (taken.usedUntil == 0 && taken.endsAt - passed < needed) {
-      taken = renew(passed);
+    if (current(passed, passed) instanceof Brief brief
+        && brief.usedUntil() == 0
+        && (rows.format() >= Format.V3 || brief.endsAt() - passed < retentionMillis / 2)) {
+      renew(passed);
     }
     backedUp = true;
-    if (timed) {
-      save(taken.with(taken.endsAt, taken.backups.and(passed, retentionMillis), taken.usedUntil));
-    }
+  }
+
+  private Secret current(long passed, long now) {
+    return switch (secret) {
+      case null -> renew(passed);
+      case Lasting lasting -> save(lasting.at(passed, retentionMillis));
+      // It is replaced early only if no backup can lose by that.
+      case Brief brief ->
+          brief.lastsUntil() <= now || (!backedUp && rows.format() >= Format.V3)
+              ? renew(passed)
+              : brief;
+    };
   }
 
   private Secret renew(long passed) {
-    boolean namesCalls = rows.format() >= Format.V3;
-    BackupTimes backups = secret == null ? BackupTimes.NONE : secret.backups;
     return save(
-        new Secret(random.getAsLong(), passed, passed + retentionMillis, namesCalls, backups, 0));
+        rows.format() >= Format.V3
+            ? Lasting.of(random.getAsLong(), passed, retentionMillis)
+            : new Brief(random.getAsLong(), passed, passed + retentionMillis, 0));
   }
 
   private Secret save(Secret next) {
-    secret = next;
-    rows.put(KEY, next);
+    if (!next.equals(secret)) {
+      secret = next;
+      rows.put(Secret.KEY, next);
+    }
     return next;
   }
 }

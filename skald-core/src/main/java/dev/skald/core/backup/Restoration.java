@@ -25,6 +25,13 @@ public record Restoration(
   public static final String HELD =
       "it is held since a restore, and may have been made after the backup; skald release-calls sends it under its old key";
 
+  /** Why a call that is dated {@link #UNDER_ANOTHER_KEY} is not sent. */
+  public static final String KEY_UNKNOWN =
+      "it may have been made after the backup under another key: look it up at the service by what it does, and resolve it";
+
+  /** Stands for the date of a call that the old cluster may have made under an unknown key. */
+  public static final long UNDER_ANOTHER_KEY = 1;
+
   private static final Key KEY = Key.of(Table.BACKUP.key().u8(2));
   private static final long NOT_YET = Long.MAX_VALUE;
 

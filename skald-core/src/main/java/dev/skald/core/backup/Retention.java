@@ -61,11 +61,11 @@ public record Retention(long inForce, long shortest, long upTo) implements Row {
   }
 
   /**
-   * The same for any time, from a replica's rows, and allowing for the ids that a restore keeps.
+   * The same for any time, from a replica's rows, and allowing for the rows that a restore keeps.
    */
   public static LongUnaryOperator keepsFrom(Rows rows, long own) {
     Retention retention = load(rows, own);
-    LongUnaryOperator restored = Nonces.keepsIdsFrom(rows);
+    LongUnaryOperator restored = Nonces.keepsFrom(rows);
     return passed -> Math.min(retention.keepsFrom(own, passed), restored.applyAsLong(passed));
   }
 }

@@ -205,7 +205,7 @@ public final class Calls implements CallIntake {
     ServiceQueue calls = throttle.calls;
     CallQueue from = choice.queue();
     Call call = choice.call();
-    if (context.restoration().holdsCalls()) {
+    if (context.restoration().holdsCalls() && !KeyAges.mayHaveAnotherKey(call)) {
       calls.remove(choice.row());
       outcomes.list(
           calls,
@@ -264,10 +264,12 @@ public final class Calls implements CallIntake {
   private void holdForItsKey(ServiceQueue calls, Call call, Listener listener) {
     String last = call.history().lastFailure();
     String reason =
-        "it is no longer repeated, since "
-            + calls.name
-            + " may soon forget its key: look it up there, and resolve it"
-            + (last.isEmpty() ? "" : ". At its last attempt, " + last);
+        KeyAges.mayHaveAnotherKey(call)
+            ? Restoration.KEY_UNKNOWN
+            : "it is no longer repeated, since "
+                + calls.name
+                + " may soon forget its key: look it up there, and resolve it"
+                + (last.isEmpty() ? "" : ". At its last attempt, " + last);
     long due = context.time.after(ages.recheckMillis(calls.name, call));
     outcomes.list(calls, CallQueue.FAILING, due, call, reason, listener);
   }

@@ -1,5 +1,6 @@
 package dev.skald.core.call;
 
+import dev.skald.core.backup.Restoration;
 import dev.skald.core.context.Context;
 import dev.skald.core.model.ServiceModel;
 import java.util.LinkedHashMap;
@@ -61,7 +62,13 @@ final class KeyAges {
 
   /** Whether the service might take a repeat of this call for a new one. */
   boolean mayBeForgotten(String service, Call call) {
-    return call.history().inDoubt() && most(call) >= oldestMillis(service);
+    return mayHaveAnotherKey(call)
+        || (call.history().inDoubt() && most(call) >= oldestMillis(service));
+  }
+
+  /** Whether the cluster that was backed up may have made this call under a key that is unknown. */
+  static boolean mayHaveAnotherKey(Call call) {
+    return call.history().firstAt() == Restoration.UNDER_ANOTHER_KEY;
   }
 
   /** For how long from now an attempt at this call, as it was before that, may still leave. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Action;
 import dev.skald.api.Retry;
+import dev.skald.core.backup.Restoration;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
@@ -80,6 +81,9 @@ final class Resolutions {
     CallQueue queue = ServiceQueue.queueOf(row);
     if (queue == CallQueue.PARKED && calls.due(row) != Outcomes.FOR_GOOD) {
       return "it was refused for good: resolve it as not applied, with or without a repeat";
+    }
+    if (KeyAges.mayHaveAnotherKey(calls.get(row))) {
+      return Restoration.KEY_UNKNOWN;
     }
     if (context.restoration().holdsCalls()) {
       return "calls are held since a restore, until skald release-calls";
@@ -272,7 +276,12 @@ final class Resolutions {
       listener.applied(calls.name, call, resolution.result);
     } else if (resolution.repeat) {
       listener.stalled(call, "");
-      outcomes.queue(calls, context.passed(), call.with(call.history().underNewKey()), listener);
+      Call repeat = call.with(call.history().underNewKey());
+      // The cluster that was backed up may have had it repeated too, and so used the same new key.
+      boolean shared =
+          call.history().inDoubt() && context.restoration().covers(call.history().firstAt());
+      outcomes.queue(
+          calls, context.passed(), repeat.doubtedSince(shared ? context.passed() : 0), listener);
     } else {
       listener.refused(calls.name, call, "an operator found that it was not applied");
     }

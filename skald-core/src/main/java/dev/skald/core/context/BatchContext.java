@@ -108,6 +108,11 @@ public sealed class BatchContext permits TurnContext {
     return nonces.of(row, contents, passed(), now());
   }
 
+  /** See {@link Nonces#spend}. */
+  public void spendNonce(Key row, long contents) {
+    nonces.spend(row, contents, passed(), now());
+  }
+
   /** See {@link Nonces#namesCalls}. */
   public boolean namesCalls() {
     return nonces.namesCalls(passed(), now());

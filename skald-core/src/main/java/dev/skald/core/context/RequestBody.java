@@ -5,10 +5,14 @@ import dev.skald.core.json.BodyDigest;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
+import dev.skald.core.json.ValueDigest;
 import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.state.Key;
+import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Format;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The body of a call, a start or a signal, which tells its repeat from another use of its key. */
@@ -28,6 +32,9 @@ public final class RequestBody {
 
   /** 0 until it is needed. A turn asks once for each of its calls. */
   private long loose;
+
+  private boolean gaveNonce;
+  private long meaning;
 
   private RequestBody(TurnContext context, Address owner, String handler, byte[] json) {
     this.context = context;
@@ -57,11 +64,28 @@ public final class RequestBody {
     return context.rows.format() >= Format.V3 ? BodyDigest.exact(handler, json) : weak;
   }
 
+  /** Takes what it has been read as, before a handler can change that. */
+  public void wasReadAs(Object value) throws Failure {
+    if (context.rows.format() >= Format.V3) {
+      meaning = context.user.runFirmly(owner, code(), () -> ValueDigest.of(handler, value));
+    }
+  }
+
+  /** What else to store for {@link #repeats}, from format 3 and once it has been read, or 0. */
+  public long meaning() {
+    return meaning;
+  }
+
+  private CodeName code() {
+    return new CodeName(owner.type(), handler);
+  }
+
   /**
    * What the keys of its outside calls are made from, so that its repeat after a restore gets the
    * same ones. The form goes with the shard's secret, which a backup of any age holds.
    */
   public long forNonce() {
+    gaveNonce = true;
     if (!context.namesCalls()) {
       return weak;
     }
@@ -69,24 +93,41 @@ public final class RequestBody {
     return loose;
   }
 
+  /** Once it has been taken, and is remembered under {@code row}, uses up any nonce that it had. */
+  public void spendNonce(Key row) {
+    if (gaveNonce) {
+      context.spendNonce(row, forNonce());
+    }
+  }
+
   /**
    * Whether it is the request that was stored with that fingerprint. Other JSON can be the same
-   * value, as when a set is written in another order or a field has been added since. Only the
-   * values can show that, so it is taken for another request once the first body is no longer kept.
+   * value, as when a set is written in another order or a field has been added since. The first
+   * body shows that best, since it can be migrated. Once it is no longer kept, its hash must do.
    *
+   * @param firstMeaning the first request's {@link #meaning}
    * @param codec null if this build has none for it
    */
-  public boolean repeats(long fingerprint, @Nullable Codec<Object> codec, FirstBody first)
+  public boolean repeats(
+      long fingerprint, long firstMeaning, @Nullable Codec<Object> codec, FirstBody first)
       throws Failure {
     if (fingerprint == weak || fingerprint == BodyDigest.exact(handler, json)) {
       return true;
     }
-    byte[] stored = codec == null ? null : first.get();
-    if (codec == null || stored == null || stored.length == 0) {
+    if (codec == null) {
       return false;
     }
-    CodeName code = new CodeName(owner.type(), handler);
-    Object value = context.user.parse(owner, code, codec, json, Request.MAX_BODY).value();
-    return context.user.runFirmly(owner, code, () -> codec.holds(stored, value));
+    byte[] stored = Objects.requireNonNullElse(first.get(), Bytes.EMPTY);
+    if (stored.length == 0 && firstMeaning == 0) {
+      return false;
+    }
+    Object value = context.user.parse(owner, code(), codec, json, Request.MAX_BODY).value();
+    return context.user.runFirmly(
+        owner,
+        code(),
+        () ->
+            stored.length == 0
+                ? ValueDigest.of(handler, value) == firstMeaning
+                : codec.holds(stored, value));
   }
 }

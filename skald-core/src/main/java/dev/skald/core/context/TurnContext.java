@@ -52,17 +52,20 @@ public sealed class TurnContext extends BatchContext permits Context {
   /** Lets outside calls go on, if they have been held since a restore. */
   public void releaseCalls() {
     restoration = restoration.release(rows, now());
-    nonces.release(now());
+    nonces.release(passed(), now());
   }
 
   /**
    * Since when the cluster that was backed up counts as having perhaps made a call that is asked
-   * for now, or 0 if it can't have.
+   * for now, or 0 if it can't have. It may be {@link Restoration#UNDER_ANOTHER_KEY}.
    *
    * @param beganAt when its saga started, or its turn ran
    * @param fromSecret whether its key comes from {@link #nonce}, and not from chance
    */
   public long doubtedSince(long beganAt, boolean fromSecret) {
+    if (fromSecret && nonces.isUnsure(beganAt)) {
+      return Restoration.UNDER_ANOTHER_KEY;
+    }
     if (restoration.covers(beganAt)) {
       return restoration.doubtedSince(beganAt);
     }

@@ -42,19 +42,25 @@ final class ClientCalls {
 
   /**
    * @param entry the end of the object's journal just after the call. It is stored from format 3.
+   * @param meaning see {@link RequestBody#meaning}
    */
-  private record Remembered(long expiresAt, long fingerprint, Response response, Head entry)
+  private record Remembered(
+      long expiresAt, long fingerprint, Response response, Head entry, long meaning)
       implements Row {
     static Remembered read(Input in) {
       return new Remembered(
-          in.i64(), in.i64(), Response.read(in), in.remaining() > 0 ? Head.read(in) : Head.NONE);
+          in.i64(),
+          in.i64(),
+          Response.read(in),
+          in.remaining() > 0 ? Head.read(in) : Head.NONE,
+          in.remaining() > 0 ? in.i64() : 0);
     }
 
     @Override
     public void writeTo(Output out) {
       response.writeTo(out.i64(expiresAt).i64(fingerprint));
-      if (entry.number() > 0) {
-        entry.writeTo(out);
+      if (entry.number() > 0 || meaning != 0) {
+        entry.writeTo(out).i64(meaning);
       }
     }
   }
@@ -72,22 +78,27 @@ final class ClientCalls {
   /** The key is checked first, since a build that lacks the handler must still answer a repeat. */
   Response call(Address address, Request.Call request) throws Failure {
     if (request.idempotencyKey().isEmpty()) {
-      return run(address, request, null, () -> 0);
+      return run(address, request, null, null);
     }
     Key key = keyOf(address, request.idempotencyKey());
     RequestBody body = RequestBody.fromClient(context, address, request.handler(), request.body());
     Remembered earlier = recall(key);
     if (earlier != null) {
       if (!body.repeats(
-          earlier.fingerprint(), codecOf(request), () -> firstBody(request, earlier))) {
+          earlier.fingerprint(),
+          earlier.meaning(),
+          codecOf(request),
+          () -> firstBody(request, earlier))) {
         throw new Failure(
             ResultCode.CONFLICT, "that idempotency key was used for another call to this object");
       }
       return earlier.response();
     }
-    Response response = run(address, request, key, body::forNonce);
+    Response response = run(address, request, key, body);
+    body.spendNonce(key);
     Head entry = context.rows.format() >= Format.V3 ? journalOf(address) : Head.NONE;
-    context.rows.put(key, new Remembered(context.expiry(), body.fingerprint(), response, entry));
+    context.rows.put(
+        key, new Remembered(context.expiry(), body.fingerprint(), response, entry, body.meaning()));
     return response;
   }
 
@@ -116,9 +127,12 @@ final class ClientCalls {
     return remembered == null || context.isForgotten(remembered.expiresAt()) ? null : remembered;
   }
 
-  /** {@code key} is the row that will remember the answer, if the call has an idempotency key. */
+  /**
+   * {@code key} is the row that will remember the answer. It and {@code keyed} are null unless the
+   * call has an idempotency key.
+   */
   private Response run(
-      Address address, Request.Call request, @Nullable Key key, LongSupplier contents)
+      Address address, Request.Call request, @Nullable Key key, @Nullable RequestBody keyed)
       throws Failure {
     ObjectModel model = ObjectEngine.model(context, address);
     Handler handler = model.handler(request.handler());
@@ -145,6 +159,10 @@ final class ClientCalls {
             request.body(),
             Request.MAX_BODY);
     byte[] body = message.json();
+    if (keyed != null) {
+      keyed.wasReadAs(message.value());
+    }
+    LongSupplier contents = keyed == null ? () -> 0 : keyed::forNonce;
     try {
       Turns.Done done =
           turns.run(

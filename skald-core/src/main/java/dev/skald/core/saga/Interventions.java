@@ -7,6 +7,7 @@ import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.RequestBody;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.context.UserCode;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
@@ -55,16 +56,19 @@ final class Interventions {
 
   SagaRow signal(Request.Signal request) throws Failure {
     SagaRow saga = openToClients(request.address());
+    RequestBody body = RequestBody.fromClient(context, saga.address, "", request.body());
     signal(
         saga,
         request.name(),
-        RequestBody.fromClient(context, saga.address, "", request.body()),
+        body,
         Entry.client(request.caller()),
-        (plan, step) ->
-            context
-                .user
-                .parse(saga.address, plan.signalCodec(step), request.body(), Request.MAX_BODY)
-                .json());
+        (plan, step) -> {
+          UserCode.Parsed<Object> parsed =
+              context.user.parse(
+                  saga.address, plan.signalCodec(step), request.body(), Request.MAX_BODY);
+          body.wasReadAs(parsed.value());
+          return parsed.json();
+        });
     return saga;
   }
 
@@ -230,12 +234,13 @@ final class Interventions {
     if (saga.ended() || saga.hasPassed(step, plan.step(step).stage())) {
       throw new Failure(ResultCode.CONFLICT, "the saga has gone on without that signal");
     }
+    byte[] stored = value.of(plan, step);
     machine.signal(
-        saga, new SagaRow.Signal(step, name, body.fingerprint()), value.of(plan, step), sender);
+        saga, new SagaRow.Signal(step, name, body.fingerprint(), body.meaning()), stored, sender);
   }
 
   /** An ended saga no longer knows its version. */
-  private @Nullable SagaModel planOf(SagaRow saga) {
+  @Nullable SagaModel planOf(SagaRow saga) {
     return saga.ended() ? context.catalog.saga(saga.address.type()) : planner.planOf(saga);
   }
 

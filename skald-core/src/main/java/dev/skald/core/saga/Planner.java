@@ -48,8 +48,12 @@ final class Planner {
 
   private static final Address SIGNAL = new Address("signal", "");
 
-  /** A branch that is about to start, with its message. */
-  record Piece(Branch branch, String name, byte[] body) {}
+  /**
+   * A branch that is about to start, with its message.
+   *
+   * @param fromInput whether its step was planned from the input alone, with no earlier result
+   */
+  record Piece(Branch branch, String name, byte[] body, boolean fromInput) {}
 
   private final TurnContext context;
   private final Catalog catalog;
@@ -185,8 +189,10 @@ final class Planner {
   private List<Piece> piecesOf(SagaRow saga, SagaModel model, int step) throws Failure {
     Plan.Entry<Object> entry = model.step(step);
     List<Piece> pieces = new ArrayList<>();
-    for (Object work : workOf(entry, inputOf(saga, model), new Done(saga, model))) {
-      pieces.add(entry.kind().waits() ? wait(step, entry) : piece(step, entry.stage(), work));
+    Done done = new Done(saga, model);
+    for (Object work : workOf(entry, inputOf(saga, model), done)) {
+      pieces.add(
+          entry.kind().waits() ? wait(step, entry) : piece(step, entry.stage(), work, !done.asked));
     }
     return pieces;
   }
@@ -265,7 +271,7 @@ final class Planner {
         entry.kind() == Plan.Kind.OPTIONAL_SIGNAL
             ? Branch.Kind.OPTIONAL_SIGNAL
             : Branch.Kind.SIGNAL;
-    return new Piece(new Branch(step, entry.stage(), kind, SIGNAL), "", Bytes.EMPTY);
+    return new Piece(new Branch(step, entry.stage(), kind, SIGNAL), "", Bytes.EMPTY, false);
   }
 
   /** Null for an action. */
@@ -277,7 +283,7 @@ final class Planner {
     };
   }
 
-  private Piece piece(int step, int stage, Object work) throws Failure {
+  private Piece piece(int step, int stage, Object work, boolean fromInput) throws Failure {
     FinalWork.OnObject<?> addressed = addressed(work);
     if (addressed != null) {
       Handler handler = catalog.handlerOf(addressed.message());
@@ -298,13 +304,15 @@ final class Planner {
       Branch branch =
           new Branch(
               step, stage, Branch.Kind.OBJECT, new Address(handler.owner(), addressed.key()));
-      return new Piece(branch, handler.name(), encode(handler.codec(), addressed.message()));
+      return new Piece(
+          branch, handler.name(), encode(handler.codec(), addressed.message()), fromInput);
     }
     ActionModel action = catalog.actionOf((Action<?, ?>) work);
     return new Piece(
         new Branch(step, stage, Branch.Kind.CALL, new Address(action.service(), "")),
         action.name(),
-        encode(action.codec(), work));
+        encode(action.codec(), work),
+        fromInput);
   }
 
   private static byte[] encode(Codec<Object> codec, Object message) throws Failure {
@@ -377,6 +385,7 @@ final class Planner {
   private final class Done implements Progress {
     private final SagaRow saga;
     private final SagaModel model;
+    private boolean asked;
 
     Done(SagaRow saga, SagaModel model) {
       this.saga = saga;
@@ -394,6 +403,7 @@ final class Planner {
       "NullAway"
     }) // The plan's types say what each result is; Void is null.
     public <R> R get(Result<R> result) {
+      asked = true;
       return (R) value(result);
     }
 

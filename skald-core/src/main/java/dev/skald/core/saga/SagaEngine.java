@@ -93,16 +93,18 @@ public final class SagaEngine {
       model = startable(model);
       UserCode.Parsed<Object> input =
           context.user.parse(address, model.input(), request.body(), Request.MAX_BODY);
+      body.wasReadAs(input.value());
       saga = draft(address, model.terms(), body);
       saga.trace = request.trace();
       admission.check(saga, model, input.value());
+      body.spendNonce(saga.key);
       machine.start(
           saga,
           Entry.client(request.caller()),
           new SagaStore.Origin(input.json(), null),
           input.value());
 
-    } else if (!repeats.ofStart(body, saga, model)) {
+    } else if (!repeats.ofStart(body, saga, interventions.planOf(saga))) {
       throw new Failure(ResultCode.CONFLICT, "a saga with that id was started with another body");
     }
     int waitMillis = published.needsAttention(saga) ? 0 : request.waitMillis();
@@ -112,6 +114,7 @@ public final class SagaEngine {
   private SagaRow draft(Address address, SagaModel.Terms terms, RequestBody body) {
     SagaRow saga = store.draft(address, terms, body.forNonce());
     saga.fingerprint = body.fingerprint();
+    saga.meaning = body.meaning();
     return saga;
   }
 
@@ -128,6 +131,7 @@ public final class SagaEngine {
     if (store.load(start.saga()) == null) {
       RequestBody body = RequestBody.fromHandler(context, start.saga(), start.input());
       SagaRow saga = draft(start.saga(), start.terms(), body);
+      body.spendNonce(saga.key);
       machine.start(
           saga,
           start.from().toString(),

@@ -15,9 +15,7 @@ import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Bytes;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -350,7 +348,7 @@ final class SagaMachine {
     boolean finishing = saga.status == SagaRow.Status.FINISHING;
     boolean sameTerms = Deadlines.followsPlan(saga, model);
     long since = readySince(saga);
-    Map<List<String>, Integer> earlierCalls = new HashMap<>(0);
+    CallPlaces places = new CallPlaces(pieces);
     saga.stages++;
     saga.phaseAt = context.now();
     for (Planner.Piece piece : pieces) {
@@ -388,7 +386,7 @@ final class SagaMachine {
                           Bytes.EMPTY,
                           null)
                       .traced(saga.trace)
-                      .named(saga.namesCalls ? nameOf(saga, model, piece, earlierCalls) : 0)
+                      .named(saga.namesCalls ? nameOf(saga, model, piece, places) : 0)
                       .doubtedSince(context.doubtedSince(saga.startedAt, true)),
                   since);
         }
@@ -403,13 +401,10 @@ final class SagaMachine {
     Deadlines.stageBegun(saga, model, sameTerms);
   }
 
-  /** {@code counts} has the stage's calls so far, by step, service and action. */
-  private long nameOf(
-      SagaRow saga, SagaModel model, Planner.Piece call, Map<List<String>, Integer> counts) {
+  private long nameOf(SagaRow saga, SagaModel model, Planner.Piece call, CallPlaces places) {
     String step = model.step(call.branch().step).name();
     String service = call.branch().target.type();
-    int earlier = counts.merge(List.of(step, service, call.name()), 1, Integer::sum) - 1;
-    return context.nonces.forCall(saga.nonce, step, service, call.name(), earlier);
+    return context.nonces.forCall(saga.nonce, step, service, call.name(), places.of(call));
   }
 
   /**

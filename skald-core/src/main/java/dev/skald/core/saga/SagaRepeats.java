@@ -17,6 +17,7 @@ record SagaRepeats(SagaStore store, Journal journal) {
   boolean ofStart(RequestBody body, SagaRow saga, @Nullable SagaModel plan) throws Failure {
     return body.repeats(
         saga.fingerprint,
+        saga.meaning,
         plan == null ? null : plan.input(),
         () ->
             saga.ended()
@@ -29,6 +30,7 @@ record SagaRepeats(SagaStore store, Journal journal) {
     int step = plan == null ? -1 : plan.signalStep(taken.name());
     return body.repeats(
         taken.fingerprint(),
+        taken.meaning(),
         plan == null || step < 0 ? null : plan.signalCodec(step),
         () ->
             saga.ended()

@@ -31,7 +31,11 @@ final class SagaRow implements Row {
     }
   }
 
-  record Signal(int step, String name, long fingerprint) {}
+  record Signal(int step, String name, long fingerprint, long meaning) {}
+
+  // What follows the fields of format 2 in a running saga's row.
+  private static final int NAMES_CALLS = 1;
+  private static final int HAS_MEANINGS = 2;
 
   private static final Status[] STATUSES = Status.values();
 
@@ -40,8 +44,8 @@ final class SagaRow implements Row {
   private static final int MANY_BRANCHES = 32;
 
   // Bounds on the encoding: of the saga's own numbers, of a branch's or a signal's, and of UTF-8.
-  private static final int NUMBER_BYTES = 160;
-  private static final int PART_NUMBER_BYTES = 24;
+  private static final int NUMBER_BYTES = 168;
+  private static final int PART_NUMBER_BYTES = 32;
   private static final int MOST_BYTES_A_CHAR = 3;
 
   final Address address;
@@ -49,6 +53,10 @@ final class SagaRow implements Row {
   long expiresAt = Long.MAX_VALUE;
   Status status = Status.RUNNING;
   long fingerprint;
+
+  /** The hash of its input's value, or 0. This and its signals' are stored from format 3. */
+  long meaning;
+
   Head journal = Head.NONE;
 
   /** The step that made it undo, and why; or its result as JSON. Empty if there is none. */
@@ -210,13 +218,16 @@ final class SagaRow implements Row {
     reason = in.string();
     result = in.bytes();
     for (int left = in.count(); left > 0; left--) {
-      signals.add(new Signal(in.varint(), in.string(), in.i64()));
+      signals.add(new Signal(in.varint(), in.string(), in.i64(), 0));
     }
     if (ended()) {
       if (in.remaining() > 0) { // Format 1 kept no times.
         startedAt = in.varlong();
         phaseAt = startedAt + in.varlong();
         purged = in.remaining() > 0 && in.bool();
+      }
+      if (in.remaining() > 0) {
+        readMeanings(in);
       }
       return this;
     }
@@ -237,13 +248,28 @@ final class SagaRow implements Row {
     listed = in.bool();
     hasCallback = in.bool();
     trace = in.string();
-    namesCalls = in.remaining() > 0 && in.bool(); // From format 3.
+    int flags = in.remaining() > 0 ? in.u8() : 0; // From format 3.
+    namesCalls = (flags & NAMES_CALLS) != 0;
+    if ((flags & HAS_MEANINGS) != 0) {
+      readMeanings(in);
+    }
     deferred = in.remaining() > 0 ? DeferredMessages.Queue.read(in) : null;
     return this;
   }
 
+  private void readMeanings(Input in) {
+    meaning = in.i64();
+    signals.replaceAll(read -> new Signal(read.step(), read.name(), read.fingerprint(), in.i64()));
+  }
+
+  private void writeMeanings(Output out) {
+    out.i64(meaning);
+    signals.forEach(signal -> out.i64(signal.meaning()));
+  }
+
   @Override
   public void writeTo(Output out) {
+    boolean meanings = meaning != 0 || signals.stream().anyMatch(signal -> signal.meaning() != 0);
     journal.writeTo(out.i64(expiresAt).u8(status.ordinal()).i64(fingerprint));
     out.string(failedStep).string(reason).bytes(result).varint(signals.size());
     for (Signal signal : signals) {
@@ -251,7 +277,9 @@ final class SagaRow implements Row {
     }
     if (ended()) {
       out.varint(startedAt).varint(phaseAt - startedAt);
-      if (purged) {
+      if (meanings) {
+        writeMeanings(out.bool(purged));
+      } else if (purged) {
         out.bool(true);
       }
       return;
@@ -263,8 +291,11 @@ final class SagaRow implements Row {
       branches.get(i).writeTo(out);
     }
     out.string(stall).varint(failures).varint(retryAt).bool(listed).bool(hasCallback).string(trace);
-    if (namesCalls || deferred != null) {
-      out.bool(namesCalls);
+    if (namesCalls || meanings || deferred != null) {
+      out.u8((namesCalls ? NAMES_CALLS : 0) | (meanings ? HAS_MEANINGS : 0));
+    }
+    if (meanings) {
+      writeMeanings(out);
     }
     if (deferred != null) {
       deferred.writeTo(out);

@@ -10,7 +10,10 @@ public enum Table {
   META(0),
   /** One batch's journal entries, by retention and batch number. */
   JOURNAL(Store.JOURNAL_TABLE),
-  /** The answer to a client's call, by object and idempotency key. It expires. */
+  /**
+   * The answer to a client's call, by object and idempotency key; or, from format 3, how often a
+   * request has been given a nonce, by a hash of it. Both expire.
+   */
   CLIENT_KEY(2),
   /** A saga's progress or, until it expires, its outcome. */
   SAGA(Store.LAST_EXPIRING_TABLE),

@@ -3,7 +3,6 @@ package dev.skald.core.json;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Output;
 import dev.skald.core.wire.Sha256;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +18,6 @@ public final class BodyDigest {
   /** A longer part is replaced by its hash, so that nothing is copied once for each level. */
   private static final int LONGEST_PART = 128;
 
-  private final MessageDigest sha256 = Sha256.newDigest();
   private final JsonParser parser;
   private final boolean loose;
 
@@ -42,12 +40,23 @@ public final class BodyDigest {
   }
 
   private static long of(String handler, byte[] json, boolean loose) {
+    return Bytes.getLong(Sha256.newDigest().digest(form(handler, json, loose)), 0);
+  }
+
+  /**
+   * What {@link #loose} hashes. Bodies of one type sort by it in much the same way in any build,
+   * since a field that is the same in all of them makes no difference.
+   */
+  public static byte[] looseForm(byte[] json) {
+    return form("", json, true);
+  }
+
+  private static byte[] form(String handler, byte[] json, boolean loose) {
     try (JsonParser parser = Mappers.STORE.createParser(Json.orEmptyObject(json))) {
-      BodyDigest digest = new BodyDigest(parser, loose);
       Output all = new Output(json.length + 64).string(handler);
       parser.nextToken();
-      digest.value(all);
-      return Bytes.getLong(digest.sha256.digest(all.toBytes()), 0);
+      new BodyDigest(parser, loose).value(all);
+      return all.toBytes();
     }
   }
 
@@ -98,7 +107,8 @@ public final class BodyDigest {
     parts.sort(Arrays::compare);
     out.varint(parts.size());
     for (byte[] part : parts) {
-      out.varint(part.length).raw(part.length > LONGEST_PART ? sha256.digest(part) : part);
+      out.varint(part.length)
+          .raw(part.length > LONGEST_PART ? Sha256.newDigest().digest(part) : part);
     }
   }
 

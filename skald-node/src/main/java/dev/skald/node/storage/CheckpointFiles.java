@@ -1,6 +1,7 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.port.Store;
+import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Output;
 import java.nio.file.Path;
@@ -151,7 +152,9 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
       rows.write(bytes, keyAt, keyLength, 0, -1);
     }
     if (expiry >= time) {
-      ExpiryWindow window = database.windowFor(expiry, time);
+      boolean longLived =
+          keyLength > Table.OWNER_AT && bytes[keyAt + Table.OWNER_AT] == (byte) Store.LONG_LIVED;
+      ExpiryWindow window = database.windowFor(expiry, time, longLived);
       fileFor(window).write(bytes, keyAt, keyLength, valueAt, valueLength);
       window.filter().add(hash);
       return;

@@ -296,19 +296,27 @@ final class Database implements AutoCloseable {
     return Stream.concat(Stream.of(rows), windows.stream().map(ExpiryWindow::family)).toList();
   }
 
-  /** The window for a row that expires then, which is made if need be. {@code time} is now. */
-  ExpiryWindow windowFor(long expiry, long time) throws RocksDBException {
+  /**
+   * The window for a row that expires then, which is made if need be. {@code time} is now. One that
+   * is made for a {@linkplain Store#LONG_LIVED long-lived} row has no room for later rows, which
+   * would wait for its end to be erased.
+   */
+  ExpiryWindow windowFor(long expiry, long time, boolean longLived) throws RocksDBException {
     for (ExpiryWindow window : windows) {
       if (window.span().holds(expiry)) {
         return window;
       }
     }
-    ExpiryWindow.Span span = newSpan(expiry, time);
+    ExpiryWindow.Span span =
+        longLived ? new ExpiryWindow.Span(expiry, expiry + 1) : newSpan(expiry, time);
     ExpiryWindow made =
         window(
             span,
             rocks.createColumnFamily(new ColumnFamilyDescriptor(span.name(), settings.window)));
-    made.filter().expect(windows.isEmpty() ? 0 : windows.getFirst().filter().keys());
+    windows.stream()
+        .filter(earlier -> earlier.span().start() < span.start())
+        .findFirst()
+        .ifPresent(earlier -> made.filter().expect(earlier.filter().keys()));
     made.filter().learnedUpTo(null);
     windows =
         Stream.concat(Stream.of(made), windows.stream())

@@ -1,0 +1,153 @@
+package dev.skald.core.backup;
+
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import org.jspecify.annotations.Nullable;
+
+/** What a shard makes its {@link Nonces} from. Both halves of a split go on with the same one. */
+sealed interface Secret extends Row {
+  Key KEY = Key.of(Table.BACKUP.key().u8(1));
+
+  static @Nullable Secret load(Rows rows) {
+    return rows.get(KEY, Secret::read);
+  }
+
+  private static Secret read(Input in) {
+    long value = in.i64();
+    long from = in.varlong();
+    long until = in.varlong();
+    if (in.remaining() == 0) { // Format 2 ends here.
+      return new Brief(value, from, until, 0);
+    }
+    return in.u8() == Lasting.TAG
+        ? new Lasting(value, from, until, in.varlong(), in.bool(), in.varlong(), in.varlong())
+        : new Brief(value, from, until, in.varlong());
+  }
+
+  /** As it comes out of a backup, until it is {@link #released}. */
+  Secret restored();
+
+  /** The cluster that was backed up has stopped, so its clients have a retention left to repeat. */
+  Secret released(long now, long retention);
+
+  /** Rows that expire from this time on must be kept, once {@code passed} has passed. */
+  long keepsFrom(long passed);
+
+  /**
+   * The secret of format 2, which is replaced by chance before any id can come again. One that came
+   * with a restore serves for longer, and until then no id that was used with it is forgotten.
+   *
+   * @param endsAt no id that is used with it expires sooner
+   * @param usedUntil the end of one that came with a restore, or 0
+   */
+  record Brief(long value, long madeAt, long endsAt, long usedUntil) implements Secret {
+    private static final int TAG = 0;
+    private static final long HELD = Long.MAX_VALUE;
+
+    @Override
+    public void writeTo(Output out) {
+      out.i64(value).varint(madeAt).varint(endsAt);
+      if (usedUntil != 0) {
+        out.u8(TAG).varint(usedUntil);
+      }
+    }
+
+    long lastsUntil() {
+      return Math.max(endsAt, usedUntil);
+    }
+
+    @Override
+    public Brief restored() {
+      return new Brief(value, madeAt, endsAt, HELD);
+    }
+
+    @Override
+    public Brief released(long now, long retention) {
+      return usedUntil == HELD ? new Brief(value, madeAt, endsAt, now + retention) : this;
+    }
+
+    @Override
+    public long keepsFrom(long passed) {
+      return passed < usedUntil ? endsAt : Long.MAX_VALUE;
+    }
+  }
+
+  /**
+   * The secret of format 3, which is never replaced. Its time is divided into eras, each of which
+   * begins where the last ended, so any backup tells what era the cluster was in at any later time.
+   *
+   * @param from the start of the era
+   * @param until its end
+   * @param usesExpireAt the expiry of the era's counts of uses
+   * @param held whether it came with a restore whose calls are still held
+   * @param unsureFrom the start of an era that began between a backup and the release of its calls,
+   *     or 0
+   * @param unsureUntil until then a request may repeat one from either side of that start
+   */
+  record Lasting(
+      long value,
+      long from,
+      long until,
+      long usesExpireAt,
+      boolean held,
+      long unsureFrom,
+      long unsureUntil)
+      implements Secret {
+    private static final int TAG = 2;
+
+    /** Longer eras keep more counts, and fewer restores span the start of one. */
+    private static final int RETENTIONS_AN_ERA = 32;
+
+    static Lasting of(long value, long passed, long retention) {
+      return new Lasting(value, passed, passed, 0, false, 0, 0).at(passed, retention);
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      out.i64(value).varint(from).varint(until).u8(TAG);
+      out.varint(usesExpireAt).bool(held).varint(unsureFrom).varint(unsureUntil);
+    }
+
+    /** In the era that holds that time, or in this one if it is earlier. */
+    Lasting at(long passed, long retention) {
+      if (passed < until) {
+        return this;
+      }
+      long length = RETENTIONS_AN_ERA * retention;
+      long start = passed - (passed - until) % length;
+      return new Lasting(
+          value,
+          start,
+          start + length,
+          start + length + retention, // A replica's clock may be ahead of the next leader's.
+          held,
+          held ? start : unsureFrom,
+          held ? start + retention : unsureUntil);
+    }
+
+    @Override
+    public Lasting restored() {
+      return new Lasting(value, from, until, usesExpireAt, true, unsureFrom, unsureUntil);
+    }
+
+    /**
+     * The era lasts while requests may be repeats, and no longer, since it has no count of the uses
+     * that were lost.
+     */
+    @Override
+    public Lasting released(long now, long retention) {
+      return held
+          ? new Lasting(value, from, now + retention, usesExpireAt, false, unsureFrom, unsureUntil)
+          : this;
+    }
+
+    @Override
+    public long keepsFrom(long passed) {
+      return held || passed < until ? usesExpireAt : Long.MAX_VALUE;
+    }
+  }
+}
