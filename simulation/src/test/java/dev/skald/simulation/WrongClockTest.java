@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One wrong clock, on each node in turn, while the leader dies and returns. */
 class WrongClockTest {
@@ -53,6 +55,61 @@ class WrongClockTest {
           runUntil(stage, start + 60_000 + PUNCTUAL_MILLIS);
           assertThat(rings(stage)).isEqualTo(1);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5000, 86_400_000, -5000, -86_400_000})
+  void aNewLeaderBesideADeadNodeKnowsWhichClockIsWrong(long error) {
+    for (int node = 0; node < 3; node++) {
+      int wrong = node;
+      Stage.play(
+          1,
+          stage -> {
+            stage.cluster.node(wrong).setClockError(error);
+            stage.time.runFor(6000);
+            Node leader = stage.leader(0);
+            leader.crash();
+            stage.time.runFor(10_000);
+
+            assertTheTimeIsRight(stage, stage.others(leader).getFirst());
+          });
+    }
+  }
+
+  @Test
+  void whileNothingShowsWhichClockIsWrongOnlyWorkThatNeedsTheTimeWaits() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.cluster.node(2).crash();
+          stage.time.runFor(10_000);
+          Node fast = stage.cluster.node(1);
+          fast.crash();
+          fast.setClockError(Duration.ofDays(1).toMillis());
+          fast.start();
+          stage.time.runFor(10_000);
+
+          Response refusal = stage.cluster.ask(fast, readTheTime(stage));
+          assertThat(refusal.status()).isEqualTo(429);
+          assertThat(refusal.body()).asString().contains("disagree about the time");
+          stage.append("t", 1, 3);
+          assertThat(stage.marks("t")).containsExactly(1, 2, 3);
+
+          stage.cluster.node(2).start();
+          stage.time.runFor(5000);
+          assertTheTimeIsRight(stage, fast);
+        });
+  }
+
+  private static Request readTheTime(Stage stage) {
+    return stage.client.call("alarm", "a", new Alarm.Repeat("r", 1, 60_000, 1, Flaw.NONE));
+  }
+
+  private static void assertTheTimeIsRight(Stage stage, Node through) {
+    long start = stage.time.trueMillis();
+    assertThat(stage.cluster.ask(through, readTheTime(stage)).status()).isEqualTo(200);
+    assertThat(stage.client.state("alarm", "a", Alarm.class).armed().get("r").due() - 60_000)
+        .isBetween(start - 10, stage.time.trueMillis() + 100);
   }
 
   private static Network.Trap delayFramesTo(Stage stage, Node node, long millis) {

@@ -1,6 +1,6 @@
 package dev.skald.core.context;
 
-/** Gives a turn up because the shard can't serve its read promptly yet. A later one will do. */
+/** Gives a turn up because the shard can't yet give it a row or the time. A later one will do. */
 public final class NotReadyException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

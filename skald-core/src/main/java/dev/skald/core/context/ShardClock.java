@@ -1,5 +1,9 @@
 package dev.skald.core.context;
 
+import static dev.skald.core.context.PeerClock.KEEP_MILLIS;
+import static dev.skald.core.context.PeerClock.NO_STAMP;
+import static dev.skald.core.context.PeerClock.UNKNOWN;
+
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
 import dev.skald.core.wire.Input;
@@ -18,8 +22,8 @@ public final class ShardClock {
   /** A peer's reading counts for this long. It is longer than a leader lasts without its peers. */
   private static final long FRESH_MILLIS = 1500;
 
-  /** How long a tight ceiling is preferred to the looser ones that follow it. */
-  private static final long KEEP_MILLIS = 1000;
+  /** Clocks that are certainly further apart than this are in dispute. */
+  static final long DISPUTE_MILLIS = 1000;
 
   /** How long after it was asked for a ceiling counts. */
   private static final long CEILING_MILLIS = KEEP_MILLIS + FRESH_MILLIS;
@@ -33,21 +37,17 @@ public final class ShardClock {
   /** What counting in whole milliseconds can take off a round trip. */
   private static final int ROUNDING_MILLIS = 2;
 
-  private static final int NO_STAMP = 0;
-  private static final long UNKNOWN = Long.MIN_VALUE;
+  /**
+   * Bounds on the true time.
+   *
+   * @param certain false if {@code now} may be the time of a fast clock
+   */
+  record Estimate(long earliest, long now, boolean certain) {}
 
-  private static final class Peer {
-    long reading = UNKNOWN;
-    long heardAt;
-    int stamp = NO_STAMP;
-    // The most that its clock can be ahead of our monotonic time, by a reading from after askedAt.
-    long mostAhead = UNKNOWN;
-    long askedAt = UNKNOWN;
-  }
-
+  final int shard;
   private final Loop loop;
   private final List<Integer> others;
-  private final Peer[] peers = {new Peer(), new Peer()};
+  private final PeerClock[] peers = {new PeerClock(), new PeerClock()};
 
   /** This node's place in each peer's list of others. */
   private final int[] places = new int[peers.length];
@@ -63,8 +63,19 @@ public final class ShardClock {
   private long agreed;
   private long agreedAt = UNKNOWN;
 
+  // How far ahead of the monotonic clock the wall clock was last seen, and the true time at least.
+  private long ownAhead;
+  private long leastAhead = UNKNOWN;
+
+  /** When the monotonic clock was last found to have stood still, or may have. */
+  private long wokeAt = UNKNOWN;
+
+  /** When a peer's clock was last newly found ahead of this one, as it is after a suspension. */
+  private long overtakenAt = UNKNOWN;
+
   public ShardClock(Loop loop, ShardSpec spec, int node) {
     this.loop = loop;
+    shard = spec.id();
     // A learner never leads. Members may differ on the order of the nodes, so they are sorted.
     others =
         spec.nodes().contains(node)
@@ -74,6 +85,7 @@ public final class ShardClock {
       places[i] = node < others.get(others.size() - 1 - i) ? 0 : 1;
     }
     startedAt = loop.millis();
+    ownAhead = loop.wallMillis() - startedAt;
     firstStamp = loop.random().nextInt();
     stopwatch = new Stopwatch(loop, CEILING_MILLIS);
   }
@@ -81,8 +93,8 @@ public final class ShardClock {
   /** Writes this clock's reading, a stamp, and each peer's last stamp plus the time it was held. */
   public Output writeTo(Output frame) {
     long at = loop.millis();
-    frame.varint(loop.wallMillis()).i32(stamp(at));
-    for (Peer peer : peers) {
+    frame.varint(own(at)).i32(stamp(at));
+    for (PeerClock peer : peers) {
       long held = at - peer.heardAt;
       boolean known = peer.stamp != NO_STAMP && held <= ECHO_MILLIS;
       frame.i32(known ? peer.stamp + (int) held - ROUNDING_MILLIS : NO_STAMP);
@@ -100,18 +112,28 @@ public final class ShardClock {
     if (index < 0) {
       return;
     }
-    Peer peer = peers[index];
+    PeerClock peer = peers[index];
     long at = loop.millis();
+    long own = own(at);
+    boolean wasAhead = freshReading(peer, at) != UNKNOWN && peer.floor(at) > own + DISPUTE_MILLIS;
+    if (!wasAhead && reading > own + DISPUTE_MILLIS) {
+      overtakenAt = at;
+    }
     peer.reading = reading;
     peer.heardAt = at;
     peer.stamp = stamp;
+    long lost = peer.commonLeap(DISPUTE_MILLIS);
+    if (lost > DISPUTE_MILLIS) {
+      woke(at);
+      leastAhead = leastAhead == UNKNOWN ? UNKNOWN : leastAhead + lost;
+    }
     int echo = places[index] == 0 ? firstEcho : secondEcho;
     int roundTrip = stamp(at) - echo;
     boolean echoed =
         echo != NO_STAMP && roundTrip >= 0 && roundTrip <= at - startedAt + 2 * ROUNDING_MILLIS;
     stopwatch.heard(index, reading, stamp, echoed ? at - roundTrip : UNKNOWN);
-    if (echoed) {
-      bound(peer, at - roundTrip);
+    if (echoed && at - roundTrip + ROUNDING_MILLIS >= wokeAt) {
+      peer.bound(at - roundTrip);
       if (roundTrip <= FRESH_MILLIS && agreedAt < at - KEEP_MILLIS) {
         noteAgreement(at);
       }
@@ -120,28 +142,52 @@ public final class ShardClock {
 
   /** It waits out a doubt, since a ceiling from before a sleep would still seem fresh. */
   private void noteAgreement(long at) {
-    long now = now();
-    if (at - stopwatch.doubtedAt() > CEILING_MILLIS && agree(passed(), now)) {
-      agreed = now;
+    Estimate time = estimate(0);
+    if (at - Math.max(stopwatch.doubtedAt(), overtakenAt) > CEILING_MILLIS
+        && time.certain()
+        && agree(passed(), time.now())) {
+      agreed = time.now();
       agreedAt = at;
+      for (PeerClock peer : peers) {
+        peer.mark(at - CEILING_MILLIS);
+      }
     }
+  }
+
+  /** Reads the wall clock. It leaps ahead of the monotonic one when the machine has slept. */
+  private long own(long at) {
+    long own = loop.wallMillis();
+    if (own - at - ownAhead > DISPUTE_MILLIS) {
+      woke(at);
+    }
+    ownAhead = own - at;
+    return own;
+  }
+
+  private void woke(long at) {
+    wokeAt = at;
+    for (PeerClock peer : peers) {
+      peer.outdated = true;
+    }
+  }
+
+  /** Whether a peer that is being heard has a clock in dispute with this one. */
+  public boolean disputed() {
+    long at = loop.millis();
+    long own = own(at);
+    for (PeerClock peer : peers) {
+      if (freshReading(peer, at) != UNKNOWN
+          && (peer.floor(at) > own + DISPUTE_MILLIS
+              || (peer.bounded() && peer.ceiling(at) < own - DISPUTE_MILLIS))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a floor and a ceiling are so close that a stopwatch could do no better. */
   static boolean agree(long passed, long now) {
     return now - passed <= Stopwatch.SLACK_MILLIS;
-  }
-
-  /** The peer's latest reading was taken after {@code askedAt}. */
-  private static void bound(Peer peer, long askedAt) {
-    long mostAhead = peer.reading - askedAt;
-    boolean steppedOn = peer.reading - peer.heardAt > peer.mostAhead;
-    if (steppedOn
-        || (askedAt >= peer.askedAt
-            && (mostAhead <= peer.mostAhead || askedAt - peer.askedAt > KEEP_MILLIS))) {
-      peer.mostAhead = mostAhead;
-      peer.askedAt = askedAt;
-    }
   }
 
   private int stamp(long at) {
@@ -160,35 +206,70 @@ public final class ShardClock {
 
   /** A time that no majority's clocks have passed: the median of three, or one of two. */
   public long now() {
+    return estimate(0).now();
+  }
+
+  /** {@code passed} is a time that is known to have passed, such as that of the last commit. */
+  Estimate estimate(long passed) {
     long at = loop.millis();
-    long own = loop.wallMillis();
-    Peer newer = peers[0].askedAt > peers[1].askedAt ? peers[0] : peers[1];
-    long older = Math.min(peers[0].askedAt, peers[1].askedAt);
-    if (newer.askedAt == UNKNOWN) {
-      return own;
+    long own = own(at);
+    Estimate time = others.isEmpty() ? new Estimate(own, own, true) : withPeers(own, at, passed);
+    if (time.certain()) {
+      leastAhead = time.earliest() - at;
     }
-    long ceiling =
-        older >= at - CEILING_MILLIS
-            ? median(own, at + peers[0].mostAhead, at + peers[1].mostAhead)
-            : ofTwo(own, newer, at);
-    return Math.abs(ceiling - own) <= TOLERANCE_MILLIS ? own : ceiling;
+    return Math.abs(time.now() - own) <= TOLERANCE_MILLIS
+        ? new Estimate(Math.min(own, time.earliest()), own, time.certain())
+        : time;
+  }
+
+  private Estimate withPeers(long own, long at, long passed) {
+    boolean firstIsNewer =
+        peers[0].bounded() && (!peers[1].bounded() || peers[0].askedAt > peers[1].askedAt);
+    PeerClock newer = peers[firstIsNewer ? 0 : 1];
+    PeerClock older = peers[firstIsNewer ? 1 : 0];
+    if (!newer.bounded()) {
+      long latest = own;
+      for (PeerClock peer : peers) {
+        latest = Math.max(latest, Math.max(peer.floor(at), peer.ceiling(at)));
+      }
+      return new Estimate(passed, latest, false);
+    }
+    if (older.bounded() && older.askedAt >= at - CEILING_MILLIS) {
+      return new Estimate(
+          median(own, newer.floor(at), older.floor(at)),
+          median(own, newer.ceiling(at), older.ceiling(at)),
+          true);
+    }
+    Estimate ours = new Estimate(own, own, true);
+    Estimate theirs = new Estimate(newer.floor(at), newer.ceiling(at), true);
+    long floor = leastAhead == UNKNOWN ? passed : Math.max(passed, at + leastAhead);
+    return own > theirs.now()
+        ? ofTwo(theirs, ours, floor, mostPossible(newer, at))
+        : ofTwo(ours, theirs, floor, mostPossible(newer, at));
   }
 
   /**
-   * The later of two clocks, unless it has gone further since they last agreed than time can have.
-   * It is then the wrong one, so the other is right.
+   * Of two clocks in dispute, the wrong one is that which is outside what the time can be. If
+   * neither is, a fast clock looks just like a slow one, and only the later makes nothing early.
    */
-  private long ofTwo(long own, Peer peer, long at) {
-    long peerCeiling = at + peer.mostAhead;
-    if (Math.abs(own - peerCeiling) > Stopwatch.SLACK_MILLIS) {
-      long possible = agreed + longestSince(agreedAt);
-      if (own > possible && peerCeiling <= possible) {
-        return peerCeiling;
-      } else if (peer.reading > possible && own <= possible) {
-        return own;
-      }
+  private static Estimate ofTwo(Estimate earlier, Estimate later, long floor, long ceiling) {
+    if (later.earliest() - earlier.now() <= DISPUTE_MILLIS) {
+      return new Estimate(Math.min(earlier.earliest(), later.earliest()), later.now(), true);
+    } else if (earlier.now() < floor - DISPUTE_MILLIS / 2) {
+      return later;
+    } else if (later.earliest() > ceiling + DISPUTE_MILLIS / 2
+        && earlier.now() <= ceiling + DISPUTE_MILLIS / 2) {
+      return earlier;
     }
-    return Math.max(own, peerCeiling);
+    return new Estimate(earlier.earliest(), later.now(), false);
+  }
+
+  /** The time that the clocks last agreed on, plus the most that can have passed since. */
+  private long mostPossible(PeerClock witness, long at) {
+    long longest = longestSince(agreedAt);
+    return longest != Stopwatch.UNBOUNDED && witness.keptPace(DISPUTE_MILLIS / 4)
+        ? agreed + at - agreedAt
+        : agreed + longest;
   }
 
   /**
@@ -204,7 +285,7 @@ public final class ShardClock {
     return stopwatch.longestSince(start);
   }
 
-  private static long freshReading(Peer peer, long at) {
+  private static long freshReading(PeerClock peer, long at) {
     return at - peer.heardAt <= FRESH_MILLIS ? peer.reading : UNKNOWN;
   }
 

@@ -2,10 +2,20 @@ package dev.skald.core.context;
 
 import dev.skald.api.Retry;
 import dev.skald.core.port.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The time as one leader's turns see it. It stands still during a round of work. */
 public final class ShardTime {
+  /** Why work that needs the time must wait, while {@link #now} is not {@link #certain}. */
+  public static final String DOUBT =
+      "the shard's two live replicas disagree about the time; set their clocks, or bring back the third";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ShardTime.class);
   private static final long MAX_CLOCK_LEAD_MILLIS = 1000;
+
+  /** Long enough to hear from every live replica. */
+  private static final long ASKING_MILLIS = 300;
 
   /** A shard that has not run for longer than this has had an outage, not just a new leader. */
   private static final long OUTAGE_MILLIS = 2000;
@@ -16,6 +26,10 @@ public final class ShardTime {
   private long now;
   private long passed;
   private long resumedAt;
+  private long earliest;
+  private boolean certain = true;
+  private long doubtedAt;
+  private boolean warned;
 
   /** {@code committed} is the time of the shard's last batch. */
   ShardTime(ShardClock clock, Loop loop, long committed) {
@@ -34,7 +48,33 @@ public final class ShardTime {
     if (passed - before > OUTAGE_MILLIS) {
       resumedAt = passed;
     }
-    now = Math.max(passed, clock.now());
+    ShardClock.Estimate time = clock.estimate(passed);
+    now = Math.max(passed, time.now());
+    earliest = Math.max(passed, time.earliest());
+    if (certain && !time.certain()) {
+      doubtedAt = loop.millis();
+      warned = false;
+    }
+    certain = time.certain();
+    if (!certain && !warned && loop.millis() - doubtedAt > OUTAGE_MILLIS) {
+      warned = true;
+      LOG.warn("Handlers on shard {} can't read the time, because {}.", clock.shard, DOUBT);
+    }
+  }
+
+  /** False if {@link #now} may be a fast clock's. A wait may start from it, and is then long. */
+  public boolean certain() {
+    return certain;
+  }
+
+  /** Whether the time has only just come into doubt, which a peer's next frame is likely to end. */
+  public boolean awaitsPeers() {
+    return !certain && loop.millis() - doubtedAt < ASKING_MILLIS;
+  }
+
+  /** The date for a record. It is never over a second ahead of the true time. */
+  public long date() {
+    return now - earliest <= MAX_CLOCK_LEAD_MILLIS ? now : earliest;
   }
 
   /** A time that is not behind the true one, from which deadlines and lifetimes are counted. */

@@ -76,7 +76,7 @@ public final class Journal {
     Output out = block.bytes();
     Head appended =
         new Head(head.number() + 1, block.retentionSeconds(), block.batch(), out.size());
-    StoredEntry.write(out, owner, isObject, head, context.now(), entry);
+    StoredEntry.write(out, owner, isObject, head, context.time.date(), entry);
     long expiry = context.now() + 1000L * block.retentionSeconds();
     Bytes.setLong(out.array(), 0, Math.max(expiry, Bytes.getLong(out.array(), 0)));
     context.rows.put(block.key(), block);

@@ -17,6 +17,8 @@ import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.NotReadyException;
+import dev.skald.core.context.ShardTime;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
@@ -58,6 +60,7 @@ final class BufferedTurn implements Turn<Object> {
   private final ObjectRow object;
   private final List<Effect> effects = new ArrayList<>(0);
   private final long now;
+  private final boolean nowIsCertain;
   private final TurnGuard guard = new TurnGuard();
 
   /** Set if the turn runs off the loop. */
@@ -79,6 +82,7 @@ final class BufferedTurn implements Turn<Object> {
     this.object = object;
     catalog = context.catalog;
     now = context.now();
+    nowIsCertain = context.time.certain();
   }
 
   void readShardThrough(SideJob.LoopAccess loop) {
@@ -141,6 +145,9 @@ final class BufferedTurn implements Turn<Object> {
 
   @Override
   public Instant now() {
+    if (!nowIsCertain) {
+      throw guard.fail(new NotReadyException(ShardTime.DOUBT));
+    }
     return Instant.ofEpochMilli(now);
   }
 
@@ -173,7 +180,7 @@ final class BufferedTurn implements Turn<Object> {
     Recurrence recurrence =
         Occurrences.settled(
             given, (low, high) -> useShard(() -> context.loop.random().nextInt(low, high + 1)));
-    schedule(name, recurrence, Occurrences.first(recurrence, now), event);
+    schedule(name, recurrence, Occurrences.first(recurrence, now().toEpochMilli()), event);
   }
 
   private void schedule(

@@ -52,7 +52,8 @@ final class ExpiryClock {
     store.keepFrom(keepsFrom.applyAsLong(clock.passed()));
     store.expire(clock.passed());
     // Clocks' readings ride on Raft's messages, and replicas whose disks are all full send none.
-    if (log.trouble() != null && loop.millis() >= announceAt) {
+    // Nor do followers send each other any, though the next leader must know whose clock is wrong.
+    if (loop.millis() >= announceAt && (log.trouble() != null || clock.disputed())) {
       announceAt = loop.millis() + ANNOUNCE_MILLIS;
       for (int peer : spec.nodes()) {
         if (peer != node) {

@@ -105,7 +105,9 @@ final class Proposer {
             && !current.closing()
             && successor == Replica.NOBODY
             && !checkpoints.backlogged();
-    return inRound && current != null ? current.leader().beginRound() : List.of();
+    List<Task> tasks = inRound && current != null ? current.leader().beginRound() : List.of();
+    inRound = !tasks.isEmpty();
+    return tasks;
   }
 
   /** Ends a round of that length, and returns whether there is more to do at once. */

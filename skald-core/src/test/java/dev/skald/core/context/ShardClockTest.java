@@ -121,16 +121,76 @@ class ShardClockTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("A leader that has only ever seen two clocks that disagree follows the later")
-  void aClockThatWasFastBeforeItsLeaderBeganIsNotFollowed() {
-    errors[1] = DAY;
-    talk(0, 1);
-    assertThat(clocks[0].now()).isBetween(time, time + 2);
+  @ParameterizedTest
+  @ValueSource(longs = {2000, 20_000, DAY, -2000, -20_000, -DAY})
+  void aStepOfEitherOfTwoClocksIsNotFollowed(long error) {
+    for (int wrong = 0; wrong < 2; wrong++) {
+      start(0);
+      talk(0, 1);
+      errors[wrong] = error;
+      for (int beat = 0; beat < 50; beat++) {
+        time += 100;
+        roundTrip(0, 1, 1, 1);
+        ShardClock.Estimate estimate = clocks[0].estimate(0);
+        assertThat(estimate.certain() || beat == 0).isTrue();
+        assertThat(!estimate.certain() || Math.abs(estimate.now() - time) < 10).isTrue();
+      }
+      errors[wrong] = 0;
+    }
   }
 
   @Test
-  @ExpectedToFail("A machine that was suspended takes its peers' old readings for fresh ones")
+  void aClockThatWasFastBeforeItsLeaderBeganLeavesTheTimeInDoubtUntilAThirdIsHeard() {
+    errors[1] = DAY;
+    talk(0, 1);
+    assertThat(clocks[0].estimate(time - MINUTE).certain()).isFalse();
+
+    roundTrip(0, 2, 0, 0);
+    assertThat(clocks[0].estimate(time - MINUTE))
+        .isEqualTo(new ShardClock.Estimate(time, time, true));
+  }
+
+  @Test
+  void aClockThatIsBehindTheLastCommitIsTheWrongOne() {
+    errors[1] = -10 * MINUTE;
+    talk(0, 1);
+    long committed = time - MINUTE;
+    for (int minutes = 0; minutes < 20; minutes++) {
+      assertThat(clocks[0].estimate(committed))
+          .isEqualTo(new ShardClock.Estimate(time, time, true));
+      time += MINUTE;
+      talk(0, 1);
+    }
+  }
+
+  @Test
+  void aLeaderThatSleptTakesNoOldReadingForFresh() {
+    talk(0, 1);
+    talk(0, 2);
+    roundTrip(0, 1, 0, 0);
+    sleep(MINUTE, 0);
+    assertThat(clocks[0].now()).isEqualTo(time);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2000, 20_000, DAY})
+  void aLeaderThatWasSuspendedIsNotBehindOnceItHasHeardAnyPeer(long span) {
+    talk(0, 1);
+    talk(0, 2);
+    roundTrip(0, 1, 0, 0);
+    assertThat(clocks[0].now()).isEqualTo(time);
+    sleep(span, 0);
+    errors[0] -= span;
+
+    clocks[0].read(1, frameOf(1));
+    assertThat(clocks[0].now()).isGreaterThanOrEqualTo(time);
+    talk(0, 1);
+    assertThat(clocks[0].now()).isBetween(time, time + 2);
+    assertThat(clocks[0].estimate(0).certain()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("A machine whose clocks both stood still can't know it until it hears a peer")
   void aLeaderThatWasSuspendedIsNotBehindBeforeItHearsFromAPeer() {
     talk(0, 1);
     talk(0, 2);

@@ -47,7 +47,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The routes that find and follow things, over a simulated cluster. */
@@ -335,8 +334,6 @@ class FindingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "After entries that a fast clock stamped, the feed skips expired ones with no 410")
   void aFollowerIsToldOfExpiredEntriesThoughAFastClockStampedEarlierOnes() {
     String cursor = firstCursors().getFirst();
     Node fast = cluster.node(1);
