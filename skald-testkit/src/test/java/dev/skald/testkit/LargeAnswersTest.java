@@ -19,6 +19,8 @@ import dev.skald.testkit.cluster.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +104,37 @@ class LargeAnswersTest {
 
     assertThat(left).isEmpty();
     assertThat(texts).isEqualTo(200);
+  }
+
+  @Test
+  void shardsThatHaveNoLeaderHoldUpNoOthersInABatch() {
+    Cluster five =
+        new Cluster(cluster.app(), new Layout(5, 1, 20, cluster.layout().settings()), 1, null);
+    five.time().runUntil(five::healthy, 60_000);
+    five.node(3).crash();
+    five.node(4).crash();
+    five.time().runFor(10_000);
+    List<Request> calls =
+        IntStream.range(0, 200)
+            .<Request>mapToObj(i -> Request.call("doc", "d" + i, "take", Bytes.EMPTY, ""))
+            .toList();
+    Map<Boolean, List<Request>> byLoss =
+        calls.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    call ->
+                        five.topology().shardOf(call.hash()).nodes().containsAll(List.of(3, 4))));
+    Request sound = byLoss.get(false).getFirst();
+    List<Request> batch = new ArrayList<>(byLoss.get(true));
+    batch.add(sound);
+
+    five.node(0).suspect(3);
+    five.node(0).suspect(4);
+    five.node(0).submit(batch, answers -> {});
+    five.time().runFor(1000);
+
+    Request read = Request.call("doc", objectOf(sound), "read", Bytes.EMPTY, "");
+    assertThat(five.ask(five.node(0), read).body()).hasSize(2);
   }
 
   private static String objectOf(Request call) {

@@ -14,14 +14,12 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +49,6 @@ public final class Gateway {
   private static final long INQUIRY_MILLIS = 1000;
   private static final int PROMPT_REDIRECTS = 2;
   private static final long MAX_PENDING_BYTES = 64 << 20;
-
-  /** How many shards at a time one batch asks for answers that must be held whatever their size. */
-  private static final int PACED_GROUPS = 3;
 
   /** Ids below this are those of inquiries, and name the shard. */
   private static final long FIRST_ID = Topology.HASHES;
@@ -150,28 +145,24 @@ public final class Gateway {
     if (groups.isEmpty()) {
       done.accept(Arrays.asList(responses));
     }
-    Queue<RequestGroup> paced = new ArrayDeque<>(0);
+    Pacer pacer = new Pacer();
     for (RequestGroup group : groups) {
       if (heldAnswers.mayExceedLimit(group.requests)) {
-        paced.add(group);
+        Pacer.Ticket ticket = pacer.newTicket();
+        ticket.await(() -> admitIfRoom(group.pacedBy(ticket)));
       } else {
         admit(group, now);
       }
     }
-    for (int i = 0; i < PACED_GROUPS; i++) {
-      admitNext(paced);
-    }
   }
 
-  /** Each group makes way for the next. One that finds no room is refused before it has run. */
-  private void admitNext(Queue<RequestGroup> paced) {
-    while (!paced.isEmpty() && heldAnswers.full()) {
-      RequestGroup group = paced.remove();
+  /** A group that finds no room for its answers is refused before it has run. */
+  private void admitIfRoom(RequestGroup group) {
+    if (heldAnswers.full()) {
       Response refusal = Response.problem(ResultCode.BUSY, HeldAnswers.NO_ROOM);
       group.done.accept(Collections.nCopies(group.requests.size(), refusal));
-    }
-    if (!paced.isEmpty()) {
-      admit(paced.remove().followedBy(() -> admitNext(paced)), loop.millis());
+    } else {
+      admit(group, loop.millis());
     }
   }
 
@@ -221,6 +212,9 @@ public final class Gateway {
   private void hold(RequestGroup group) {
     group.heldAt = loop.millis();
     destinationOf(group, group.heldAt).held.add(group);
+    if (group.ticket != null) {
+      group.ticket.leave();
+    }
   }
 
   private void send(RequestGroup group, long now) {
@@ -329,9 +323,19 @@ public final class Gateway {
       group.heldMillis += now - group.heldAt;
       if (timedOut(group, now)) {
         giveUp(group, destination);
+      } else if (group.ticket != null) {
+        group.ticket.await(() -> resendIfRoom(group));
       } else {
         resend(group, now);
       }
+    }
+  }
+
+  private void resendIfRoom(RequestGroup group) {
+    if (heldAnswers.full()) {
+      fail(group, ResultCode.BUSY, HeldAnswers.NO_ROOM);
+    } else {
+      resend(group, loop.millis());
     }
   }
 

@@ -40,6 +40,8 @@ final class RequestGroup {
 
   long heldAt;
 
+  Pacer.@Nullable Ticket ticket;
+
   RequestGroup(
       ShardSpec range, List<Request> requests, long submittedAt, Consumer<List<Response>> done) {
     this.range = range;
@@ -102,9 +104,12 @@ final class RequestGroup {
     return groups;
   }
 
-  /** The same group, before it is sent, with something to do once it has been answered. */
-  RequestGroup followedBy(Runnable next) {
-    return new RequestGroup(range, requests, submittedAt, done.andThen(answers -> next.run()));
+  /** The same group, before it is sent, which leaves its place once it has been answered. */
+  RequestGroup pacedBy(Pacer.Ticket place) {
+    RequestGroup paced =
+        new RequestGroup(range, requests, submittedAt, done.andThen(answers -> place.leave()));
+    paced.ticket = place;
+    return paced;
   }
 
   /** Whether a shard must remember any other copy of it, or this one would take effect again. */
