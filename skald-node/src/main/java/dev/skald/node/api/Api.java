@@ -205,7 +205,10 @@ public final class Api implements Router {
         int maxBody =
             method.equals(GET) ? 0 : entry.kind == Kind.BATCH ? Batch.MAX_BYTES : Request.MAX_BODY;
         return new Route(
-            maxBody, entry.access != ANYONE, timed(entry.kind, entry.handler.prepare(in)));
+            maxBody,
+            entry.access != ANYONE,
+            entry.kind == Kind.BATCH,
+            timed(entry.kind, entry.handler.prepare(in)));
       }
     }
     guard.authenticate(head);

@@ -151,7 +151,11 @@ final class Connections {
    * since its request has paid for it. A client that does not read can't take the others' memory.
    */
   boolean hasRoomForAnswer(Connection client, int bytes, long own) {
-    return bytes <= SHORT_ANSWER || (!isBehind(client) && !answersPiledUp(own));
+    return bytes <= SHORT_ANSWER || hasRoomForLongAnswer(client, own);
+  }
+
+  boolean hasRoomForLongAnswer(Connection client, long own) {
+    return !isBehind(client) && !answersPiledUp(own);
   }
 
   /** Whether answers that nobody reads have piled up. */

@@ -127,7 +127,12 @@ final class Exchange implements Consumer<Answer>, Runnable {
     } catch (Rejection rejection) {
       reject(rejection);
     }
-    if (received && route != null) {
+    if (received
+        && route != null
+        && route.bulky()
+        && !connections.hasRoomForLongAnswer(client, held)) {
+      reject(new Rejection(429, "Too many answers are unread; read those first"));
+    } else if (received && route != null) {
       Router.Action action = route.action();
       route = null;
       perform(action);

@@ -14,8 +14,9 @@ public interface Router {
    * What to do with a request.
    *
    * @param authenticated whether the client has proved itself, which earns it more room
+   * @param bulky whether its answer may be long, and can't be had again by a repeat
    */
-  record Route(int maxBody, boolean authenticated, Action action) {}
+  record Route(int maxBody, boolean authenticated, boolean bulky, Action action) {}
 
   /** Called before the body is read, so that a rejected request takes no memory. */
   Route route(HttpRequest head) throws Rejection;

@@ -17,6 +17,10 @@ import org.junit.jupiter.api.Test;
 
 /** HTTP/2 frame by frame, since a client library would hide what these tests look for. */
 class Http2Test extends ApiFixture {
+  private static final int END_STREAM = 1;
+  private static final int END_HEADERS = 4;
+
+  private static final int DATA = 0;
   private static final int HEADERS = 1;
   private static final int RESET = 3;
   private static final int SETTINGS = 4;
@@ -71,17 +75,35 @@ class Http2Test extends ApiFixture {
     await().until(() -> server.openRequests() == 0);
   }
 
+  @Test
+  void aBatchWhoseAnswerWouldBeDroppedIsRefusedBeforeItRuns() throws IOException {
+    core = request -> ok('"' + "x".repeat(9 << 20) + '"');
+    read(CLIENT);
+    next(HEADERS); // The rest waits for a window that this client never opens.
+
+    int batch = begin("POST", "/v1/batch", CLIENT, END_HEADERS);
+    String calls = "[{\"type\":\"t\",\"key\":\"k\",\"handler\":\"h\"}]";
+    write(DATA, END_STREAM, batch, calls.getBytes(US_ASCII));
+
+    assertThat(next(HEADERS).stream).isEqualTo(batch);
+    assertThat(seen).hasSize(1);
+  }
+
   /** Begins a read of an object, and gives its stream. */
   private int read(String token) throws IOException {
+    return begin("GET", "/v1/objects/t/k", token, END_HEADERS | END_STREAM);
+  }
+
+  private int begin(String method, String path, String token, int flags) throws IOException {
     String[] headers = {
       ":method",
-      "GET",
+      method,
       ":scheme",
       "http",
       ":authority",
       "test",
       ":path",
-      "/v1/objects/t/k",
+      path,
       "authorization",
       "Bearer " + token
     };
@@ -89,7 +111,7 @@ class Http2Test extends ApiFixture {
     for (int i = 0; i < headers.length; i++) {
       literals.append(i % 2 == 0 ? "\0" : "").append((char) headers[i].length()).append(headers[i]);
     }
-    write(HEADERS, 5, nextStream, literals.toString().getBytes(US_ASCII));
+    write(HEADERS, flags, nextStream, literals.toString().getBytes(US_ASCII));
     nextStream += 2;
     return nextStream - 2;
   }
