@@ -1,14 +1,12 @@
 package dev.skald.node.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.skald.core.wire.Format;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,13 +20,15 @@ final class DataFolder implements AutoCloseable {
   private static final String LOG = "log";
   private static final String LOCK = "lock";
 
-  /** Closing any channel on a file frees the process's lock on it, so never open one twice. */
+  /**
+   * Closing any channel on a log's file frees the process's lock on it, so never open one twice.
+   */
   private static final Set<Path> IN_USE = ConcurrentHashMap.newKeySet();
 
   private final Path root;
-  private final FileChannel lock;
+  private final Closeable lock;
 
-  private DataFolder(Path root, FileChannel lock) {
+  private DataFolder(Path root, Closeable lock) {
     this.root = root;
     this.lock = lock;
   }
@@ -45,9 +45,8 @@ final class DataFolder implements AutoCloseable {
       if (FileDisk.isInUse(root.resolve(LOG))) {
         throw inUse(root);
       }
-      FileChannel lock = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
-      if (lock.tryLock() == null) {
-        lock.close();
+      Closeable lock = ProcessLock.tryLock(root.resolve(LOCK));
+      if (lock == null) {
         throw inUse(root);
       }
       return new DataFolder(root, lock);

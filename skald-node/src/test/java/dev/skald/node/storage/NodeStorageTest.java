@@ -133,6 +133,18 @@ class NodeStorageTest {
   }
 
   @Test
+  void aSecondProcessIsKeptOutAfterTheFirstHasOpenedAndClosedItsOwnFiles() throws Exception {
+    try (DataFolder folder = DataFolder.lock(data)) {
+      Files.readAllBytes(folder.log().resolveSibling("lock"));
+
+      Process second = SecondProcess.start(data, "open");
+
+      assertThat(new String(second.getInputStream().readAllBytes(), UTF_8)).contains("is in use");
+    }
+    assertThat(NodeStorage.isInUse(data)).isFalse();
+  }
+
+  @Test
   void aFolderIsInUseIfAnEarlierReleaseHasLockedIt() throws Exception {
     assertThat(NodeStorage.isInUse(data)).isFalse();
     Process earlier = SecondProcess.start(data, "lock");
