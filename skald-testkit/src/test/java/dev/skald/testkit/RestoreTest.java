@@ -29,6 +29,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The idempotency keys that a service sees, before and after a restore. */
@@ -308,6 +310,22 @@ class RestoreTest {
 
     assertThat(status("buy", "lost")).isEqualTo("completed");
     assertThat(status("buy", "new")).isEqualTo("completed");
+  }
+
+  @Test
+  @ExpectedToFail("A repeat's key is taken to be as young as the repeat")
+  void aRepeatIsNotSentOnceTheServiceMayHaveForgottenItsFirst() throws IOException {
+    Snapshot backup = backUp();
+    buy("lost");
+    restoreAndRelease(backup, Duration.ofHours(23));
+    troubles.addAll(Collections.nCopies(100_000, new IOException("outage")));
+    buy("lost");
+    pass(Duration.ofHours(2));
+    troubles.clear();
+    keys.clear();
+    pass(Duration.ofHours(1));
+
+    assertThat(keys).as("calls under a key that is over a day old").isEmpty();
   }
 
   @Test
