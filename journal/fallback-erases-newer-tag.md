@@ -6,8 +6,11 @@
 
 **Fix.** States and collections' values are read without those fallbacks, so the work waits. `defaultImpl` still reads a value that has no tag at all, which is how a record becomes one of several. Messages are not written back, and keep their fallbacks.
 
-**What is left.** The application's own `@JsonCreator` or deserializer can do the same, as can a `defaultImpl` on a field. Skald can't tell that from a deliberate conversion.
+**Second fix.** An enum's own `@JsonCreator` or deserializer could do the same. We had thought that this can't be told from a deliberate conversion, such as of a constant's former name. It can: the fallback is what the code gives for
+nonsense. If a stored text is not how its constant is written, and nonsense gives that same constant, the value is not read (`OwnFallbacks`). That holds for maps' keys too.
+
+**What is left.** A `defaultImpl` on a field, a fallback in a type that is not an enum, and an enum's field that has its own `@JsonSerialize` or `@JsonFormat`.
 
 **Test.** `UnknownFieldsTest.aFallbackDoesNotEraseANewerBuildsTagOrConstant`.
 
-`anApplicationsOwnFallbackDoesNotEraseANewerBuildsConstant`, beside it, shows what is left, and is expected to fail.
+`anApplicationsOwnFallbackDoesNotEraseANewerBuildsConstant` and `aFormerNameIsRead*` are beside it.

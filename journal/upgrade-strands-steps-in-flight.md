@@ -9,6 +9,6 @@
 A sibling: a step that became an event under the same name passed the check, and its undo then failed for ever. A manifest now names each step's undo as a part of its own. That is used only from format 3,
 since a manifest of 0.2.0 has none, and going back to that release would otherwise always be refused.
 
-**What remains.** The check reads shards one after another. A step that was sent just before the last phase, and arrives at a shard after that was read, is not counted.
+The check could still miss [a step that was on its way](upgrade-misses-messages.md).
 
 **Tests.** `SagasAcrossBuildsTest.noStepIsSentDuringARollThatTheNextBuildCouldNotTake` and `aBuildThatCouldNotUndoAnAppliedStepIsRefused`.

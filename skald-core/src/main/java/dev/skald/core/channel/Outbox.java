@@ -6,11 +6,13 @@ import dev.skald.core.context.BatchContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -26,6 +28,8 @@ public final class Outbox {
 
   /** A shard that has confirmed nothing for this long is down, and not merely changing leader. */
   private static final long OUTAGE_MILLIS = 4000;
+
+  private static final long MOST_READ_AT_ONCE = 4 << 20;
 
   private static final long CONGESTED_OBJECT_MILLIS = 2000;
 
@@ -184,6 +188,24 @@ public final class Outbox {
         || silenceMillis > OUTAGE_MILLIS
         || backlogBytes > MAX_BACKLOG_BYTES
         || !congestedObjects.isEmpty();
+  }
+
+  /** Shows each message that has yet to be confirmed. Gives false if they are too many to read. */
+  public boolean forEachUnconfirmed(Consumer<Envelope> visit) {
+    long bytes = busy.stream().mapToLong(channel -> channel.backlog.bytes()).sum();
+    if (bytes > MOST_READ_AT_ONCE) {
+      return false;
+    }
+    for (Channel channel : busy) {
+      Backlog backlog = channel.backlog;
+      for (long number = backlog.confirmed(); number < backlog.next(); number++) {
+        Input messages = new Input(backlog.parcel(number).bytes().toBytes());
+        while (messages.remaining() > 0) {
+          visit.accept(Envelope.read(messages));
+        }
+      }
+    }
+    return true;
   }
 
   public boolean full() {

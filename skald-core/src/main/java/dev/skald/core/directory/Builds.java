@@ -52,7 +52,7 @@ public final class Builds {
   private static final int HISTORY = 3;
   private static final int NEXT = 4;
 
-  private record Next(Manifest build, long digest, boolean firm, long lapsesAt) {}
+  private record Next(Manifest build, long digest, boolean firm, long lapsesAt, boolean forced) {}
 
   private final Context context;
   private final Map<Integer, Long> digestByNode = new TreeMap<>();
@@ -108,6 +108,12 @@ public final class Builds {
     }
   }
 
+  /** The forms of data that any node may have written. Only the directory's shard has any. */
+  public static Schema historyIn(Rows rows) {
+    Row.Raw stored = rows.get(key(HISTORY, 0), Row.Raw::read);
+    return stored == null ? Schema.empty() : Json.read(stored.bytes(), Schema.class);
+  }
+
   /** For a rehearsal's empty store, whose move to a new format would be logged as the cluster's. */
   public static void beginAtNewestFormat(Rows rows) {
     Agreement first = new Agreement(1, Format.newest(), null, null);
@@ -155,7 +161,7 @@ public final class Builds {
       context.rows.delete(key(BUILD, before));
     }
     if (next != null) {
-      expect(next.build(), next.firm());
+      expect(next.build(), next.firm(), next.forced());
     }
   }
 
@@ -163,8 +169,8 @@ public final class Builds {
   void update(Set<Integer> nodes) {
     if (next != null && allRun(nodes, next.digest())) {
       Schema deployed = next.build().schema();
-      if (!history.unreadableBy(deployed).isEmpty()) {
-        // It was forced, and the operator is not asked about the same data again.
+      if (next.forced() && !history.unreadableBy(deployed).isEmpty()) {
+        // The operator is not asked about the same data again.
         setHistory(Schema.empty().union(deployed));
       }
       withdraw();
@@ -186,6 +192,7 @@ public final class Builds {
     }
     Set<String> everywhere = new HashSet<>(context.env.catalog().manifest().parts());
     builds.forEach(build -> everywhere.retainAll(build.parts()));
+    builds.forEach(build -> everywhere.addAll(history.statesWithEveryField(build.schema())));
     Set<String> staying = next != null && next.firm() ? new HashSet<>(next.build().parts()) : null;
     if (!agreement.equals(new Agreement(agreement.revision(), format, everywhere, staying))) {
       agree(new Agreement(agreement.revision() + 1, format, everywhere, staying));
@@ -234,11 +241,11 @@ public final class Builds {
     if (!obstacles.isEmpty() && !word.force()) {
       throw new Failure(ResultCode.CONFLICT, String.join(" ", obstacles));
     }
-    expect(word.build(), word.firm());
+    expect(word.build(), word.firm(), word.force());
   }
 
-  private void expect(Manifest build, boolean firm) {
-    next = new Next(build, build.digest(), firm, context.now() + ANNOUNCED_MILLIS);
+  private void expect(Manifest build, boolean firm, boolean forced) {
+    next = new Next(build, build.digest(), firm, context.now() + ANNOUNCED_MILLIS, forced);
     changed = true;
     put(NEXT, 0, Json.write(next));
   }
@@ -275,6 +282,7 @@ public final class Builds {
 
   private void setHistory(Schema later) {
     history = later;
+    changed = true;
     put(HISTORY, 0, Json.write(later));
   }
 

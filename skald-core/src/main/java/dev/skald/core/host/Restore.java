@@ -8,6 +8,7 @@ import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.deploy.Agreement;
+import dev.skald.core.deploy.Schema;
 import dev.skald.core.directory.Builds;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
@@ -61,6 +62,11 @@ public final class Restore {
   /** What each node must have as its saved map. */
   public byte[] map() {
     return SavedMap.encode(new MapUpdate(List.of(), shards), Agreement.INITIAL);
+  }
+
+  /** Why {@code build} could not read the old cluster's data, as far as this store tells. */
+  public static List<String> unreadableBy(Schema build, Store store) {
+    return Builds.historyIn(new Rows(new CommittedState(store))).unreadableBy(build);
   }
 
   /**

@@ -121,7 +121,7 @@ final class Dispatcher {
           throw new Failure(ResultCode.INVALID, "a backup's request must be sent alone");
       case Request.ReleaseCalls unused -> answer.accept(callRelease.begin());
       case Request.ListNeeds page ->
-          answer.accept(new Needs(context, sagas, calls).page(page.cursor()));
+          answer.accept(new Needs(context, sagas, calls, outbox).page(page.cursor()));
       case Request.Find find -> answer.accept(find(find.search(), find.cursor(), pageSize(find)));
       case Request.ListRunning page ->
           answer.accept(

@@ -1,6 +1,7 @@
 package dev.skald.core.leader;
 
 import dev.skald.core.call.Calls;
+import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.model.Address;
@@ -29,25 +30,42 @@ import java.util.function.Consumer;
 final class Needs {
   private static final int ROWS_PER_PAGE = 1000;
 
+  private static final Key FIRST = Key.of(Table.META.key());
+
   /** In order of id. */
   private static final List<Table> TABLES =
       List.of(
-          Table.SCHEDULE_TIMER, Table.STEP_KEY, Table.SAGA_INPUT, Table.CALL, Table.PARKED_EVENT);
+          Table.SCHEDULE_TIMER,
+          Table.STEP_KEY,
+          Table.SAGA_INPUT,
+          Table.CALL,
+          Table.PARKED_EVENT,
+          Table.REFUSED_MESSAGE);
 
   private final Context context;
   private final SagaEngine sagas;
   private final Calls calls;
+  private final Outbox outbox;
 
-  Needs(Context context, SagaEngine sagas, Calls calls) {
+  Needs(Context context, SagaEngine sagas, Calls calls, Outbox outbox) {
     this.context = context;
     this.sagas = sagas;
     this.calls = calls;
+    this.outbox = outbox;
   }
 
   Response page(String cursor) throws Failure {
     Key from = keyIn(cursor);
     Map<String, Integer> counts = new TreeMap<>();
     byte[] next = Cursors.before(context.shard.end());
+    Consumer<String> needed = part -> counts.merge(part, 1, Integer::sum);
+    // Until the parts that are leaving may no longer be used, messages for them keep coming.
+    if (from.equals(FIRST)
+        && context.agreement().staying() != null
+        && !outbox.forEachUnconfirmed(
+            message -> StoredWork.partsNeeded(context.rows, message, needed))) {
+      needed.accept("whatever a backlog of messages is for");
+    }
     int left = ROWS_PER_PAGE;
     for (Table table : TABLES) {
       Key start = Key.of(table.key());
@@ -56,7 +74,7 @@ final class Needs {
         continue;
       }
       KeyPage page = context.rows.page(from.compareTo(start) > 0 ? from : start, end, left);
-      page.keys().forEach(key -> visit(table, key, part -> counts.merge(part, 1, Integer::sum)));
+      page.keys().forEach(key -> visit(table, key, needed));
       left -= page.keys().size();
       if (page.next() != null) {
         next = new Output(64).i32(context.shard.id()).raw(page.next().bytes()).toBytes();
@@ -72,7 +90,7 @@ final class Needs {
     try {
       byte[] place = Cursors.decode(cursor);
       return place.length <= Integer.BYTES
-          ? Key.of(Table.META.key())
+          ? FIRST
           : new Key(Arrays.copyOfRange(place, Integer.BYTES, place.length));
     } catch (MalformedException notOurs) {
       throw new Failure(ResultCode.INVALID, "the cursor is not one of this list's");

@@ -3,15 +3,19 @@ package dev.skald.core.object;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
 import java.util.function.Consumer;
 
 /** Tells which handler a row of objects' pending work will run. */
 public final class StoredWork {
   private StoredWork() {}
 
-  /** {@code table} is that of schedules, of steps' keys or of parked events. */
+  /**
+   * {@code table} is that of schedules, of steps' keys, of parked events or of refused messages.
+   */
   public static void partsNeeded(Rows rows, Table table, Key key, Consumer<String> needed) {
     switch (table) {
       case SCHEDULE_TIMER -> {
@@ -21,17 +25,34 @@ public final class StoredWork {
       case STEP_KEY -> {
         StepKeys.Taken taken = rows.require(key, StepKeys.Taken::read);
         if (taken.object() != null) {
-          needed.accept(Parts.handler(taken.object().type(), taken.handler()));
-          if (rows.format() >= Parts.FIRST_FORMAT_WITH_UNDOS) {
-            needed.accept(Parts.undo(taken.object().type(), taken.handler()));
-          }
+          stepNeeds(rows, taken.object().type(), taken.handler(), needed);
         }
       }
-      case PARKED_EVENT -> {
-        Envelope.ForHandler message = rows.require(key, Envelope.ForHandler::read);
-        needed.accept(Parts.handler(message.to().type(), message.handler()));
-      }
+      case PARKED_EVENT -> partsNeeded(rows, rows.require(key, Envelope.ForHandler::read), needed);
+      case REFUSED_MESSAGE ->
+          partsNeeded(
+              rows, Envelope.read(new Input(rows.require(key, Row.Raw::read).bytes())), needed);
       default -> throw new IllegalArgumentException(table + " holds no work of objects");
+    }
+  }
+
+  /** The same for a message that has yet to be handled. */
+  public static void partsNeeded(Rows rows, Envelope message, Consumer<String> needed) {
+    switch (message) {
+      case Envelope.Step step when step.undoable() ->
+          stepNeeds(rows, step.to().type(), step.handler(), needed);
+      case Envelope.ForHandler any -> needed.accept(Parts.handler(any.to().type(), any.handler()));
+      case Envelope.Start start ->
+          needed.accept(
+              Parts.plan(start.saga().type(), start.terms().version(), start.terms().shape()));
+      default -> {}
+    }
+  }
+
+  private static void stepNeeds(Rows rows, String type, String step, Consumer<String> needed) {
+    needed.accept(Parts.handler(type, step));
+    if (rows.format() >= Parts.FIRST_FORMAT_WITH_UNDOS) {
+      needed.accept(Parts.undo(type, step));
     }
   }
 }

@@ -13,6 +13,7 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
+import dev.skald.core.json.Codec;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
 import dev.skald.core.model.ObjectModel;
@@ -106,6 +107,7 @@ final class Turns {
     // Off the loop, the row may change under it.
     int version = object.version;
     byte[] state = object.state;
+    boolean hasEveryField = context.agreement().lists(model.everyField());
     return slow.run(
         object.address,
         new CodeName(handler.owner(), handler.name()),
@@ -122,9 +124,12 @@ final class Turns {
           if (handler.kind() == Handler.Kind.QUERY) {
             return new Done(state, result, turn); // It stores nothing, so it can lose nothing.
           }
+          byte[] written = turn.writeState(model, returned);
           return new Done(
               Failure.checkSize(
-                  "the object's state", turn.writeState(model, returned), Request.MAX_BODY),
+                  "the object's state",
+                  hasEveryField ? Codec.withEveryField(written) : written,
+                  Request.MAX_BODY),
               result,
               turn);
         });

@@ -34,6 +34,11 @@ public record Agreement(
     return everywhere == null || everywhere.contains(part);
   }
 
+  /** As {@link #everyNodeHas}, but false while that is not known. */
+  public boolean lists(String part) {
+    return everywhere != null && everywhere.contains(part);
+  }
+
   /**
    * Whether the build that is being deployed lacks the part, so that work for it would be stuck.
    */

@@ -2,6 +2,7 @@ package dev.skald.core.deploy;
 
 import dev.skald.core.wire.Format;
 import java.util.HexFormat;
+import java.util.Set;
 
 /** Names the pieces of an application that stored work can refer to. Operators see these names. */
 public final class Parts {
@@ -28,6 +29,18 @@ public final class Parts {
   /** {@code shape} is the hash of the steps, so a plan changed in place is another part. */
   public static String plan(String sagaType, int version, int shape) {
     return "plan " + version + " of " + sagaType + " (" + HexFormat.of().toHexDigits(shape) + ")";
+  }
+
+  /**
+   * No manifest has this. The directory lists it in its agreement if a state of that shape has
+   * every field that any build has had.
+   */
+  public static String everyField(String objectType, Set<String> shape) {
+    return "every field of "
+        + objectType
+        + " ("
+        + HexFormat.of().toHexDigits(shape.hashCode())
+        + ")";
   }
 
   static boolean isAction(String part) {

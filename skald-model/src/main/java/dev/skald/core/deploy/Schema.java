@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * The forms of data that a build writes, or that any of a cluster's builds may have written.
@@ -25,6 +26,8 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
   private static final String SHAPE = "shape ";
   private static final String ALWAYS = "always ";
   private static final String NAMES = "names ";
+  private static final String VALUE = "value ";
+  private static final String COMMANDS = "results of commands";
 
   /** One object type's state: how many migrations it has, and its fields after the last. */
   public record State(int migrations, SortedSet<String> fields) {
@@ -56,10 +59,28 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
     }
   }
 
+  /** As {@link #addState}, for any other stored value. {@code what} is its name for operators. */
+  public void addValue(String what, List<SortedSet<String>> shapes) {
+    addState(VALUE + what, new TreeSet<>(), shapes);
+  }
+
   /** {@code storedName} is one that stays the same when the class is renamed. */
   public void addRecord(String javaName, String storedName, int migrations) {
     records.merge(javaName, migrations, Math::max);
     states.merge(NAMES + javaName, new State(0, new TreeSet<>(Set.of(storedName))), State::union);
+  }
+
+  /** Notes that a record which has migrations is some command's result. */
+  public void addCommandResult(String javaName) {
+    states.merge(COMMANDS, new State(0, new TreeSet<>(Set.of(javaName))), State::union);
+  }
+
+  /** The commands' results that have more migrations here than in {@code other}. */
+  public List<String> commandResultsMigratedBeyond(Schema other) {
+    return lines(COMMANDS).stream()
+        .filter(
+            name -> other.migrationsOf(name, lines(NAMES + name)) < migrationsOf(name, Set.of()))
+        .toList();
   }
 
   private static String shapeKey(String type, int version) {
@@ -91,6 +112,27 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
     return all;
   }
 
+  /**
+   * The {@link Parts#everyField} of each of {@code build}'s states that lacks no field of these.
+   */
+  public List<String> statesWithEveryField(Schema build) {
+    List<String> parts = new ArrayList<>();
+    build.states.forEach(
+        (type, state) -> {
+          State stored = states.get(type);
+          if (stored == null || type.contains(" ") || stored.migrations != state.migrations) {
+            return;
+          }
+          String key = shapeKey(type, state.migrations);
+          ShapeChange change = new ShapeChange(lines(key), build.lines(key));
+          if (state.fields.containsAll(stored.fields)
+              && change.removed().stream().noneMatch(change::isField)) {
+            parts.add(Parts.everyField(type, build.lines(key)));
+          }
+        });
+    return parts;
+  }
+
   /** Why {@code build} could not read all that has been written in these forms, a sentence each. */
   public List<String> unreadableBy(Schema build) {
     List<String> reasons = new ArrayList<>();
@@ -99,6 +141,9 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
           State next = build.states.get(type);
           if (next != null && !type.contains(" ")) {
             reasons.addAll(unreadableStates(type, stored, next, build));
+          } else if (next != null && type.startsWith(VALUE)) {
+            String what = type.substring(VALUE.length());
+            reasons.addAll(unreadableShapes(type, what, what, stored, next, build));
           }
         });
     records.forEach(
@@ -121,11 +166,20 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
           "It changes the fields of %s from %s to %s without a migration."
               .formatted(type, stored.fields, next.fields));
     }
+    return unreadableShapes(type, type, "the state of " + type, stored, next, build);
+  }
+
+  private List<String> unreadableShapes(
+      String entry, String owner, String what, State stored, State next, Schema build) {
     List<String> reasons = new ArrayList<>();
-    // A state is migrated only when it is next used, so every version may still be stored.
-    for (int version = 0; version <= stored.migrations; version++) {
-      String key = shapeKey(type, version);
-      ShapeChange change = new ShapeChange(written(key, version, stored), build.lines(key));
+    // A value is migrated only when it is next used, so every version may still be stored.
+    for (int version = 0; version <= Math.min(stored.migrations, next.migrations); version++) {
+      String key = shapeKey(entry, version);
+      if (build.lines(key).isEmpty()) {
+        continue; // Its release of Skald tells no shapes.
+      }
+      Set<String> written = entry.startsWith(VALUE) ? lines(key) : written(key, version, stored);
+      ShapeChange change = new ShapeChange(written, build.lines(key));
       Set<String> paths = new TreeSet<>(change.retyped());
       if (version < next.migrations) {
         paths.addAll(change.removed());
@@ -134,13 +188,13 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
             "The old type of migration "
                 + (version + 1)
                 + " of %s can't read what is stored at %s.",
-            type,
+            owner,
             paths);
       } else {
         change.removed().stream()
             .filter(path -> change.addsBeside(path) || losesChoice(key, change, path))
             .forEach(paths::add);
-        add(reasons, "It changes the state of %s at %s without a migration.", type, paths);
+        add(reasons, "It changes %s at %s without a migration.", what, paths);
       }
     }
     return reasons;
@@ -168,7 +222,12 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
   private static void add(
       List<String> reasons, String sentence, String type, Collection<String> paths) {
     if (!paths.isEmpty()) {
-      reasons.add(sentence.formatted(type, String.join(", ", paths)));
+      reasons.add(
+          sentence.formatted(
+              type,
+              paths.stream()
+                  .map(path -> path.isEmpty() ? "/" : path)
+                  .collect(Collectors.joining(", "))));
     }
   }
 

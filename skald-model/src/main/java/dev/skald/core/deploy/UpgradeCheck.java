@@ -75,6 +75,10 @@ public final class UpgradeCheck {
         return;
       }
       Map<String, Long> stranded = stranded(counts);
+      if (firm && view.heard() && stranded.isEmpty()) {
+        // A message may have gone from a shard that was read late to one that was read early.
+        stranded = stranded(counts);
+      }
       if (view.heard() && stranded.isEmpty()) {
         return;
       }

@@ -18,9 +18,13 @@ final class CarryingGenerator extends JsonGeneratorDelegate {
     this.bequest = bequest;
   }
 
-  static byte[] write(ObjectWriter writer, @Nullable Object value, Lineage.Bequest bequest) {
+  /** With {@code marked}, it also writes {@link ClassMarks}. */
+  static byte[] write(
+      ObjectWriter writer, @Nullable Object value, Lineage.Bequest bequest, boolean marked) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (JsonGenerator json = new CarryingGenerator(writer.createGenerator(bytes), bequest)) {
+    JsonGenerator plain = writer.createGenerator(bytes);
+    try (JsonGenerator json =
+        new CarryingGenerator(marked ? new ClassMarks.Generator(plain) : plain, bequest)) {
       writer.writeValue(json, value);
     } catch (JacksonException e) {
       throw Problems.writing(e);
@@ -30,7 +34,8 @@ final class CarryingGenerator extends JsonGeneratorDelegate {
 
   @Override
   public JsonGenerator writeEndObject() {
-    Map<String, TokenBuffer> fields = bequest.fields().get(currentValue());
+    Map<String, TokenBuffer> fields =
+        bequest.heirs() == 0 ? null : bequest.fields().get(currentValue());
     if (fields != null) {
       fields.forEach((name, value) -> value.serialize(delegate.writeName(name)));
     }

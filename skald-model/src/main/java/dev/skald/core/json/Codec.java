@@ -21,7 +21,10 @@ public final class Codec<T> {
     RECORD,
     /** With no seal, it was never tagged, so what looks like a tag is the application's own. */
     DOCUMENT,
-    /** With no seal and no tag, it may be in any version. */
+    /**
+     * Its seal gives its version, since format 2 can't read it with a tag. With no seal, it may be
+     * in any version.
+     */
     COMMAND_RESULT
   }
 
@@ -46,6 +49,9 @@ public final class Codec<T> {
   private final ObjectReader sealed;
   private final RootWriter writer;
 
+  /** Made when it is first needed, as for most types it never is. */
+  private volatile @Nullable ObjectReader marked;
+
   /** Null if the type does not say what its items are. */
   private final @Nullable RootWriter shown;
 
@@ -66,11 +72,14 @@ public final class Codec<T> {
     this.migrated = migrated;
     client = Mappers.CLIENT.readerFor(type);
     JsonMapper mapper = form == Form.MESSAGE ? Mappers.STORE : Mappers.STATE;
-    ObjectReader stored = ReusedParser.readerFor(mapper, type);
-    store = initial == null ? stored : stored.withAttribute(MissingFields.INITIAL, initial);
+    store = withInitial(ReusedParser.readerFor(mapper, type));
     sealed = store.withAttribute(Seal.ATTRIBUTE, true);
     writer = new RootWriter(mapper, type);
     shown = isUntyped(type) ? null : new RootWriter(Mappers.STORE, type);
+  }
+
+  private ObjectReader withInitial(ObjectReader reader) {
+    return initial == null ? reader : reader.withAttribute(MissingFields.INITIAL, initial);
   }
 
   private static boolean isUntyped(JavaType type) {
@@ -161,6 +170,9 @@ public final class Codec<T> {
    */
   public T fromStore(byte[] stored, UnknownFields.@Nullable Place place) {
     byte[] json = current(stored);
+    if (place != null && form == Form.DOCUMENT && !Seal.isOn(stored)) {
+      place.readUnsealed();
+    }
     T value;
     try {
       value = fromStoreExactly(json);
@@ -182,14 +194,19 @@ public final class Codec<T> {
     if (form == Form.DOCUMENT && !Seal.isOn(stored)) {
       return stored;
     }
-    return form == Form.COMMAND_RESULT && !Seal.isOn(stored) && !Migrations.isTagged(stored)
-        ? migrations.currentByShape(stored, this)
-        : migrations.current(stored);
+    if (form != Form.COMMAND_RESULT) {
+      return migrations.current(stored);
+    }
+    return Seal.isOn(stored)
+        ? migrations.apply(Seal.versionOf(stored), stored)
+        : Migrations.isTagged(stored)
+            ? migrations.current(stored)
+            : migrations.currentByShape(stored, this);
   }
 
   private T read(byte[] json, SkippedFields skipped) {
     try {
-      return Json.readStored(readerOf(json).withAttribute(SkippedFields.class, skipped), json);
+      return parse(json, skipped);
     } catch (BadJsonException bad) {
       throw new UnreadableException(String.valueOf(bad.getMessage()));
     }
@@ -197,11 +214,31 @@ public final class Codec<T> {
 
   /** Reads JSON that has no version tag. An unknown field fails. */
   public T fromStoreExactly(byte[] json) {
-    return Json.readStored(readerOf(json), json);
+    return parse(json, null);
   }
 
-  private ObjectReader readerOf(byte[] json) {
-    return form != Form.MESSAGE && Seal.isOn(json) ? sealed : store;
+  private T parse(byte[] json, @Nullable SkippedFields skipped) {
+    boolean isSealed = form != Form.MESSAGE && Seal.isOn(json);
+    if (ClassMarks.anyIn(json)) {
+      ObjectReader reader = markedReader(new ClassMarks(json));
+      return Json.read(
+          skipping(isSealed ? reader.withAttribute(Seal.ATTRIBUTE, true) : reader, skipped), json);
+    }
+    return Json.readStored(skipping(isSealed ? sealed : store, skipped), json);
+  }
+
+  private static ObjectReader skipping(ObjectReader reader, @Nullable SkippedFields skipped) {
+    return skipped == null ? reader : reader.withAttribute(SkippedFields.class, skipped);
+  }
+
+  private ObjectReader markedReader(ClassMarks marks) {
+    ObjectReader reader = marked;
+    if (reader == null) {
+      JsonMapper mapper = form == Form.MESSAGE ? Mappers.MARKED_STORE : Mappers.MARKED_STATE;
+      reader = withInitial(mapper.readerFor(type));
+      marked = reader;
+    }
+    return reader.withAttribute(ClassMarks.class, marks);
   }
 
   /** Types alone don't show every place where a record can be, so values are checked too. */
@@ -227,8 +264,22 @@ public final class Codec<T> {
   public byte[] toStore(@Nullable T value) {
     requireNoMigratedPart(value);
     byte[] stored = stored(writer.write(value));
-    RoundTrip.requireSame(value, readBack(stored));
+    if (RoundTrip.needsMarks(value, readBack(stored))) {
+      stored = stored(write(value, Lineage.Bequest.NOTHING, true));
+      RoundTrip.requireSame(value, readBack(stored));
+    }
     return stored;
+  }
+
+  private byte[] write(@Nullable T value, Lineage.Bequest bequest, boolean withMarks) {
+    byte[] json =
+        writer.write(value, (to, root) -> CarryingGenerator.write(to, root, bequest, withMarks));
+    if (!withMarks) {
+      return json;
+    }
+    ClassMarks marks = new ClassMarks(json);
+    Json.read(skipping(markedReader(marks), new SkippedFields()), json);
+    return marks.pruned();
   }
 
   /**
@@ -237,11 +288,21 @@ public final class Codec<T> {
   public byte[] toStore(T value, UnknownFields.Place place) {
     byte[] plain = toStore(value);
     Lineage.Bequest bequest = place.replace(value);
-    if (bequest.heirs() == 0) {
-      return plain;
-    }
     byte[] stored =
-        stored(writer.write(value, (json, root) -> CarryingGenerator.write(json, root, bequest)));
+        bequest.heirs() == 0 ? plain : carrying(value, bequest, ClassMarks.anyIn(plain));
+    return form == Form.DOCUMENT && place.mayLackOmittedFields() ? Seal.remove(stored) : stored;
+  }
+
+  /**
+   * For a state that was just written by a build that has every field that any build has had. It
+   * can't lack an omitted one, so fields that it lacks from now on are added ones.
+   */
+  public static byte[] withEveryField(byte[] state) {
+    return Seal.isOn(state) ? state : Seal.add(state);
+  }
+
+  private byte[] carrying(T value, Lineage.Bequest bequest, boolean withMarks) {
+    byte[] stored = stored(write(value, bequest, withMarks));
     SkippedFields carried = new SkippedFields();
     read(current(stored), carried);
     if (carried.byRecord().size() != bequest.heirs()) {
@@ -251,6 +312,9 @@ public final class Codec<T> {
   }
 
   private byte[] stored(byte[] json) {
+    if (form == Form.COMMAND_RESULT) {
+      return Seal.add(Migrations.NONE.tagged(json), migrations.count());
+    }
     byte[] tagged = migrations.tagged(json);
     return form == Form.MESSAGE ? tagged : Seal.add(tagged);
   }
@@ -270,14 +334,6 @@ public final class Codec<T> {
     return value instanceof Record && value.getClass().getTypeParameters().length == 0
         ? MIGRATED.get(value.getClass()).toStore(value)
         : Json.writeExactly(value);
-  }
-
-  /**
-   * Fails for an initial state with a sorted map or set that would come back as one that does not
-   * sort, since handlers that add to it in place count on that.
-   */
-  public void requireStaysSorted(T initialState) {
-    RoundTrip.requireStaysSorted(initialState, fromStore(toStore(initialState)));
   }
 
   /** Whether {@code stored} is {@code value} to this build. One that it can't read is not. */

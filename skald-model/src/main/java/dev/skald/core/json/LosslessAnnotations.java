@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.deser.DeserializationProblemHandler;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.jsontype.TypeIdResolver;
+import tools.jackson.databind.util.ClassUtil;
 
 /** Hides from Jackson the annotation that has it pass over stored fields unseen. */
 class LosslessAnnotations extends JacksonAnnotationIntrospector {
@@ -35,6 +37,14 @@ class LosslessAnnotations extends JacksonAnnotationIntrospector {
     @Override
     public JsonInclude.Value findPropertyInclusion(MapperConfig<?> config, Annotated annotated) {
       return JsonInclude.Value.empty();
+    }
+
+    @Override
+    public @Nullable Object findDeserializer(MapperConfig<?> config, Annotated annotated) {
+      Object own = super.findDeserializer(config, annotated);
+      return own instanceof Class<?> reader && annotated.getRawType().isEnum()
+          ? new OwnFallbacks.Reader((ValueDeserializer<?>) ClassUtil.createInstance(reader, true))
+          : own;
     }
 
     @Override

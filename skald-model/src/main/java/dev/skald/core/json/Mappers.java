@@ -71,7 +71,12 @@ final class Mappers {
           .rebuild()
           .annotationIntrospector(new LosslessAnnotations.ForState())
           .addHandler(new LosslessAnnotations.Untagged())
+          .addModule(new SimpleModule("fallbacks").setDeserializerModifier(new OwnFallbacks()))
           .build();
+
+  // As those two, for JSON that has ClassMarks.
+  static final JsonMapper MARKED_STORE = STORE.rebuild().addModule(MarkedReaders.module()).build();
+  static final JsonMapper MARKED_STATE = STATE.rebuild().addModule(MarkedReaders.module()).build();
 
   /** For Skald's answers, which another build may have written. */
   static final JsonMapper ANSWERS =

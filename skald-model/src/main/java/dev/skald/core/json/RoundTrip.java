@@ -49,26 +49,29 @@ final class RoundTrip {
   /** The same instances, in the order in which they were entered. */
   private final List<Object> trail = new ArrayList<>();
 
-  /**
-   * Whether a sorted map or set must come back as one. A handler's own may be a copy that it sorts
-   * afresh in each turn. One in an initial state or in an ordinary class is there to be added to.
-   */
-  private boolean keepsSorting;
+  /** Whether a number must keep its class, and a sorted map or set must go on sorting. */
+  private final boolean exact;
 
-  private RoundTrip(boolean keepsSorting) {
-    this.keepsSorting = keepsSorting;
+  /** Whether one of those has not. */
+  private boolean inexact;
+
+  private RoundTrip(boolean exact) {
+    this.exact = exact;
   }
 
   static void requireSame(@Nullable Object value, @Nullable Object back) {
-    require(new RoundTrip(false).compare(value, back));
+    require(new RoundTrip(true).compare(value, back));
+  }
+
+  /** As {@link #requireSame}, but gives true for a change that {@link ClassMarks} may prevent. */
+  static boolean needsMarks(@Nullable Object value, @Nullable Object back) {
+    RoundTrip trip = new RoundTrip(false);
+    require(trip.compare(value, back));
+    return trip.inexact;
   }
 
   static boolean same(@Nullable Object value, @Nullable Object other) {
     return new RoundTrip(false).compare(value, other) == null;
-  }
-
-  static void requireStaysSorted(Object value, Object back) {
-    require(new RoundTrip(true).compare(value, back));
   }
 
   private static void require(@Nullable Change change) {
@@ -89,7 +92,9 @@ final class RoundTrip {
     return switch (value) {
       case String text -> text.equals(back) ? null : becomes(value, back);
       case Number number when back instanceof Number other ->
-          sameNumber(number, other) ? null : becomes(value, back);
+          sameNumber(number, other) && (number.getClass() == other.getClass() || tolerate())
+              ? null
+              : becomes(value, back);
       case Map<?, ?> map when back instanceof Map<?, ?> other -> compareMaps(map, other);
       case Collection<?> items
           when back instanceof Collection<?> other
@@ -111,7 +116,11 @@ final class RoundTrip {
     return value instanceof Optional<?> optional ? optional.orElse(null) : value;
   }
 
-  /** Where the type is {@code Object}, a number keeps its value but may change its class. */
+  private boolean tolerate() {
+    inexact = true;
+    return !exact;
+  }
+
   private static boolean sameNumber(Number value, Number back) {
     try {
       return value.equals(back)
@@ -230,7 +239,7 @@ final class RoundTrip {
     if (losesComparator(value, back)) {
       return new Change("", "its comparator would be lost; use the natural order, or a list");
     }
-    if (sorts(value) && !sorts(back) && (keepsSorting || value instanceof Queue<?>)) {
+    if (sorts(value) && !sorts(back) && (value instanceof Queue<?> || !tolerate())) {
       return new Change(
           "",
           "it would come back as a collection that does not sort; declare it as a "
@@ -315,11 +324,7 @@ final class RoundTrip {
       return null;
     }
     trail.add(value);
-    boolean outside = keepsSorting;
-    keepsSorting = true;
-    Change change = compareEachField(value, back);
-    keepsSorting = outside;
-    return change;
+    return compareEachField(value, back);
   }
 
   private @Nullable Change compareEachField(Object value, Object back) {

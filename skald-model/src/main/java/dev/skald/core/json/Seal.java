@@ -15,9 +15,26 @@ final class Seal {
   private Seal() {}
 
   static byte[] add(byte[] json) {
-    byte[] sealed = Arrays.copyOf(json, json.length + 1);
-    sealed[json.length] = ' ';
+    return add(json, 0);
+  }
+
+  /** In place of a tag, a seal can give the version, by one more space for each migration. */
+  static byte[] add(byte[] json, int version) {
+    byte[] sealed = Arrays.copyOf(json, json.length + 1 + version);
+    Arrays.fill(sealed, json.length, sealed.length, (byte) ' ');
     return sealed;
+  }
+
+  static byte[] remove(byte[] sealed) {
+    return Arrays.copyOf(sealed, sealed.length - 1);
+  }
+
+  static int versionOf(byte[] sealed) {
+    int end = sealed.length;
+    while (end > 0 && sealed[end - 1] == ' ') {
+      end--;
+    }
+    return sealed.length - end - 1;
   }
 
   static boolean isOn(byte[] stored) {

@@ -58,10 +58,19 @@ public final class Shape {
   private final SortedSet<String> lines = new TreeSet<>();
   private final Set<Class<?>> enclosing = new HashSet<>();
 
-  private Shape() {}
+  private final int maxLines;
+
+  private Shape(int maxLines) {
+    this.maxLines = maxLines;
+  }
 
   public static SortedSet<String> of(JavaType type) {
-    Shape shape = new Shape();
+    return of(type, MAX_LINES);
+  }
+
+  /** Whatever comes after about {@code maxLines} is {@link Kind#ANY}. */
+  public static SortedSet<String> of(JavaType type, int maxLines) {
+    Shape shape = new Shape(maxLines);
     shape.add(type, "");
     return shape.lines;
   }
@@ -77,7 +86,7 @@ public final class Shape {
       return;
     }
     Class<?> raw = type.getRawClass();
-    Kind kind = lines.size() > MAX_LINES || enclosing.contains(raw) ? Kind.ANY : kindOf(type);
+    Kind kind = lines.size() > maxLines || enclosing.contains(raw) ? Kind.ANY : kindOf(type);
     lines.add(kind + " " + path);
     switch (kind) {
       case LIST, MAP -> add(type.getContentType(), path(path, "*"));

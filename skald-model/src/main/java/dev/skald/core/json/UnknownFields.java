@@ -22,6 +22,9 @@ public final class UnknownFields {
   /** The values that were read before that. Their records must not pass for new ones. */
   private final List<@Nullable Object> readEarlier = new ArrayList<>(1);
 
+  /** The places whose values had no {@link Seal}. */
+  private final Set<Object> unsealed = new HashSet<>(0);
+
   /** Any {@code name} will do that tells the state and each entry apart. */
   public Place at(Object name) {
     return new Place(name);
@@ -48,8 +51,20 @@ public final class UnknownFields {
       this.name = name;
     }
 
+    void readUnsealed() {
+      unsealed.add(name);
+    }
+
+    /**
+     * Whether an earlier format may have left out a field that this build lacks, to stand for null
+     * or zero. A seal would tell a newer build that the field was added since.
+     */
+    boolean mayLackOmittedFields() {
+      return unsealed.contains(name);
+    }
+
     /** Notes a value that has no unknown field. */
-    void readWhole(@Nullable Object value) {
+    public void readWhole(@Nullable Object value) {
       if (lineage == null) {
         readEarlier.add(value);
       } else {

@@ -78,6 +78,16 @@ public final class Catalog {
     Schema schema = Schema.empty();
     objects.values().forEach(model -> model.describeIn(schema));
     records.describeIn(schema, this::storedName);
+    handlers.values().stream()
+        .filter(handler -> handler.kind() == Handler.Kind.COMMAND)
+        .forEach(
+            command ->
+                records.describeCommandResult(command.resultCodec().type().getRawClass(), schema));
+    StoredTypes types = new StoredTypes();
+    objects.values().forEach(types::add);
+    actions.values().forEach(types::add);
+    sagas.values().forEach(versions -> versions.values().forEach(types::add));
+    types.describeIn(schema, records);
     return new Manifest(Format.newest(), parts, schema);
   }
 

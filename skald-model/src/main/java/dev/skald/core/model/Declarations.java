@@ -5,12 +5,16 @@ import dev.skald.api.Message;
 import dev.skald.api.Named;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Reads an application's classes at start-up. */
@@ -37,13 +41,7 @@ final class Declarations {
    * classes around it. Collections are not declared, so any others are first met in a turn.
    */
   static List<Class<?>> entryTypes(Class<?> state) {
-    Stream<Class<?>> owners =
-        Stream.concat(
-            Stream.<Class<?>>iterate(state, Objects::nonNull, Class::getEnclosingClass),
-            nested(state, Message.class).stream());
-    return owners
-        .flatMap(owner -> Stream.of(owner.getDeclaredFields()))
-        .filter(field -> field.getType() == Keyed.class && Modifier.isStatic(field.getModifiers()))
+    return keyedConstants(state)
         .<Class<?>>map(
             field ->
                 Json.mapper()
@@ -51,6 +49,29 @@ final class Declarations {
                     .containedTypeOrUnknown(0)
                     .getRawClass())
         .toList();
+  }
+
+  /** The value types of those constants, by their collection's name. */
+  static Map<String, Set<Class<?>>> collections(Class<?> state) {
+    Map<String, Set<Class<?>>> types = new TreeMap<>();
+    for (Field field : keyedConstants(state).filter(Field::trySetAccessible).toList()) {
+      try {
+        if (field.get(null) instanceof Keyed<?> keyed) {
+          types.computeIfAbsent(keyed.name(), name -> new HashSet<>()).add(keyed.valueType());
+        }
+      } catch (IllegalAccessException impossible) {
+        throw new IllegalStateException(impossible);
+      }
+    }
+    return types;
+  }
+
+  private static Stream<Field> keyedConstants(Class<?> state) {
+    return Stream.concat(
+            Stream.<Class<?>>iterate(state, Objects::nonNull, Class::getEnclosingClass),
+            nested(state, Message.class).stream())
+        .flatMap(owner -> Stream.of(owner.getDeclaredFields()))
+        .filter(field -> field.getType() == Keyed.class && Modifier.isStatic(field.getModifiers()));
   }
 
   static String storedName(Class<?> type) {

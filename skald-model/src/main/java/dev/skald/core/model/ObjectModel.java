@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Message;
 import dev.skald.api.ObjectType;
+import dev.skald.core.deploy.Parts;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Codec;
@@ -33,6 +34,7 @@ public final class ObjectModel {
 
   private final Map<String, Handler> handlers = new LinkedHashMap<>();
   private final Migrations migrations;
+  private final String everyField;
 
   ObjectModel(ObjectType<?> type, RecordVersions versions) {
     this.type = type;
@@ -46,7 +48,6 @@ public final class ObjectModel {
     try {
       codec = versions.versioned(Codec.<Object>withDefaults(type.initial()));
       initial = codec.toStore(type.initial());
-      codec.requireStaysSorted(type.initial());
       Object copy = codec.fromStore(initial);
       sharedInitial = Codec.isImmutable(copy) ? copy : null;
     } catch (BadJsonException bad) {
@@ -60,6 +61,7 @@ public final class ObjectModel {
     migrations =
         new Migrations(
             type.migrations().stream().<Migrations.Step<?>>map(ObjectModel::step).toList());
+    everyField = Parts.everyField(type.name(), Shape.of(codec.type()));
   }
 
   private static <T extends Record> Migrations.Step<T> step(ObjectType.Migration<T> migration) {
@@ -72,6 +74,11 @@ public final class ObjectModel {
 
   public Class<?> stateType() {
     return type.initial().getClass();
+  }
+
+  /** Its {@link Parts#everyField}. */
+  public String everyField() {
+    return everyField;
   }
 
   public Collection<Handler> handlers() {
@@ -101,6 +108,9 @@ public final class ObjectModel {
    */
   public Object read(int version, byte[] stored, UnknownFields.@Nullable Place place) {
     if (stored.length == 0 && sharedInitial != null) {
+      if (place != null) {
+        place.readWhole(sharedInitial);
+      }
       return sharedInitial;
     }
     return codec.fromStore(stored.length == 0 ? initial : migrations.apply(version, stored), place);

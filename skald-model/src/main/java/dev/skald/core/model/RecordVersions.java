@@ -3,6 +3,7 @@ package dev.skald.core.model;
 import dev.skald.api.RecordMigration;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.Codec;
+import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
 import dev.skald.core.json.StorableTypes;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import tools.jackson.databind.JavaType;
 
 /** An application's migrations of stored records other than objects' states. */
 final class RecordVersions {
@@ -66,9 +68,25 @@ final class RecordVersions {
     return codec.withMigrations(migrationsOf(type, true), byType.keySet());
   }
 
+  /** The old type of each of its migrations, and then the type itself. */
+  List<JavaType> versionsOf(JavaType type) {
+    List<JavaType> versions = new ArrayList<>();
+    for (RecordMigration<?> migration : declared.getOrDefault(type.getRawClass(), List.of())) {
+      versions.add(Json.mapper().constructType(migration.from()));
+    }
+    versions.add(type);
+    return versions;
+  }
+
   void describeIn(Schema schema, Function<Class<?>, String> storedName) {
     byType.forEach(
         (type, its) -> schema.addRecord(nameOf(type), storedName.apply(type), its.count()));
+  }
+
+  void describeCommandResult(Class<?> type, Schema schema) {
+    if (has(type)) {
+      schema.addCommandResult(nameOf(type));
+    }
   }
 
   /** Its name in Java, without the package. */

@@ -5,17 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.skald.api.App;
+import dev.skald.api.Command;
 import dev.skald.api.Event;
 import dev.skald.api.Keyed;
 import dev.skald.api.Named;
 import dev.skald.api.ObjectType;
+import dev.skald.api.Reply;
+import dev.skald.api.Saga;
 import dev.skald.api.Turn;
 import dev.skald.core.model.Catalog;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which builds may follow which, by the data that those have written. */
 class SchemaTest {
@@ -72,9 +75,106 @@ class SchemaTest {
   }
 
   @Test
-  @ExpectedToFail("An upgrade is accepted though its build can't read a collection's entries")
   void aRenameInACollectionsValueIsRefused() {
     assertThat(refusal(new Book(), new NextBook())).contains("zip");
+  }
+
+  record NextTill() {
+    record Deposit(long amount) implements Event<NextTill> {
+      @Override
+      public NextTill apply(NextTill till, Turn<NextTill> turn) {
+        return till;
+      }
+    }
+  }
+
+  @Test
+  void aRenameInAMessageNeedsAMigrationThatReadsTheOldForm() {
+    Schema history = Schema.empty().union(of(new Till()));
+    App next = App.named("shop").object("wallet", new NextTill());
+    App right =
+        next.migration(NextTill.Deposit.class, Pay.class, old -> new NextTill.Deposit(old.cents));
+    App wrong = next.migration(NextTill.Deposit.class, Zip.class, old -> new NextTill.Deposit(0));
+
+    assertThat(history.unreadableBy(of(next)))
+        .containsExactly(
+            "It changes the message of handler wallet.deposit at /cents without a migration.");
+    assertThat(history.unreadableBy(of(right))).isEmpty();
+    assertThat(history.unreadableBy(of(wrong))).hasSize(1);
+    assertThat(refusal(new Till(), new Drawer())).isEmpty();
+  }
+
+  @Test
+  void aBuildOnTheLastReleaseMayFollowThoughItTellsNoShapes() {
+    Schema fromFormat2 = Schema.empty();
+    fromFormat2.states().put("wallet", of(WALLET).states().get("wallet"));
+
+    assertThat(fromFormat2.union(of(WALLET)).unreadableBy(fromFormat2)).isEmpty();
+  }
+
+  record Scales() {
+    record Weigh() implements Command<Scales, Pay> {
+      @Override
+      public Reply<Scales, Pay> apply(Scales scales, Turn<Scales> turn) {
+        return new Reply<>(scales, new Pay(1));
+      }
+    }
+  }
+
+  @Test
+  void aNewMigrationOfACommandsResultIsKnownAsSuch() {
+    App app = App.named("shop").object("scales", new Scales());
+    Schema migrating =
+        of(
+            app.migration(Pay.class, Long.class, Pay::new)
+                .migration(Zip.class, String.class, Zip::new));
+
+    assertThat(migrating.commandResultsMigratedBeyond(of(app))).containsExactly("SchemaTest.Pay");
+    assertThat(migrating.commandResultsMigratedBeyond(migrating)).isEmpty();
+  }
+
+  record Pay(long cents) {}
+
+  private static <I> Schema withInput(Class<I> input, int version) {
+    return of(
+        App.named("shop")
+            .saga(
+                Saga.of(
+                    "buy",
+                    version,
+                    input,
+                    plan -> plan.awaitSignal("paid", Pay.class, Duration.ofMinutes(1)))));
+  }
+
+  @Test
+  void anInputMayGainAFieldButNotChangeATypeOrLoseAConstantWithinOnePlan() {
+    record Order(long cents, Two status) {}
+    record Longer(long cents, Two status, String note) {}
+    record Retyped(String cents, One status) {}
+    Schema history = Schema.empty().union(withInput(Order.class, 1));
+
+    assertThat(history.unreadableBy(withInput(Longer.class, 1))).isEmpty();
+    assertThat(history.union(withInput(Longer.class, 1)).unreadableBy(withInput(Order.class, 1)))
+        .isEmpty();
+    assertThat(history.unreadableBy(withInput(Retyped.class, 1)))
+        .singleElement()
+        .asString()
+        .contains("the input of plan 1 of buy", "/cents, /status/PAID");
+    assertThat(history.unreadableBy(withInput(Retyped.class, 2))).isEmpty();
+  }
+
+  @Test
+  void aStateHasEveryFieldOnlyIfNoBuildHasHadMore() {
+    record Street(String zip, Optional<String> street) {}
+    record Added(long balance, List<Street> addresses) {}
+    Added added = new Added(0, List.of());
+    Schema history = Schema.empty().union(of(WALLET));
+    Catalog catalog = new Catalog(App.named("shop").object("wallet", WALLET));
+
+    assertThat(history.statesWithEveryField(of(WALLET)))
+        .containsExactly(catalog.objectOf(Wallet.class).everyField());
+    assertThat(history.union(of(added)).statesWithEveryField(of(WALLET))).isEmpty();
+    assertThat(history.union(of(added)).statesWithEveryField(of(added))).hasSize(1);
   }
 
   @Test

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A value's version is kept apart from its data, and each migration runs exactly once. */
 class MigrationsTest {
@@ -125,11 +124,9 @@ class MigrationsTest {
   }
 
   @Test
-  @ExpectedToFail("Sagas wait on a node of 0.2.0 if a newer node stored their command's result")
   void aCommandsResultThatHasAMigrationCanBeReadByTheLastRelease() {
     Codec<Object> newer =
         migrating(commandResult(Cents.class), Euros.class, old -> new Cents(100 * old.amount));
-    // The codec is not told the agreed format, so it writes this during a roll too.
     byte[] stored = newer.toStore(new Cents(2500));
 
     // 0.2.0 reads a command's result with no migrations.

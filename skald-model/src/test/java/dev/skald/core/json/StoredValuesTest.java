@@ -12,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.skald.api.Added;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +35,6 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonNaming;
@@ -176,7 +177,7 @@ class StoredValuesTest {
     BigDecimal exact = new BigDecimal("12345678901234567890.10");
 
     assertThat(roundTrip(new Bag(Map.of("a", exact, "b", List.of(5L, 0.5)))).extras())
-        .isEqualTo(Map.of("a", exact, "b", List.of(5, new BigDecimal("0.5"))));
+        .isEqualTo(Map.of("a", exact, "b", List.of(5L, 0.5)));
     assertThat(Codec.of(Bag.class).fromClient(json("{'extras':{'a':" + exact + "}}")).extras())
         .containsEntry("a", exact);
     assertThat(roundTrip(new Tree(Json.tree(json("[" + exact + "]")))).extras().toString())
@@ -358,24 +359,93 @@ class StoredValuesTest {
     Declared declared = new Declared(new PriorityQueue<>(List.of(3L, 1L, 2L)), new TreeMap<>());
 
     assertRefused(new Book(new PriorityQueue<>(), Map.of()), "\"queue\"", "PriorityQueue");
-    assertRefused(new Ladder(), "\"levels\"", "TreeMap");
-    assertThatThrownBy(() -> Codec.of(Book.class).requireStaysSorted(sorted))
-        .hasMessageContainingAll("\"levels\"", "TreeMap");
-    assertThat(roundTrip(sorted).levels().keySet()).containsExactly(1L, 2L);
-    Codec.of(Declared.class).requireStaysSorted(declared);
+    assertThat(roundTrip(new Ladder()).levels).isInstanceOf(TreeMap.class);
+    assertThat(roundTrip(sorted).levels()).isInstanceOf(TreeMap.class).isEqualTo(sorted.levels);
+    assertThat(roundTrip(declared).queue()).containsExactly(1L, 3L, 2L);
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Label {}
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Tags(Set<String> sorted, Set<String> asAdded, Map<String, Set<Long>> nested)
+      implements Label {}
+
+  @Test
+  void onlyWhatWasSortedGoesOnSorting() {
+    record Shelf(List<Label> labels, Optional<Map<String, Long>> counts, long total) {}
+    Tags tags =
+        new Tags(
+            new TreeSet<>(Set.of("b", "c")),
+            new LinkedHashSet<>(List.of("b", "c")),
+            Map.of("k", new TreeSet<>()));
+    Codec<Shelf> codec = Codec.withoutDefaults(Shelf.class);
+    UnknownFields.Place place = new UnknownFields().at("state");
+    codec.fromStore(json("{'labels':[],'counts':null,'total':0,'added':1}"), place);
+    byte[] stored = codec.toStore(new Shelf(List.of(tags), Optional.of(new TreeMap<>()), 7), place);
+
+    Shelf back = codec.fromStore(stored);
+
+    Tags same = (Tags) back.labels().getFirst();
+    assertThat(same.sorted()).isExactlyInstanceOf(TreeSet.class).containsExactly("b", "c");
+    assertThat(same.asAdded()).isExactlyInstanceOf(LinkedHashSet.class);
+    assertThat(same.nested()).isExactlyInstanceOf(LinkedHashMap.class);
+    assertThat(same.nested().get("k")).isInstanceOf(TreeSet.class);
+    assertThat(back.counts()).containsInstanceOf(TreeMap.class);
+    assertThat(new String(stored, UTF_8)).endsWith("\"total\":7,\"added\":1} ");
   }
 
   @Test
-  @ExpectedToFail("It comes back in order, but as a map that adds new keys at its end")
-  void aTreeMapThatAHandlerPutsInAMapFieldGoesOnSortingOrIsRefused() {
+  void aNumberKeepsItsClassWhereTheTypeLeavesThatOpen() {
+    record Loose(Object one, Number number, Map<String, Object> more, List<Object> items) {}
+    List<Number> numbers =
+        List.of(
+            5,
+            5L,
+            -5L,
+            1L << 40,
+            0.1,
+            1e20,
+            -0.0,
+            0.1f,
+            (short) 5,
+            BigInteger.TEN,
+            BigDecimal.TEN,
+            new BigDecimal("1.50"));
+
+    for (Number number : numbers) {
+      Loose loose =
+          new Loose(
+              number,
+              number,
+              Map.of("a", Map.of("b", List.of(number, "x"))),
+              List.of(number, number));
+      assertThat(roundTrip(loose)).isEqualTo(loose);
+      for (Codec<Object> root :
+          List.of(Codec.of(Object.class), Codec.withoutDefaults(Object.class))) {
+        assertThat(root.fromStore(root.toStore(number))).isEqualTo(number);
+      }
+    }
+    assertRefused(new Loose((byte) 5, 5, Map.of(), List.of()), "\"one\"", "Byte");
+  }
+
+  @Test
+  void whiteSpaceInAClientsJsonChangesNoValueAndNoOrder() {
+    record Loose(Object half, Map<String, Long> any, LinkedHashMap<String, Long> linked) {}
+    byte[] sent = json("{'half':0.5 \t,'any':{'b':1,'a':2} \t,'linked':{'a':1} \t}");
+
+    Loose read = Codec.of(Loose.class).fromStore(sent);
+
+    assertThat(read.half()).isEqualTo(new BigDecimal("0.5"));
+    assertThat(read.any().keySet()).containsExactly("b", "a");
+    assertThat(read.linked()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void aTreeMapThatAHandlerPutsInAMapFieldGoesOnSorting() {
     record Book(Map<Long, Long> levels) {}
     Codec<Book> codec = Codec.withDefaults(new Book(Map.of()));
-    byte[] stored;
-    try {
-      stored = codec.toStore(new Book(new TreeMap<>(Map.of(50L, 1L))));
-    } catch (BadJsonException refused) {
-      return;
-    }
+    byte[] stored = codec.toStore(new Book(new TreeMap<>(Map.of(50L, 1L))));
     Map<Long, Long> levels = codec.fromStore(stored).levels();
     levels.put(10L, 1L);
 

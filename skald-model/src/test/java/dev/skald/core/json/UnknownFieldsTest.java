@@ -9,7 +9,11 @@ import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.skald.api.App;
+import dev.skald.core.model.Catalog;
+import dev.skald.core.model.ObjectModel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /** An older build changes a value to which a newer one has added the field {@code x}. */
 class UnknownFieldsTest {
@@ -241,7 +248,6 @@ class UnknownFieldsTest {
   }
 
   @Test
-  @ExpectedToFail("An older build stores its own fallback in place of a newer build's constant")
   void anApplicationsOwnFallbackDoesNotEraseANewerBuildsConstant() {
     record Member(Tier tier, int visits) {}
     String written;
@@ -254,7 +260,53 @@ class UnknownFieldsTest {
   }
 
   @Test
-  @ExpectedToFail("After a rollback, a null that 0.2.0 omitted comes back as the initial value")
+  void aRecordOfTheInitialStateDoesNotTakeTheFieldsOfOneThatItReplaces() {
+    record Template(Pocket blank) {}
+    ObjectModel model =
+        new Catalog(App.named("shop").object("t", new Template(new Pocket(0))))
+            .objectOf(Template.class);
+    Codec<Pocket> entries = Codec.withoutDefaults(Pocket.class);
+    UnknownFields unknown = new UnknownFields();
+    Template state = (Template) model.read(0, new byte[0], unknown.at("state"));
+    entries.fromStore(json("{'cents':5,'x':'ada'}"), unknown.at("entry"));
+
+    assertThat(text(entries.toStore(state.blank(), unknown.at("entry")))).isEqualTo("{'cents':0}");
+  }
+
+  enum Size {
+    @JsonProperty("s")
+    SMALL,
+    LARGE,
+    OTHER;
+
+    @JsonCreator
+    static Size of(String name) {
+      return name.equals("s") ? SMALL : Set.of("LARGE", "BIG").contains(name) ? LARGE : OTHER;
+    }
+  }
+
+  static final class FirstTier extends ValueDeserializer<Tier> {
+    @Override
+    public Tier deserialize(JsonParser parser, DeserializationContext context) {
+      return Tier.BASIC;
+    }
+  }
+
+  @Test
+  void aFormerNameIsReadButNoFallbackIsTakenForAKeyOrThroughADeserializer() {
+    record Stock(List<Size> sizes, Map<Size, Integer> counts) {}
+    record Member(@JsonDeserialize(using = FirstTier.class) Tier tier) {}
+
+    assertThat(turn(Stock.class, "{'sizes':['s','BIG','OTHER'],'counts':{'OTHER':1}}", s -> s))
+        .isEqualTo("{'sizes':['s','LARGE','OTHER'],'counts':{'OTHER':1}}");
+    assertThatThrownBy(() -> turn(Stock.class, "{'sizes':[],'counts':{'HUGE':1}}", s -> s))
+        .isInstanceOf(UnreadableException.class);
+    assertThat(turn(Member.class, "{'tier':'BASIC'}", m -> m)).isEqualTo("{'tier':'BASIC'}");
+    assertThatThrownBy(() -> turn(Member.class, "{'tier':'GOLD'}", m -> m))
+        .isInstanceOf(UnreadableException.class);
+  }
+
+  @Test
   void aFieldThatAnEarlierFormatOmittedIsStillNullAfterAnOlderBuildsTurn() {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Older(int visits) {}
@@ -269,6 +321,9 @@ class UnknownFieldsTest {
     byte[] visited = older.toStore(new Older(older.fromStore(spent, place).visits + 1), place);
 
     assertThat(newer.fromStore(visited)).isEqualTo(new Newer(1, null));
+
+    // Had no build had a coupon yet, it would be an added field.
+    assertThat(newer.fromStore(Codec.withEveryField(visited))).isEqualTo(new Newer(1, "WELCOME"));
   }
 
   @Test

@@ -1,0 +1,203 @@
+package dev.skald.core.json;
+
+import dev.skald.core.wire.Output;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.util.JsonGeneratorDelegate;
+
+/**
+ * Keeps what neither JSON nor a declared type says: that a {@code Map} or a {@code Set} is sorted,
+ * and which class a number has in a field of type {@code Object}. A mark follows its value, as a
+ * space and some tabs, so every release's reader and every fingerprint passes over it.
+ *
+ * <p>An instance serves one read, as the attribute under this class. A client's JSON may have such
+ * white space by chance, so a mark counts only where it leaves the value and its order as they are.
+ */
+final class ClassMarks {
+  /** Stored by position, as the number of tabs: add only at the end. */
+  private enum NumberClass {
+    LONG(Long::valueOf),
+    DOUBLE(Double::valueOf),
+    BIG_DECIMAL(BigDecimal::new),
+    BIG_INTEGER(BigInteger::new),
+    FLOAT(Float::valueOf),
+    SHORT(Short::valueOf);
+
+    @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+    private final Function<String, Number> parse;
+
+    NumberClass(Function<String, Number> parse) {
+      this.parse = parse;
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    int tabs() {
+      return ordinal() + 1;
+    }
+  }
+
+  private static final int SORTED = 1;
+
+  private final byte[] json;
+
+  /** Where those marks begin that have made a difference. */
+  private final BitSet used = new BitSet();
+
+  ClassMarks(byte[] json) {
+    this.json = json;
+  }
+
+  /** JSON's strings have no plain tab. */
+  static boolean anyIn(byte[] json) {
+    for (int i = 1; i < json.length; i++) {
+      if (json[i] == '\t' && json[i - 1] == ' ') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Call it at a number, which was read as {@code plain}. */
+  Number number(JsonParser parser, Number plain) {
+    String text = parser.getString();
+    int end = endOf(parser);
+    for (NumberClass marked : NumberClass.values()) {
+      if (marked.tabs() == tabsAt(end)) {
+        try {
+          Number number = marked.parse.apply(text);
+          if (number.getClass() != plain.getClass() && number.toString().equals(text)) {
+            used.set(end);
+            return number;
+          }
+        } catch (NumberFormatException byChance) {
+          return plain;
+        }
+      }
+    }
+    return plain;
+  }
+
+  /** Call it at the end of a map or a set, with its keys or its members. */
+  boolean sorts(JsonParser parser, Iterable<?> keys) {
+    int end = endOf(parser);
+    boolean sorts = tabsAt(end) == SORTED && ascend(keys);
+    if (sorts) {
+      used.set(end);
+    }
+    return sorts;
+  }
+
+  @SuppressWarnings("unchecked") // Keys of unlike classes throw.
+  private static boolean ascend(Iterable<?> keys) {
+    Object last = null;
+    try {
+      for (Object key : keys) {
+        if (!(key instanceof Comparable<?> next)
+            || (last != null && ((Comparable<Object>) next).compareTo(last) <= 0)) {
+          return false;
+        }
+        last = key;
+      }
+      return true;
+    } catch (ClassCastException unlike) {
+      return false;
+    }
+  }
+
+  private static int endOf(JsonParser parser) {
+    return (int) parser.currentTokenLocation().getByteOffset() + parser.getStringLength();
+  }
+
+  private int tabsAt(int at) {
+    int tabs = 0;
+    if (at >= 0 && at < json.length && json[at] == ' ') {
+      while (at + tabs + 1 < json.length && json[at + tabs + 1] == '\t') {
+        tabs++;
+      }
+    }
+    return tabs;
+  }
+
+  /** The JSON with only those marks that the read has needed. */
+  byte[] pruned() {
+    Output kept = new Output(json.length);
+    int at = 0;
+    while (at < json.length) {
+      int tabs = tabsAt(at);
+      if (tabs > 0 && !used.get(at)) {
+        at += tabs + 1;
+      } else {
+        kept.u8(json[at++]);
+      }
+    }
+    return kept.toBytes();
+  }
+
+  /** Marks all that it can, since only a reader knows the declared types. */
+  static final class Generator extends JsonGeneratorDelegate {
+    Generator(JsonGenerator json) {
+      super(json, false);
+    }
+
+    @Override
+    public JsonGenerator writeEndObject() {
+      @Nullable Object ended = currentValue();
+      super.writeEndObject();
+      return ended instanceof SortedMap<?, ?> ? mark(SORTED) : this;
+    }
+
+    @Override
+    public JsonGenerator writeEndArray() {
+      @Nullable Object ended = currentValue();
+      super.writeEndArray();
+      return ended instanceof SortedSet<?> ? mark(SORTED) : this;
+    }
+
+    @Override
+    public JsonGenerator writeNumber(long number) {
+      super.writeNumber(number);
+      return mark(NumberClass.LONG.tabs());
+    }
+
+    @Override
+    public JsonGenerator writeNumber(double number) {
+      super.writeNumber(number);
+      return mark(NumberClass.DOUBLE.tabs());
+    }
+
+    @Override
+    public JsonGenerator writeNumber(BigDecimal number) {
+      super.writeNumber(number);
+      return mark(NumberClass.BIG_DECIMAL.tabs());
+    }
+
+    @Override
+    public JsonGenerator writeNumber(BigInteger number) {
+      super.writeNumber(number);
+      return mark(NumberClass.BIG_INTEGER.tabs());
+    }
+
+    @Override
+    public JsonGenerator writeNumber(float number) {
+      super.writeNumber(number);
+      return mark(NumberClass.FLOAT.tabs());
+    }
+
+    @Override
+    public JsonGenerator writeNumber(short number) {
+      super.writeNumber(number);
+      return mark(NumberClass.SHORT.tabs());
+    }
+
+    private JsonGenerator mark(int tabs) {
+      return writeRaw(" " + "\t".repeat(tabs));
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.skald.core.json;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.KeyDeserializer;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.std.StdScalarDeserializer;
+import tools.jackson.databind.util.TokenBuffer;
+
+/**
+ * Keeps an enum's own creator or deserializer from putting its fallback in place of a newer build's
+ * constant, which the next write would erase. The fallback is what it gives for nonsense. Another
+ * spelling of any other constant, such as its former name, is still read.
+ */
+final class OwnFallbacks extends ValueDeserializerModifier {
+  private static final long serialVersionUID = 1;
+  private static final String NONSENSE = "no such constant";
+
+  @Override
+  public ValueDeserializer<?> modifyEnumDeserializer(
+      DeserializationConfig config,
+      JavaType type,
+      BeanDescription.Supplier bean,
+      ValueDeserializer<?> standard) {
+    return Annotations.any(type.getRawClass()) ? new Reader(standard) : standard;
+  }
+
+  @Override
+  public KeyDeserializer modifyKeyDeserializer(
+      DeserializationConfig config, JavaType type, KeyDeserializer standard) {
+    return type.isEnumType() && Annotations.any(type.getRawClass())
+        ? new KeyReader(standard)
+        : standard;
+  }
+
+  private static boolean isSpelt(@Nullable Object constant, String stored) {
+    return constant instanceof Enum<?> named
+        && (named.name().equals(stored)
+            || Mappers.STORE.valueToTree(constant).asString("").equals(stored));
+  }
+
+  private static RuntimeException unknown(JsonParser parser) {
+    return Problems.field(parser, "has a constant that this build lacks");
+  }
+
+  /** For one value. */
+  static final class Reader extends StdScalarDeserializer<Object> {
+    private final ValueDeserializer<?> own;
+
+    Reader(ValueDeserializer<?> own) {
+      super(Enum.class);
+      this.own = own;
+    }
+
+    @Override
+    public void resolve(DeserializationContext context) {
+      own.resolve(context);
+    }
+
+    @Override
+    public ValueDeserializer<?> createContextual(
+        DeserializationContext context, @Nullable BeanProperty property) {
+      ValueDeserializer<?> reader = own.createContextual(context, property);
+      // A field with a spelling of its own does not show how the fallback itself is stored.
+      boolean respelt =
+          property != null
+              && (property.getAnnotation(JsonSerialize.class) != null
+                  || property.getAnnotation(JsonFormat.class) != null);
+      return respelt ? reader : new Reader(reader);
+    }
+
+    @Override
+    public @Nullable Object getNullValue(DeserializationContext context) {
+      return own.getNullValue(context);
+    }
+
+    @Override
+    public @Nullable Object deserialize(JsonParser parser, DeserializationContext context) {
+      if (!parser.currentToken().isScalarValue()) {
+        return own.deserialize(parser, context);
+      }
+      boolean numeric = parser.currentToken().isNumeric();
+      String stored = parser.getString();
+      Object constant = own.deserialize(parser, context);
+      if (!isSpelt(constant, stored) && isFallback(constant, numeric, context)) {
+        throw unknown(parser);
+      }
+      return constant;
+    }
+
+    private boolean isFallback(
+        @Nullable Object constant, boolean numeric, DeserializationContext context) {
+      try (TokenBuffer nonsense = TokenBuffer.forGeneration()) {
+        if (numeric) {
+          nonsense.writeNumber(Short.MIN_VALUE + 1);
+        } else {
+          nonsense.writeString(NONSENSE);
+        }
+        try (JsonParser parser = nonsense.asParserOnFirstToken(context)) {
+          return Objects.equals(constant, own.deserialize(parser, context));
+        }
+      } catch (RuntimeException hasNone) {
+        return false;
+      }
+    }
+  }
+
+  private static final class KeyReader extends KeyDeserializer {
+    private final KeyDeserializer own;
+
+    KeyReader(KeyDeserializer own) {
+      this.own = own;
+    }
+
+    @Override
+    public void resolve(DeserializationContext context) {
+      own.resolve(context);
+    }
+
+    @Override
+    public Object deserializeKey(String stored, DeserializationContext context) {
+      Object constant = own.deserializeKey(stored, context);
+      if (!isSpelt(constant, stored) && isFallback(constant, context)) {
+        throw unknown(context.getParser());
+      }
+      return constant;
+    }
+
+    private boolean isFallback(@Nullable Object constant, DeserializationContext context) {
+      try {
+        return Objects.equals(constant, own.deserializeKey(NONSENSE, context));
+      } catch (RuntimeException hasNone) {
+        return false;
+      }
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Refusal;
+import dev.skald.api.Turn;
+import dev.skald.core.deploy.UpgradeCheck;
+import dev.skald.core.frame.Frames;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.Catalog;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Nemesis;
+import dev.skald.testkit.cluster.Network;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The check before an upgrade counts messages that no handler has taken yet. */
+class MessagesAcrossBuildsTest {
+  record Till(long cents) {
+    @Exposed
+    record Pay(String to, long cents) implements Event<Till> {
+      @Override
+      public Till apply(Till till, Turn<Till> turn) {
+        turn.send(new Credit(cents), to);
+        return new Till(till.cents - cents);
+      }
+    }
+
+    record Credit(long cents) implements Event<Till> {
+      @Override
+      public Till apply(Till till, Turn<Till> turn) throws Refusal {
+        if (cents > 100) {
+          throw new Refusal("too much");
+        }
+        return new Till(till.cents + cents);
+      }
+    }
+  }
+
+  record ClosedTill(long cents) {}
+
+  private static final App BEFORE = App.named("shop").object("till", new Till(0));
+  private static final App AFTER = App.named("shop").object("till", new ClosedTill(0));
+
+  @Test
+  void aBuildThatCouldNotTakeAMessageOnItsWayIsRefused() {
+    Cluster cluster = new Cluster(BEFORE, new Layout(3, 1, 3, Settings.DEFAULT), 1, null);
+    Caller caller = new Caller(cluster, new Nemesis(cluster, Set.of(), 1000));
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    Network.Trap parcels = cluster.network().trap(frame -> frame.kind() == Frames.Kind.PARCEL);
+    for (int i = 0; i < 10; i++) {
+      caller.expectSuccess(
+          Request.call("till", "a", "pay", Json.write(new Till.Pay("b" + i, 1)), "k" + i));
+    }
+    Deployment deployment = new Deployment(cluster, caller, AFTER);
+    Runnable check = () -> deployment.check(new Catalog(AFTER).manifest(), false);
+
+    assertThatThrownBy(check::run)
+        .isInstanceOf(UpgradeCheck.Refused.class)
+        .hasMessageContaining("handler till.credit");
+
+    parcels.open();
+    check.run();
+  }
+
+  @Test
+  void aMigrationThatRanDuringARollIsNotForgottenUnlessThatWasForced() {
+    App migrating =
+        BEFORE.migration(Till.Credit.class, Till.class, old -> new Till.Credit(old.cents));
+    Cluster cluster = new Cluster(BEFORE, new Layout(3, 1, 3, Settings.DEFAULT), 1, null);
+    Caller caller = new Caller(cluster, new Nemesis(cluster, Set.of(), 1000));
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    Deployment deployment = new Deployment(cluster, caller, AFTER);
+    Runnable check = () -> deployment.check(new Catalog(AFTER).manifest(), false);
+    check.run();
+    new Deployment(cluster, caller, migrating).nextNode();
+    cluster.time().runFor(10_000);
+    deployment.finish();
+
+    assertThatThrownBy(check::run).hasMessageContaining("lacks migration 1");
+  }
+
+  @Test
+  void aBuildThatCouldNotTakeARefusedMessageAgainIsRefused() throws Refusal {
+    Sim sim = Sim.of(BEFORE);
+    sim.send(new Till.Pay("b", 500), "a");
+    sim.advance(Duration.ofSeconds(1));
+    assertThat(sim.refusedMessages()).hasSize(1);
+
+    assertThatThrownBy(() -> sim.upgrade(AFTER)).hasMessageContaining("handler till.credit");
+  }
+}
