@@ -96,6 +96,31 @@ record BankBuild(Map<String, String> sources) {
             .formatted(port));
   }
 
+  /**
+   * Stands for a node that opens its data and ends before it is ready, unless {@code mended}
+   * exists.
+   */
+  BankBuild exitingUnless(Path mended) {
+    return edit(
+        "Bank.java",
+        "Skald.run(args, config -> app(URI.create(config.app(\"clearing\"))));",
+        """
+        Skald.run(args, config -> {
+          if (System.getProperty(Skald.MANIFEST_PROPERTY) == null && !new java.io.File("%s").exists()) {
+            try {
+              java.nio.file.Files.delete(java.nio.file.Files.createTempFile(config.data(), "", ""));
+              Thread.sleep(2000);
+            } catch (Exception e) {
+              throw new IllegalStateException(e);
+            }
+            Runtime.getRuntime().halt(1);
+          }
+          return app(URI.create(config.app("clearing")));
+        });
+        """
+            .formatted(mended));
+  }
+
   /** With a release of Skald that knows one more format version, and stamps its batches with it. */
   BankBuild withNextFormat() throws IOException {
     return withNewestFormat(Format.newest() + 1);

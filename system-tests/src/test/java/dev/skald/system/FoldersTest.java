@@ -176,6 +176,67 @@ class FoldersTest {
   }
 
   @Test
+  void aNodeThatMayHaveMigratedValuesKeepsTheNewCodeThoughItExits() throws Exception {
+    Path mended = temp.resolve("mended");
+    BankBuild old = BankBuild.original().withAddedField();
+    Path next = old.withMigration().exitingUnless(mended).compileIn(temp);
+    try (RealCluster cluster = bank(old)) {
+      Cli upgrade = Cli.run("upgrade", "--dir", cluster.dir(), "--classpath", next);
+
+      assertThat(upgrade.exit()).isNotZero();
+      assertThat(Files.readString(cluster.dir().resolve("cluster.json"))).contains("lib/2/");
+      Files.createFile(mended);
+      Cli.succeed("up", "--dir", cluster.dir());
+    }
+  }
+
+  @Test
+  void aBackupDoesNotSaveCodeThatAnUpgradeTakesBack() throws Exception {
+    Path backups = temp.resolve("backups");
+    Path next = BankBuild.original().exitingUnless(temp.resolve("never")).compileIn(temp);
+    Files.writeString(next.resolve("on-trial"), "");
+    try (RealCluster cluster =
+        RealCluster.up(
+            temp.resolve("bank"),
+            "--nodes=3",
+            "--main=dev.skald.bank.Bank",
+            "--classpath=" + BankBuild.original().compileIn(temp),
+            "--app=clearing=http://127.0.0.1:" + RealCluster.freePorts())) {
+      ProcessHandle old = cluster.process("n1");
+      CompletableFuture<Cli> upgrade =
+          CompletableFuture.supplyAsync(
+              () -> Cli.run("upgrade", "--dir", cluster.dir(), "--classpath", next),
+              task -> Thread.ofPlatform().start(task));
+      CompletableFuture.anyOf(old.onExit(), upgrade).join();
+
+      Cli.succeed("backup", "--dir", cluster.dir(), "--to", backups);
+
+      assertThat(upgrade.join().err()).contains("n1 exited");
+    }
+    JsonNode list = Json.tree(Files.readAllBytes(filesIn(backups.resolve("backups")).getFirst()));
+    assertThat(list.at("/contents/origin/code").propertyNames())
+        .isNotEmpty()
+        .noneMatch(name -> name.endsWith("on-trial"));
+  }
+
+  @Test
+  void aRestoreRefusesCodeThatLacksAMigrationUnlessItIsForced() throws Exception {
+    Path backups = temp.resolve("backups");
+    Path restored = temp.resolve("restored");
+    BankBuild old = BankBuild.original().withAddedField();
+    try (RealCluster cluster = bank(old.withMigration())) {
+      Cli.succeed("backup", "--dir", cluster.dir(), "--to", backups);
+    }
+    Path code = old.compileIn(temp);
+
+    Cli refused = Cli.run("restore", "--from", backups, "--dir", restored, "--classpath", code);
+
+    assertThat(refused.err()).contains("lacks migration 1 of the state of account");
+    assertThat(restored).isEmptyDirectory();
+    Cli.succeed("restore", "--from", backups, "--dir", restored, "--classpath", code, "--force");
+  }
+
+  @Test
   void aBackupThatSpansAnUpgradeHoldsTheCodeOfItsCut() throws Exception {
     Path backups = temp.resolve("backups");
     Path migrating = BankBuild.original().withAddedField().withMigration().compileIn(temp);

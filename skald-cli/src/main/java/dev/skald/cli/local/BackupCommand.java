@@ -130,6 +130,7 @@ public final class BackupCommand extends FolderCommand {
     Backup backup = new Backup(client);
     for (int attempt = 1; ; attempt++) {
       try {
+        Trial.awaitEnd(ClusterFile.read(dir));
         boolean hold =
             directory.builds().nodes().stream().allMatch(node -> node.format() >= Format.V3);
         if (!hold) {
@@ -137,7 +138,7 @@ public final class BackupCommand extends FolderCommand {
               "Some node runs an older release, so writes made during the cut may be kept out of order.");
         }
         List<ShardCut> cuts = backup.cut(hold);
-        ClusterFile cluster = ClusterFile.read(dir);
+        ClusterFile cluster = Trial.readSettled(dir);
         for (int node : cuts.stream().map(ShardCut::node).distinct().toList()) {
           cluster.requireOwn(client.viewOf(node));
         }

@@ -4,14 +4,17 @@ import dev.skald.client.SkaldException;
 import dev.skald.core.deploy.Announcement;
 import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.deploy.Manifest;
+import dev.skald.core.deploy.Schema;
 import dev.skald.core.deploy.UpgradeCheck;
 import dev.skald.core.json.Json;
+import dev.skald.core.wire.Format;
 import dev.skald.node.Skald;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 
@@ -53,6 +56,28 @@ final class Preflight implements UpgradeCheck.Cluster {
           "The new code does not start, so no node was touched. " + LocalCluster.tail(log));
     }
     return Json.read(Files.readAllBytes(file), Manifest.class);
+  }
+
+  /**
+   * A node of format 2 does not see the version of a command's result that a saga has stored, so it
+   * must have every migration of such a result that the nodes beside it have.
+   */
+  void requireNoMisreadResults(ClusterFile running, Manifest build, Duration timeout)
+      throws IOException, InterruptedException {
+    if (build.schema().commandResultsMigratedBeyond(Schema.empty()).isEmpty()
+        || directory.builds().format() >= Format.V3) {
+      return;
+    }
+    // Nodes are upgraded in order, so the last has the oldest build.
+    Manifest old = manifestOf(running.nodes().getLast(), Path.of(running.dir()), timeout);
+    List<String> misread = build.schema().commandResultsMigratedBeyond(old.schema());
+    if (old.format() < Format.V3 && !misread.isEmpty()) {
+      throw new UpgradeCheck.Refused(
+          "It adds a migration of "
+              + String.join(", ", misread)
+              + ", which a command returns, and nodes on Skald 0.2.0 could take its new form for the old."
+              + " Upgrade Skald first, and add the migration in the next build.");
+    }
   }
 
   /** Waits until the announced build is everywhere and every node knows, so all of it is in use. */

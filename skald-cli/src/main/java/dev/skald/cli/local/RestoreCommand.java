@@ -1,6 +1,7 @@
 package dev.skald.cli.local;
 
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.deploy.Schema;
 import dev.skald.core.host.Restore;
 import dev.skald.core.json.Json;
 import dev.skald.node.config.ConfigException;
@@ -11,8 +12,10 @@ import dev.skald.node.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,6 +43,11 @@ public final class RestoreCommand extends FolderCommand {
 
   @Option(names = "--backup", paramLabel = "NAME", description = "Which one. Default: the latest.")
   private @Nullable String name;
+
+  @Option(
+      names = "--force",
+      description = "Take a --classpath that can't read all that is stored, or can't be checked.")
+  private boolean force;
 
   @Mixin private ClusterOptions options = new ClusterOptions();
 
@@ -130,17 +138,35 @@ public final class RestoreCommand extends FolderCommand {
           "These settings give several nodes one data folder here; leave out --set data, and move"
               + " each node's folder afterwards");
     }
+    Schema build = options.namesCode() && !force ? schemaOf(cluster) : null;
     for (NodeConfig config : configs) {
       RestoredFolder.claim(config.data(), config.clusterIdentity(), config.node());
       claimed.add(config.data());
-      fill(config, backup.shards(), folder);
+      fill(config, backup.shards(), folder, build);
     }
     cluster = new AotCache(this::say).addTo(cluster);
     cluster.write();
     return cluster;
   }
 
-  private static void fill(NodeConfig config, List<BackupFolder.Shard> saved, BackupFolder folder)
+  private static Schema schemaOf(ClusterFile cluster) throws IOException, InterruptedException {
+    Path home = Path.of(cluster.dir());
+    Folders.create(home.resolve("run"));
+    try {
+      return Preflight.manifestOf(cluster.nodes().getFirst(), home, Duration.ZERO).schema();
+    } catch (IOException doesNotStart) {
+      throw new IOException(
+          "The code could not be checked, which --force skips. " + doesNotStart.getMessage(),
+          doesNotStart);
+    }
+  }
+
+  /** Fails if {@code build} is given and can't read the data. */
+  private static void fill(
+      NodeConfig config,
+      List<BackupFolder.Shard> saved,
+      BackupFolder folder,
+      @Nullable Schema build)
       throws IOException, InterruptedException {
     Restore restore =
         new Restore(
@@ -149,6 +175,7 @@ public final class RestoreCommand extends FolderCommand {
             config.topology(),
             Json.fingerprint(Json.write(config.cluster())));
     List<ShardSpec> shards = restore.shards();
+    List<String> obstacles = new CopyOnWriteArrayList<>();
     try (RestoredFolder data =
         new RestoredFolder(
             config.data(), config.clusterIdentity(), config.node(), config.storageLimits())) {
@@ -160,7 +187,18 @@ public final class RestoreCommand extends FolderCommand {
               shard.id(),
               saved.get(i).cut().parts(),
               files,
-              (store, done) -> restore.adapt(shard, store, done));
+              (store, done) -> {
+                if (build != null) {
+                  obstacles.addAll(Restore.unreadableBy(build, store));
+                }
+                restore.adapt(shard, store, done);
+              });
+          if (!obstacles.isEmpty()) {
+            throw new IOException(
+                "Nothing was restored, since that code can't read the backup. "
+                    + String.join(" ", obstacles)
+                    + " With --force, work on such values waits for a build that can, and is listed as stalled.");
+          }
         }
       }
       data.saveMap(restore.map());

@@ -2,10 +2,16 @@ package dev.skald.cli.local;
 
 import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.deploy.Manifest;
+import dev.skald.core.deploy.Schema;
 import dev.skald.core.deploy.UpgradeCheck;
+import dev.skald.node.config.NodeConfig;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,7 +71,7 @@ public final class UpgradeCommand extends FolderCommand {
       throws IOException, InterruptedException {
     try (DirectoryClient directory = new DirectoryClient(local.file(), plainHttp)) {
       Preflight preflight = new Preflight(directory);
-      check(preflight, after);
+      check(preflight, local.file(), after);
       boolean everywhere;
       try {
         everywhere = replaceAll(local, after);
@@ -81,7 +87,7 @@ public final class UpgradeCommand extends FolderCommand {
     }
   }
 
-  private void check(Preflight preflight, ClusterFile after)
+  private void check(Preflight preflight, ClusterFile before, ClusterFile after)
       throws IOException, InterruptedException {
     Manifest build;
     try {
@@ -101,6 +107,7 @@ public final class UpgradeCommand extends FolderCommand {
         check.force();
       } else {
         say("Checking that the new code can finish all stored work.");
+        preflight.requireNoMisreadResults(before, build, timeoutOption.timeout());
         long millis = timeoutOption.timeout().toMillis();
         check.run(millis, Math.min(millis, FIRM_TIMEOUT_MILLIS));
       }
@@ -114,28 +121,33 @@ public final class UpgradeCommand extends FolderCommand {
   }
 
   /** Says whether that was every node. */
+  @SuppressWarnings("try") // A trial only has to be held.
   private boolean replaceAll(LocalCluster local, ClusterFile after)
       throws IOException, InterruptedException {
     ClusterFile before = local.file();
     ClusterFile soFar = before;
     for (int i = 0; i < after.nodes().size(); i++) {
       if (local.startedByUp(before.nodes().get(i))) {
-        replace(local, soFar, before.nodes().get(i), after.nodes().get(i));
+        // One node is away only while all others serve, so that every shard keeps its quorum.
+        new Steadiness(before, plainHttp, timeoutOption.timeout()).await();
+        // Once one node has kept the new code, it is what a backup must save.
+        try (Trial unused = soFar.equals(before) ? Trial.begin(before) : null) {
+          replace(local, soFar, before.nodes().get(i), after.nodes().get(i));
+        }
         soFar = soFar.withNode(after.nodes().get(i));
       }
     }
     return soFar.nodes().equals(after.nodes());
   }
 
-  /** Takes one node away only while all others serve, so that every shard keeps its quorum. */
   private void replace(
       LocalCluster local, ClusterFile soFar, ClusterFile.Node old, ClusterFile.Node next)
       throws IOException, InterruptedException {
-    new Steadiness(local.file(), plainHttp, timeoutOption.timeout()).await();
     // The file names new code before any of it runs. A backup saves that code, and if this command
     // is killed, the node must not restart on the old code over what the new has written.
     soFar.withNode(next).write();
     local.stop(List.of(old));
+    FileTime stopped = lastWrite(old);
     try {
       local.start(List.of(next), timeoutOption.timeout());
     } catch (IOException e) {
@@ -147,12 +159,45 @@ public final class UpgradeCommand extends FolderCommand {
                 + " If it never is, run down, upgrade and up.");
         throw e;
       }
-      say(old.name() + " is not ready on the new code, so it goes back to the old.");
       local.stop(List.of(next));
+      if (!lastWrite(next).equals(stopped) && !readsAllOf(next, old)) {
+        say(
+            next.name()
+                + " has run the new code and keeps it, since the old may not read what it has stored."
+                + " Start it with skald up. If it fails again, first run upgrade with a mended build.");
+        throw e;
+      }
+      say(old.name() + " is not ready on the new code, so it goes back to the old.");
       soFar.write();
       local.start(List.of(old), timeoutOption.timeout());
       throw e;
     }
     say(next.name() + " runs the new code.");
+  }
+
+  /** Call it while the node is stopped. */
+  private static FileTime lastWrite(ClusterFile.Node node) throws IOException {
+    FileTime last = FileTime.fromMillis(0);
+    try (Stream<Path> files =
+        Files.walk(NodeConfig.load(Path.of(node.config())).data(), FileVisitOption.FOLLOW_LINKS)) {
+      for (Path file : files.toList()) {
+        FileTime written = Files.getLastModifiedTime(file);
+        last = written.compareTo(last) > 0 ? written : last;
+      }
+    }
+    return last;
+  }
+
+  /** Whether {@code reader}'s build is known to read whatever {@code writer}'s stores. */
+  private boolean readsAllOf(ClusterFile.Node writer, ClusterFile.Node reader)
+      throws InterruptedException {
+    try {
+      Path home = dir.toRealPath();
+      Schema written = Preflight.manifestOf(writer, home, timeoutOption.timeout()).schema();
+      Schema read = Preflight.manifestOf(reader, home, timeoutOption.timeout()).schema();
+      return Schema.empty().union(read).union(written).unreadableBy(read).isEmpty();
+    } catch (IOException doesNotStart) {
+      return false;
+    }
   }
 }

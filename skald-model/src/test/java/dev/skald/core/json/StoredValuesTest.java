@@ -368,14 +368,14 @@ class StoredValuesTest {
   sealed interface Label {}
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Tags(Set<String> sorted, Set<String> asAdded, Map<String, Set<Long>> nested)
+  record Note(Set<String> sorted, Set<String> asAdded, Map<String, Set<Long>> nested)
       implements Label {}
 
   @Test
   void onlyWhatWasSortedGoesOnSorting() {
     record Shelf(List<Label> labels, Optional<Map<String, Long>> counts, long total) {}
-    Tags tags =
-        new Tags(
+    Note tags =
+        new Note(
             new TreeSet<>(Set.of("b", "c")),
             new LinkedHashSet<>(List.of("b", "c")),
             Map.of("k", new TreeSet<>()));
@@ -386,7 +386,7 @@ class StoredValuesTest {
 
     Shelf back = codec.fromStore(stored);
 
-    Tags same = (Tags) back.labels().getFirst();
+    Note same = (Note) back.labels().getFirst();
     assertThat(same.sorted()).isExactlyInstanceOf(TreeSet.class).containsExactly("b", "c");
     assertThat(same.asAdded()).isExactlyInstanceOf(LinkedHashSet.class);
     assertThat(same.nested()).isExactlyInstanceOf(LinkedHashMap.class);
