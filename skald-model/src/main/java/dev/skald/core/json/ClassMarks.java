@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.json.JsonReadContext;
 import tools.jackson.core.util.JsonGeneratorDelegate;
 
 /**
@@ -111,8 +112,11 @@ final class ClassMarks {
     }
   }
 
+  /** Jackson replays the fields before a type's tag from a buffer, which has lost their places. */
   private static int endOf(JsonParser parser) {
-    return (int) parser.currentTokenLocation().getByteOffset() + parser.getStringLength();
+    return parser.streamReadContext() instanceof JsonReadContext
+        ? (int) parser.currentTokenLocation().getByteOffset() + parser.getStringLength()
+        : -1;
   }
 
   private int tabsAt(int at) {

@@ -91,10 +91,7 @@ final class RoundTrip {
     }
     return switch (value) {
       case String text -> text.equals(back) ? null : becomes(value, back);
-      case Number number when back instanceof Number other ->
-          sameNumber(number, other) && (number.getClass() == other.getClass() || tolerate())
-              ? null
-              : becomes(value, back);
+      case Number number when back instanceof Number other -> compareNumbers(number, other);
       case Map<?, ?> map when back instanceof Map<?, ?> other -> compareMaps(map, other);
       case Collection<?> items
           when back instanceof Collection<?> other
@@ -114,6 +111,15 @@ final class RoundTrip {
 
   private static @Nullable Object content(@Nullable Object value) {
     return value instanceof Optional<?> optional ? optional.orElse(null) : value;
+  }
+
+  private @Nullable Change compareNumbers(Number value, Number back) {
+    if (!sameNumber(value, back)) {
+      return becomes(value, back);
+    }
+    return value.getClass() == back.getClass() || tolerate()
+        ? null
+        : new Change("", becomes(value, back).how() + "; store it as that, or declare its type");
   }
 
   private boolean tolerate() {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.skald.api.Added;
@@ -368,14 +369,14 @@ class StoredValuesTest {
   sealed interface Label {}
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Note(Set<String> sorted, Set<String> asAdded, Map<String, Set<Long>> nested)
+  record Stickers(Set<String> sorted, Set<String> asAdded, Map<String, Set<Long>> nested)
       implements Label {}
 
   @Test
   void onlyWhatWasSortedGoesOnSorting() {
     record Shelf(List<Label> labels, Optional<Map<String, Long>> counts, long total) {}
-    Note tags =
-        new Note(
+    Stickers tags =
+        new Stickers(
             new TreeSet<>(Set.of("b", "c")),
             new LinkedHashSet<>(List.of("b", "c")),
             Map.of("k", new TreeSet<>()));
@@ -386,7 +387,7 @@ class StoredValuesTest {
 
     Shelf back = codec.fromStore(stored);
 
-    Note same = (Note) back.labels().getFirst();
+    Stickers same = (Stickers) back.labels().getFirst();
     assertThat(same.sorted()).isExactlyInstanceOf(TreeSet.class).containsExactly("b", "c");
     assertThat(same.asAdded()).isExactlyInstanceOf(LinkedHashSet.class);
     assertThat(same.nested()).isExactlyInstanceOf(LinkedHashMap.class);
@@ -427,6 +428,27 @@ class StoredValuesTest {
       }
     }
     assertRefused(new Loose((byte) 5, 5, Map.of(), List.of()), "\"one\"", "Byte");
+  }
+
+  @JsonTypeInfo(
+      use = JsonTypeInfo.Id.NAME,
+      include = JsonTypeInfo.As.EXISTING_PROPERTY,
+      property = "kind",
+      visible = true)
+  @JsonSubTypes(@JsonSubTypes.Type(value = Late.class, name = "late"))
+  interface TaggedLate {}
+
+  record Late(Map<String, Object> before, String kind, Object after) implements TaggedLate {}
+
+  @Test
+  void aClassThatCanNotBeKeptBeforeATypesTagIsRefused() {
+    record Log(TaggedLate entry) {}
+    Log log = new Log(new Late(Map.of("n", 2), "late", 3L));
+
+    assertThat(roundTrip(log)).isEqualTo(log);
+    assertRefused(
+        new Log(new Late(Map.of("n", 2L), "late", 3)), "entry.before.n", "declare its type");
+    assertRefused(new Log(new Late(new TreeMap<>(), "late", 3)), "entry.before", "TreeMap");
   }
 
   @Test
