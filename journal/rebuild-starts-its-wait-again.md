@@ -4,10 +4,11 @@
 
 **Cause.** Silence was counted from the directory's own start.
 
-**Fix.** Leaders now [report how long a follower has been silent](cut-off-replica-never-rebuilt.md), and their counts outlive the directory. A directory that has heard nothing of a node takes the longest. It calls no node dead in its first 3.5 s, in which a live one reports. A stored row would have done too, at the price of writes for as long as any node is down.
+**Fix.** Leaders now [report how long a follower has been silent](cut-off-replica-never-rebuilt.md), and their counts outlive the directory. A directory that has heard nothing of a node takes the longest. It calls no node dead in its first 3.5 s, in which a live one reports.
 
-**What remains.** If the directory and the leaders of all that node's shards change within one `rebuildAfter`, as in a restart of every node, the wait begins again.
+**Second fix.** That left a restart of every live node, which forgets all those counts. In format 3 the directory now stores a missing node's silence each time that it has grown by a sixteenth of `rebuildAfter`.
+It stores the length and not the date, so no clock matters, and a power cut of the whole cluster does not make dead nodes of those that boot slowly.
 
-**Test.** `HealingTest.aNewLeaderOfTheDirectoryDoesNotStartTheWaitForARebuildAgain`.
+**Cost.** Up to 17 small writes for each outage of a node. A restart can still lose a sixteenth of the wait.
 
-`aRestartOfEveryLiveNodeDoesNotStartTheWaitForARebuildAgain` shows what remains, and is expected to fail.
+**Tests.** `HealingTest.aNewLeaderOfTheDirectoryDoesNotStartTheWaitForARebuildAgain` and `aRestartOfEveryLiveNodeDoesNotStartTheWaitForARebuildAgain`.

@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster gets back to three copies by itself, though its links are uneven, cut or one-way. */
 class HealingTest {
@@ -141,7 +140,6 @@ class HealingTest {
   }
 
   @Test
-  @ExpectedToFail("A dead node's replicas wait a whole rebuildAfter more if the others all restart")
   void aRestartOfEveryLiveNodeDoesNotStartTheWaitForARebuildAgain() {
     play(
         4,

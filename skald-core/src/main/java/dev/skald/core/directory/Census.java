@@ -97,8 +97,22 @@ final class Census {
 
   /** Whether nobody has heard {@code node} for so long that it is replaced. */
   boolean dead(int node) {
+    return ready() && silence(node) >= rebuildAfter;
+  }
+
+  /** How long nobody is known to have heard {@code node}. */
+  long silence(int node) {
     long unheardSince = Math.min(openedAt, missedSince.getOrDefault(node, openedAt));
-    return ready() && loop.millis() - aliveAt.getOrDefault(node, unheardSince) >= rebuildAfter;
+    return loop.millis() - aliveAt.getOrDefault(node, unheardSince);
+  }
+
+  /** An earlier leader had missed {@code node} for so long. */
+  void wasSilent(int node, long millis) {
+    missedSince.merge(node, openedAt - millis, Math::min);
+  }
+
+  long rebuildAfter() {
+    return rebuildAfter;
   }
 
   /** The shards whose leaders have just reported. */

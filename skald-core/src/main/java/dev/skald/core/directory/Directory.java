@@ -28,9 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The directory, as run by the leader of the first shard. Only the {@link MetadataStore} is stored.
- * The {@link Census} and what has been ordered start afresh with each leader, which can only delay
- * a move.
+ * The directory, as run by the leader of the first shard. The {@link MetadataStore} and the {@link
+ * Silences} are stored. The {@link Census} and what has been ordered start afresh with each leader,
+ * which can only delay a move.
  */
 public final class Directory {
   /** The shard whose Raft group holds it. No split or move ever changes this id. */
@@ -62,6 +62,7 @@ public final class Directory {
   private final MetadataStore metadata;
   private final Builds builds;
   private final Census census;
+  private final Silences silences;
   private final Setbacks setbacks = new Setbacks();
   private final Map<Integer, Long> neededAt = new HashMap<>();
   private final Map<Integer, Run> runs = new HashMap<>();
@@ -78,6 +79,7 @@ public final class Directory {
     builds = new Builds(context);
     census =
         new Census(context.loop, context.env.run(), context.env.growth().rebuildAfter().toMillis());
+    silences = new Silences(context, census);
     calledAt = plannedAt = context.loop.millis();
     if (metadata.nodes().isEmpty() && context.shard.nodes().size() > 1) {
       context.env.clusterMap().nodes().forEach(founder -> metadata.put(founder.in(State.ACTIVE)));
@@ -246,6 +248,7 @@ public final class Directory {
       builds.update(mayLead(state));
       if (!metadata.nodes().isEmpty()) {
         plan(state);
+        silences.record(metadata.nodes());
         removeEmptied(state.topology(), now);
       }
     }

@@ -26,6 +26,9 @@ final class MetadataStore {
   private static final int NODE = 0;
   private static final int SHARD = 1;
 
+  /** The table's later rows are those of {@link Silences}. */
+  static final int SILENCE = 2;
+
   private record Line(long version, MapUpdate update) implements Row {
     static Line read(Input in) {
       return new Line(in.varlong(), MapUpdate.read(in));
@@ -50,7 +53,8 @@ final class MetadataStore {
 
   MetadataStore(Context context) {
     this.context = context;
-    for (Key key : context.rows.keys(Table.DIRECTORY.key(), Integer.MAX_VALUE)) {
+    Key end = Key.of(Table.DIRECTORY.key().u8(SILENCE));
+    for (Key key : context.rows.keys(Key.of(Table.DIRECTORY.key()), end, Integer.MAX_VALUE)) {
       Line line = context.rows.require(key, Line::read);
       note(line);
       publish(key, line);
