@@ -10,7 +10,7 @@
 - The writer drops the relocation if the replica has written anything since the entries were read.
 - A read that finds its segment trimmed looks the entries up again. A replay would otherwise take the empty answer for the end of the log.
 
-Entries that are known to be committed are not moved. They mean that the store is stuck, and the eraser takes a segment's going as proof that the store has its deletions.
+Entries that are known to be committed are moved only [if the store is stuck](stuck-store-pins-log.md), since the eraser takes a segment's going as proof that the store has its deletions.
 Trimming segments in the middle was the other way, but each segment's opening indexes the one before it.
 
 **Cost.** Those entries are written once more each time that the log has turned over.

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's last entries, to be written again at the head of the log. While its shard has no
- * leader they can't be checkpointed, and would keep their segment and every later one.
+ * leader, or its store is stuck, they can't be checkpointed, and would keep their segment and every
+ * later one.
  *
  * <p>They go in one frame, since an entry replaces all later ones, and a frame is all or nothing.
  *

@@ -42,6 +42,9 @@ final class SegmentCatalog {
   private final Map<Integer, ShardIndex> shards = new TreeMap<>();
   private long allowance;
 
+  /** The last segment into which committed entries were relocated. */
+  private long carriedInto;
+
   /** Never falls, or damage that one start passed over could cut the log at a later one. */
   private long neededFrom;
 
@@ -107,6 +110,9 @@ final class SegmentCatalog {
         ShardIndex shard = shard(write.shard());
         shard.apply(write, segment, offset);
         shard.syncedWrites = shard.syncedWrites + (relocated ? 0 : 1);
+        if (relocated && write.index() <= shard.committed) {
+          carriedInto = segment.sequence;
+        }
       }
       offset += write.size();
     }
@@ -182,7 +188,7 @@ final class SegmentCatalog {
     return trimmed;
   }
 
-  /** Entries that keep the oldest segment from going, and are not known to be committed. */
+  /** Entries that keep the oldest segment from going, and that no checkpoint is about to take. */
   synchronized @Nullable Stranded stranded() {
     if (segments.size() < 2) {
       return null;
@@ -193,17 +199,35 @@ final class SegmentCatalog {
       ShardIndex shard = each.getValue();
       if (excess > 0
           && shard.lastIn(oldest) > shard.checkpointed
-          && shard.committed <= shard.checkpointed) {
-        long from = Math.max(shard.checkpointed + 1, shard.first);
+          && (shard.committed <= shard.checkpointed || (shard.storeStuck && worthPassingStuck()))) {
         // It must free more than it writes, or it could go on for ever.
         int most = (int) Math.min(excess / 2, MOST_RELOCATED_BYTES);
-        List<ShardIndex.Place> places = shard.places(from, shard.last, most);
-        if (places.stream().mapToLong(ShardIndex.Place::size).sum() <= most) {
-          return new Stranded(each.getKey(), shard, shard.syncedWrites, from, places);
+        List<ShardIndex.Place> places = shard.unsaved(most);
+        if (sizeOf(places) <= most) {
+          return new Stranded(
+              each.getKey(), shard, shard.syncedWrites, shard.firstUnsaved(), places);
         }
       }
     }
     return null;
+  }
+
+  /** On a full disk every store is stuck, and moving all their entries would free nothing. */
+  private boolean worthPassingStuck() {
+    long stuckBytes = 0;
+    for (ShardIndex shard : shards.values()) {
+      stuckBytes += shard.storeStuck ? sizeOf(shard.unsaved(MOST_RELOCATED_BYTES)) : 0;
+    }
+    return stuckBytes <= Math.min((weight() - allowance) / 2, MOST_RELOCATED_BYTES);
+  }
+
+  private static long sizeOf(List<ShardIndex.Place> places) {
+    return places.stream().mapToLong(ShardIndex.Place::size).sum();
+  }
+
+  /** Whether a committed entry from these segments may have been written again in a later one. */
+  synchronized boolean carriedPast(long sequence) {
+    return carriedInto > sequence;
   }
 
   synchronized long usedBytes() {

@@ -47,6 +47,7 @@ final class ShardIndex {
   volatile long first = 1;
   volatile long syncedWrites;
   volatile boolean holdsBackTrimming;
+  volatile boolean storeStuck;
 
   private final ArrayDeque<Run> runs = new ArrayDeque<>();
 
@@ -84,6 +85,15 @@ final class ShardIndex {
       }
     }
     return places;
+  }
+
+  /** The entries that the store lacks, ending once past {@code maxBytes}. */
+  List<Place> unsaved(int maxBytes) {
+    return places(firstUnsaved(), last, maxBytes);
+  }
+
+  long firstUnsaved() {
+    return Math.max(checkpointed + 1, first);
   }
 
   /** The last entry in the log's oldest segment, or 0 if there is none. */

@@ -182,6 +182,11 @@ final class ShardLog implements Log {
   }
 
   @Override
+  public void setStoreStuck(boolean stuck) {
+    durable.storeStuck = stuck;
+  }
+
+  @Override
   public boolean wantsCheckpoint() {
     return durable.holdsBackTrimming;
   }

@@ -99,7 +99,7 @@ public final class WriteAheadLog {
   public boolean erase(long closed) {
     shared.catalog().erase(closed);
     shared.pool().wake();
-    return shared.pool().hasDeleted(closed);
+    return shared.pool().hasDeleted(closed) && !shared.catalog().carriedPast(closed);
   }
 
   /** Closes the files, once the threads have stopped. Writes not yet synced may be lost. */

@@ -75,6 +75,9 @@ public interface Log {
   /** Whether this replica's entries hold back the trimming of the shared log. */
   boolean wantsCheckpoint();
 
+  /** Says whether the store can't be written, so that the log must not wait for its checkpoint. */
+  default void setStoreStuck(boolean stuck) {}
+
   /** Why writes are not becoming durable (such as a full disk), or null if all is well. */
   @Nullable String trouble();
 }

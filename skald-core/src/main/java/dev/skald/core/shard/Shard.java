@@ -397,6 +397,7 @@ final class Shard implements Replica.Owner {
       splitChild.offer(store, childReceiver, loop.millis());
     }
     checkpoints.tick();
+    log.setStoreStuck(store.trouble() != null);
     expiry.tick(spec, clock, state, this);
     retainedCut.tick();
     reconfiguration.tick();

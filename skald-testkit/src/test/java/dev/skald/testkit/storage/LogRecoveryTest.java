@@ -44,6 +44,16 @@ class LogRecoveryTest {
     run.go();
   }
 
+  @Property(tries = 500)
+  void norDoesThatOfAStuckStoresEntries(
+      @ForAll long seed, @ForAll boolean damage, @ForAll boolean erasing) {
+    Run run = new Run(seed, damage);
+    run.erasing = erasing;
+    run.leaderless = true;
+    run.stuck = true;
+    run.go();
+  }
+
   private static final class Struck extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -110,6 +120,9 @@ class LogRecoveryTest {
     /** Whether the first shard seldom does anything, and never hears of a commit. */
     boolean leaderless;
 
+    /** Whether the shard that waits does so for its store, and has committed its entries. */
+    boolean stuck;
+
     final List<Model> models = new ArrayList<>();
 
     Run(long seed, boolean damage) {
@@ -160,6 +173,7 @@ class LogRecoveryTest {
 
     void step(Model model) {
       State now = model.now();
+      model.log.setStoreStuck(stuck && waits(model));
       int choice = waits(model) && random.nextInt(10) > 0 ? READ : random.nextInt(100);
       if (choice < 50) {
         append(model, now.last() + 1);
@@ -199,7 +213,7 @@ class LogRecoveryTest {
       byte[] payload = new byte[random.nextInt(20) == 0 ? 1500 : 8 + random.nextInt(100)];
       random.nextBytes(payload);
       Log.Entry entry = new Log.Entry(index, model.now().term(), random.nextInt(9), payload);
-      long committed = waits(model) ? 0 : index - 1;
+      long committed = waits(model) && !stuck ? 0 : index - 1;
       model.log.append(entry, committed);
       model.history.add(model.now().with(entry, committed));
     }

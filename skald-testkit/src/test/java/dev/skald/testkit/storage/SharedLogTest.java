@@ -89,6 +89,23 @@ class SharedLogTest {
   }
 
   @Test
+  void aStoreThatCantBeWrittenKeepsItsEntriesWithoutTheRestOfTheLog() throws IOException {
+    idle.trim(1, 1);
+    for (int index = 2; index <= 4; index++) {
+      idle.append(new Log.Entry(index, 1, 1, new byte[200]), index - 1);
+    }
+
+    for (int round = 0; round < 5; round++) {
+      idle.setStoreStuck(true);
+      appendAndRelease(200, Long.MAX_VALUE);
+      assertThat(bytesOnDisk()).isLessThan(2 * RETAINED);
+      disk.powerLoss();
+      start(true);
+      assertThat(read(idle, 2)).extracting(Log.Entry::index).containsExactly(2L, 3L, 4L);
+    }
+  }
+
+  @Test
   void wantedEntriesGetALargerAllowanceThatIsStillBounded() throws IOException {
     idle.trim(1, 1);
     appendAndRelease(1000, Long.MAX_VALUE);
