@@ -25,6 +25,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,9 @@ public final class Calls implements CallIntake {
    */
   public record ServiceLevels(String service, int unsettled, int inFlight, long waitedMillis) {}
 
+  /** What a call in flight has to do in a turn. */
+  record Task(InFlightCall flight, Runnable work) {}
+
   private final Context context;
   private final Map<String, Throttle> services = new LinkedHashMap<>();
   private final Map<String, BodyBudget> bodies = new HashMap<>();
@@ -75,8 +79,14 @@ public final class Calls implements CallIntake {
   private final Set<InFlightCall> flights = new LinkedHashSet<>();
   private final ArrayDeque<InFlightCall> ended = new ArrayDeque<>();
 
-  /** What calls in flight have to do in a turn. An action may cause one from any thread. */
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  /** The attempts whose ends have been recorded in a batch that is still to commit. */
+  private final ArrayDeque<InFlightCall> settling = new ArrayDeque<>();
+
+  /** An action may cause one from any thread. */
+  private Queue<Task> tasks = new ConcurrentLinkedQueue<>();
+
+  /** Those of {@link #flights} that go on after this leader. */
+  private Set<InFlightCall> handedOver = Set.of();
 
   private final KeyAges ages;
   private final RequestNotes notes;
@@ -237,15 +247,13 @@ public final class Calls implements CallIntake {
     Call marked = call.with(call.history().begun(ages.dateOfAttempt(call)));
     InFlightCall flight =
         new InFlightCall(
-            context,
+            homeOf(calls),
             choice,
             to,
             row,
             marked,
             ages.millisLeft(calls.name, call),
-            notes,
             bodiesOf(throttle),
-            ended::add,
             tasks::add);
     flight.prepare();
     calls.remove(choice.row());
@@ -259,6 +267,10 @@ public final class Calls implements CallIntake {
     flights.add(flight);
     context.counters.add(Counters.Count.ATTEMPTS, 1);
     context.afterCommit(flight::launch);
+  }
+
+  private InFlightCall.Home homeOf(ServiceQueue calls) {
+    return new InFlightCall.Home(context, calls, notes, ended::add);
   }
 
   private void holdForItsKey(ServiceQueue calls, Call call, Listener listener) {
@@ -305,14 +317,22 @@ public final class Calls implements CallIntake {
   public void settle(Listener listener) {
     while (hasOutcomes() && context.hasRoom()) {
       if (ended.isEmpty()) {
-        tasks.remove().run();
+        Task task = tasks.remove();
+        if (task.flight.home().context().equals(context)) {
+          task.work.run();
+        }
         continue;
       }
       InFlightCall flight = ended.remove();
       Ending ending = flight.ending();
       flights.remove(flight);
-      flight.throttle.ended(flight, ending);
-      flight.throttle.calls.remove(flight.row);
+      settling.add(flight);
+      context.afterEventualCommit(settling::remove);
+      // An inherited attempt was never counted here. Its first leader's permits still cover it.
+      if (flight.throttle.equals(service(flight.throttle.service()))) {
+        flight.throttle.ended(flight, ending);
+      }
+      flight.home().calls().remove(flight.row);
       resolutions.ended(flight, ending, listener);
     }
   }
@@ -402,9 +422,38 @@ public final class Calls implements CallIntake {
         .orElse(Long.MAX_VALUE);
   }
 
+  /** Before {@link #close}, sets aside the attempts of all but the owner whose code has hung. */
+  public Survivors handOver(@Nullable Address culprit) {
+    List<InFlightCall> others =
+        Stream.concat(settling.stream(), flights.stream())
+            .filter(flight -> !flight.call().owner().equals(culprit))
+            .toList();
+    handedOver = Set.copyOf(others);
+    return new Survivors(others, tasks);
+  }
+
+  /** Before anything else, takes on those attempts whose marks have committed and ends have not. */
+  public void inherit(Survivors survivors) {
+    tasks = survivors.tasks;
+    for (InFlightCall flight : survivors.flights) {
+      Call stored = context.rows.get(flight.row, Call::read);
+      History history = flight.call().history();
+      if (stored == null
+          || stored.history().attempts() != history.attempts()
+          || stored.history().failures() != history.failures()) {
+        flight.orphan();
+        continue;
+      }
+      ServiceQueue calls = service(flight.throttle.service()).calls;
+      calls.take(flight.row);
+      flights.add(flight);
+      flight.moveTo(homeOf(calls));
+    }
+  }
+
   /** The leader has ended. Its calls in flight go on, and still count against declared limits. */
   public void close() {
-    flights.forEach(InFlightCall::orphan);
+    flights.stream().filter(flight -> !handedOver.contains(flight)).forEach(InFlightCall::orphan);
     for (Throttle throttle : services.values()) {
       if (throttle.permits != null) {
         throttle.permits.close(

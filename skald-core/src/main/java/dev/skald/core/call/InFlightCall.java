@@ -3,28 +3,26 @@ package dev.skald.core.call;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Action;
-import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
 import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
 import dev.skald.api.RetryLater;
-import dev.skald.api.Service;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
+import dev.skald.core.context.Environment;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.SlowCode;
 import dev.skald.core.context.UserCode;
-import dev.skald.core.json.Codec;
-import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ServiceModel;
+import dev.skald.core.port.Loop;
 import dev.skald.core.port.NotSentException;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
-import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Format;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +40,10 @@ final class InFlightCall {
   /** The HTTP client times out first, since only it can tell whether a request left. */
   private static final long DEADLINE_GRACE_MILLIS = 100;
 
+  /** The leader that records the attempt. */
+  record Home(
+      Context context, ServiceQueue calls, RequestNotes notes, Consumer<InFlightCall> onEnd) {}
+
   final Throttle throttle;
   final Window window;
   final long markedAt;
@@ -57,11 +59,11 @@ final class InFlightCall {
   /** Whether it is the first attempt. */
   final boolean untried;
 
-  private final Context context;
-  private final Consumer<InFlightCall> onEnd;
-  private final Consumer<Runnable> inNextTurn;
+  private final Loop loop;
+  private final Environment env;
+  private final Consumer<Calls.Task> inNextTurn;
+  private final ActionCode code;
   private final Requests requests;
-  private final RequestNotes notes;
   private final BodyBudget bodies;
   private final BodyBudget.Share share;
   private final AttemptHandle attempt;
@@ -72,6 +74,10 @@ final class InFlightCall {
   /** The requests that the mark's batch saves. Any other must wait for a commit of its own. */
   private List<SavedRequest> savedAtMark = List.of();
 
+  /** For each request that waits for such a commit, oldest first, what would save it again. */
+  private final ArrayDeque<Runnable> unsaved = new ArrayDeque<>(0);
+
+  private volatile Home home;
   private Call call;
   private Retry policy;
   private @Nullable Action<Object, Object> action;
@@ -85,6 +91,7 @@ final class InFlightCall {
   private volatile long deadline = Long.MAX_VALUE;
   private long launchedAt;
   private boolean ended;
+  private boolean orphaned;
 
   private final OpenWork open = new OpenWork();
 
@@ -98,20 +105,19 @@ final class InFlightCall {
   private volatile @Nullable Runnable completion;
 
   InFlightCall(
-      Context context,
+      Home home,
       Throttle.Choice choice,
       CallQueue queue,
       Key row,
       Call marked,
       long keyMillisLeft,
-      RequestNotes notes,
       BodyBudget bodies,
-      Consumer<InFlightCall> onEnd,
-      Consumer<Runnable> inNextTurn) {
-    this.context = context;
+      Consumer<Calls.Task> inNextTurn) {
+    this.home = home;
+    loop = home.context.loop;
+    env = home.context.env;
     this.queue = queue;
     this.row = row;
-    this.onEnd = onEnd;
     this.inNextTurn = inNextTurn;
     throttle = choice.throttle();
     window = choice.window();
@@ -119,20 +125,24 @@ final class InFlightCall {
     earlierInDoubt = choice.call().history().inDoubt();
     untried = choice.queue().holdsOnlyUntried();
     call = marked;
-    markedAt = context.loop.millis();
+    code = new ActionCode(env.catalog(), throttle.service(), marked);
+    markedAt = loop.millis();
     keyEndsAt = markedAt + keyMillisLeft;
     this.bodies = bodies;
     share = bodies.open();
-    this.notes = notes;
-    requests = new Requests(marked, notes.recall(marked), context.env.build());
+    requests = new Requests(marked, home.notes.recall(marked), env.build());
     attempt = new AttemptHandle(this, requests);
-    ServiceModel model = context.env.catalog().service(throttle.service());
+    ServiceModel model = env.catalog().service(throttle.service());
     policy = model == null ? Retry.DEFAULT : model.service().retry();
   }
 
   /** The call as its row has it now. */
   Call call() {
     return call;
+  }
+
+  Home home() {
+    return home;
   }
 
   long launchedAt() {
@@ -146,7 +156,7 @@ final class InFlightCall {
   /** Runs the part of the action that has no effects. A failure is kept until the launch. */
   void prepare() {
     try {
-      context.user.runFirmly(call.owner(), this::decode);
+      home.context.user.runFirmly(call.owner(), this::decode);
     } catch (Failure failure) {
       error = failure;
     }
@@ -160,7 +170,7 @@ final class InFlightCall {
       share.complete();
     }
     savedAtMark = requests.saved();
-    call = notes.keep(call, requests.noted(savedAtMark));
+    call = home.notes.keep(call, requests.noted(savedAtMark));
   }
 
   private void takeBackCount() {
@@ -172,7 +182,7 @@ final class InFlightCall {
 
   /** Tells later leaders that something may still be sent. */
   private void noteLeftOpen() {
-    if (context.rows.format() >= Format.V3) {
+    if (home.context.rows.format() >= Format.V3) {
       call = call.with(call.history().withLeftOpen());
     }
   }
@@ -186,16 +196,15 @@ final class InFlightCall {
     share.close(false);
   }
 
-  @SuppressWarnings("unchecked") // The catalog has checked the action against its service.
   private Action<Object, Object> decode() throws Failure {
-    ActionModel model = actionOf(context, throttle.service(), call);
-    Action<Object, Object> decoded = (Action<Object, Object>) model.codec().fromStore(call.body());
+    Action<Object, Object> decoded = code.decode();
     policy = requireNonNull(decoded.retry(policy));
     action = decoded;
     if (decoded instanceof HttpAction<Object, Object> http && call.purpose() != Call.Purpose.UNDO) {
       try {
         request =
-            requests.repeatable(http.request(service().instance(), attempt), Requests.Place.ONLY);
+            requests.repeatable(
+                http.request(code.service().instance(), attempt), Requests.Place.ONLY);
       } catch (RetryLater later) {
         error = later;
       }
@@ -203,27 +212,12 @@ final class InFlightCall {
     return decoded;
   }
 
-  private Service<?> service() {
-    return requireNonNull(context.env.catalog().service(throttle.service())).service();
-  }
-
-  static ActionModel actionOf(Context context, String service, Call call) throws Failure {
-    ServiceModel model = context.env.catalog().service(service);
-    ActionModel action = model == null ? null : model.action(call.action());
-    if (action == null) {
-      throw new Failure(
-          ResultCode.FAILED,
-          "this build has no action " + call.action() + " of service " + service);
-    }
-    return action;
-  }
-
   /** Makes the call. Its mark must have been committed. */
   void launch() {
     if (ended) {
       return;
     }
-    launchedAt = context.loop.millis();
+    launchedAt = loop.millis();
     throttle.launched(this);
     deadline = launchedAt + timeout() + DEADLINE_GRACE_MILLIS;
     if (error != null || heldUpSince(markedAt)) {
@@ -255,12 +249,12 @@ final class InFlightCall {
 
   /** Any thread may call it. */
   boolean tooLate() {
-    return context.loop.millis() > sendBy();
+    return loop.millis() > sendBy();
   }
 
   /** After a long pause another leader may have settled this call, and the service forgotten it. */
   private boolean heldUpSince(long millis) {
-    return context.loop.millis() - millis > Retry.DEFAULT.timeout().toMillis();
+    return loop.millis() - millis > Retry.DEFAULT.timeout().toMillis();
   }
 
   static NotSentException heldUp() {
@@ -271,21 +265,21 @@ final class InFlightCall {
   private CompletionStage<?> beginWhereFit() throws Refusal, Failure {
     Address owner = call.owner();
     CodeName name = new CodeName(throttle.service(), call.action());
-    SlowCode slowCode = context.env.slowCode();
+    SlowCode slowCode = env.slowCode();
     if (request != null || !slowCode.isSlow(name, owner)) {
-      return context.user.run(owner, name, this::begin);
+      return home.context.user.run(owner, name, this::begin);
     }
-    context.user.check(owner, name);
-    context.counters.ranAside(name);
+    home.context.user.check(owner, name);
+    home.context.counters.ranAside(name);
     Callable<CompletionStage<?>> timed =
         () -> {
-          long began = context.loop.nanos();
+          long began = loop.nanos();
           try {
             return begin();
           } catch (RuntimeException thrown) {
             throw new Failure(ResultCode.FAILED, Failure.describe(thrown));
           } finally {
-            slowCode.ran(name, owner, context.loop.nanos() - began);
+            slowCode.ran(name, owner, loop.nanos() - began);
           }
         };
     return block(timed).thenCompose(stage -> stage);
@@ -308,14 +302,7 @@ final class InFlightCall {
         HttpAction<Object, Object> http = (HttpAction<Object, Object>) requireNonNull(action);
         return attempt.change(http(request, timeout(), sendBy()), http::read);
       }
-      if (call.purpose() != Call.Purpose.UNDO) {
-        return requireNonNull(requireNonNull(action).run(service().instance(), attempt));
-      }
-      Object result =
-          actionOf(context, throttle.service(), call).resultCodec().fromStore(call.result());
-      return requireNonNull(
-          ((ExternalStep<Object, Object>) requireNonNull(action))
-              .undo(service().instance(), result, attempt));
+      return code.run(requireNonNull(action), attempt);
     } catch (RetryLater later) {
       return CompletableFuture.failedFuture(later);
     }
@@ -327,28 +314,41 @@ final class InFlightCall {
   }
 
   <T> CompletionStage<T> block(Callable<T> work) {
-    return open.stage(context.loop.blocking(service(), open.thread(work), timeLeft()));
+    return open.stage(loop.blocking(code.service(), open.thread(work), timeLeft()));
   }
 
   private CompletionStage<Http.Response> http(Http.Request outgoing, long millis, long sendBy) {
-    return open.stage(context.loop.http(service(), outgoing, millis, sendBy));
+    return open.stage(loop.http(code.service(), outgoing, millis, sendBy));
   }
 
   /** Whether anything that the attempt began is known to be going on, even after its end. */
   boolean hasOpenWork() {
     // A stage that an abandoned thread asked for never completes.
-    return open.anyThread() || (open.anyStage() && context.loop.millis() <= deadline);
+    return open.anyThread() || (open.anyStage() && loop.millis() <= deadline);
+  }
+
+  /** Its leader has started over, so whatever waited for the dropped batch is done again. */
+  void moveTo(Home next) {
+    home = next;
+    if (ended) {
+      next.onEnd.accept(this);
+    } else if (deadline == Long.MAX_VALUE) {
+      next.context.afterCommit(this::launch);
+    }
+    unsaved.forEach(this::awaitTurn);
+    unsaved.clear();
   }
 
   /** Its leader has ended, so nothing more of it may begin. */
   void orphan() {
+    orphaned = true;
     attempt.close();
     ended |= deadline == Long.MAX_VALUE;
   }
 
   /** Whether an {@linkplain #orphan orphan} is over. It gets no more turns. */
   boolean orphanIsOver(long now) {
-    return !hasOpenWork() && (ended || awaitingTurn.get() > 0 || now > deadline);
+    return !hasOpenWork() && (ended || (orphaned && awaitingTurn.get() > 0) || now > deadline);
   }
 
   /**
@@ -357,14 +357,14 @@ final class InFlightCall {
   CompletionStage<Http.Response> sendOnceSaved(Http.Request outgoing) {
     charge(outgoing);
     CompletableFuture<CompletionStage<Http.Response>> sent = new CompletableFuture<>();
-    context.loop.execute(() -> awaitTurn(() -> saveAndSend(outgoing, sent)));
+    loop.execute(() -> awaitTurn(() -> saveAndSend(outgoing, sent)));
     return sent.thenCompose(answer -> answer);
   }
 
   @SuppressWarnings("ReferenceEquality") // Requests makes a new list for each change.
   private void saveAndSend(
       Http.Request outgoing, CompletableFuture<CompletionStage<Http.Response>> sent) {
-    long savedAt = context.loop.millis();
+    long savedAt = loop.millis();
     Supplier<CompletionStage<Http.Response>> sender =
         () ->
             ended || heldUpSince(savedAt)
@@ -375,9 +375,14 @@ final class InFlightCall {
       sent.complete(sender.get());
       return;
     }
-    call = notes.keep(call, requests.noted(saved));
-    context.rows.put(row, call);
-    context.afterCommit(() -> sent.complete(sender.get()));
+    call = home.notes.keep(call, requests.noted(saved));
+    home.context.rows.put(row, call);
+    unsaved.add(() -> saveAndSend(outgoing, sent));
+    home.context.afterCommit(
+        () -> {
+          unsaved.remove();
+          sent.complete(sender.get());
+        });
   }
 
   /** Runs what the action has chained to a stage, which is its code too and may hang as well. */
@@ -385,7 +390,7 @@ final class InFlightCall {
     awaitTurn(
         () -> {
           try {
-            context.user.runFirmly(call.owner(), continuations);
+            home.context.user.runFirmly(call.owner(), continuations);
           } catch (Failure failure) {
             end(null, failure);
           }
@@ -399,11 +404,12 @@ final class InFlightCall {
 
   private void awaitTurn(Runnable task) {
     awaitingTurn.incrementAndGet();
-    inNextTurn.accept(
+    Runnable counted =
         () -> {
           awaitingTurn.decrementAndGet();
           task.run();
-        });
+        };
+    inNextTurn.accept(new Calls.Task(this, counted));
   }
 
   void checkDeadline(long now) {
@@ -416,7 +422,7 @@ final class InFlightCall {
   private void endFromAnyThread(@Nullable Object result, @Nullable Throwable thrown) {
     Runnable task = () -> end(result, thrown);
     completion = task;
-    context.loop.execute(task);
+    loop.execute(task);
   }
 
   private void end(@Nullable Object result, @Nullable Throwable thrown) {
@@ -426,7 +432,7 @@ final class InFlightCall {
       share.close(!attempt.sentNothing());
       value = result;
       error = thrown;
-      onEnd.accept(this);
+      home.onEnd.accept(this);
     }
   }
 
@@ -438,14 +444,15 @@ final class InFlightCall {
     }
     if (cause == null) {
       try {
-        return new Ending.Applied(context.user.runFirmly(call.owner(), this::encodeResult));
+        return new Ending.Applied(
+            home.context.user.runFirmly(call.owner(), () -> code.encodeResult(value)));
       } catch (Failure failure) {
         cause = failure;
       }
     }
     // A request that was asked for but not saved in the row has not left.
     int stored = call.history().requests().size();
-    call = notes.keep(call, requests.noted(requests.saved().subList(0, stored)));
+    call = home.notes.keep(call, requests.noted(requests.saved().subList(0, stored)));
     if (hasOpenWork()) {
       noteLeftOpen();
     }
@@ -457,23 +464,13 @@ final class InFlightCall {
     return Ending.failed(cause, attempt.metOverload(), !earlierInDoubt && attempt.sentNothing());
   }
 
-  private byte[] encodeResult() throws Failure {
-    if (call.purpose() == Call.Purpose.UNDO) {
-      return Bytes.EMPTY;
-    }
-    Codec<Object> codec = actionOf(context, throttle.service(), call).resultCodec();
-    boolean readLater = call.purpose() != Call.Purpose.ACTION || call.replyTo() != null;
-    byte[] result = readLater ? codec.toStore(value) : codec.write(value);
-    return Failure.checkSize("the action's result", result, Call.MAX_RESULT);
-  }
-
   /** Any thread may call it. */
   boolean timeIsUp() {
-    return context.loop.millis() >= deadline - DEADLINE_GRACE_MILLIS;
+    return loop.millis() >= deadline - DEADLINE_GRACE_MILLIS;
   }
 
   private long timeLeft() {
-    return Math.max(1, deadline - DEADLINE_GRACE_MILLIS - context.loop.millis());
+    return Math.max(1, deadline - DEADLINE_GRACE_MILLIS - loop.millis());
   }
 
   private long timeout() {

@@ -32,7 +32,7 @@ final class Outcomes {
 
   /** Any next attempt waits for {@code restMillis} at least. */
   void ended(InFlightCall flight, Ending ending, long restMillis, Calls.Listener listener) {
-    ServiceQueue calls = flight.throttle.calls;
+    ServiceQueue calls = flight.home().calls();
     Call call = flight.call();
     History history = call.history();
     boolean listed = isListed(flight.queue, call);
@@ -78,7 +78,7 @@ final class Outcomes {
   private void failed(
       InFlightCall flight, Call failed, long leastWait, boolean stalled, Calls.Listener listener) {
     context.counters.add(Counters.Count.FAILED_ATTEMPTS, 1);
-    ServiceQueue calls = flight.throttle.calls;
+    ServiceQueue calls = flight.home().calls();
     Call call = ages.correct(failed);
     if (hasNoAttemptLeft(call, flight.policy())) {
       giveUp(calls, call, listener);

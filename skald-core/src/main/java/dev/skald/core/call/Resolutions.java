@@ -170,7 +170,7 @@ final class Resolutions {
     ServiceModel model = context.env.catalog().service(service);
     Retry usual = model == null ? Retry.DEFAULT : model.service().retry();
     try {
-      Codec<Object> codec = InFlightCall.actionOf(context, service, call).codec();
+      Codec<Object> codec = new ActionCode(context.env.catalog(), service, call).model().codec();
       return context.user.runFirmly(
           new Address("service", service),
           () -> requireNonNull(((Action<?, ?>) codec.fromStore(call.body())).retry(usual)));
@@ -203,7 +203,7 @@ final class Resolutions {
           continue;
         }
         settled = waiter.resolution;
-        record(flight.throttle.calls, new Key(item.work()), settled, listener);
+        record(flight.home().calls(), new Key(item.work()), settled, listener);
       }
       waiter.answer.accept(agree(waiter.resolution, settled) ? DONE : overtaken(settled));
     }
@@ -255,7 +255,8 @@ final class Resolutions {
     if (!finding.applied() || !isRead(call)) {
       return new Resolution(finding.applied(), repeat, Bytes.EMPTY);
     }
-    Codec<Object> codec = InFlightCall.actionOf(context, service, call).resultCodec();
+    Codec<Object> codec =
+        new ActionCode(context.env.catalog(), service, call).model().resultCodec();
     byte[] result = Json.write(finding.result());
     return new Resolution(
         true, false, context.user.parse(reader, codec, result, Call.MAX_RESULT).json());

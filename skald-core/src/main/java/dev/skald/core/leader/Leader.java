@@ -1,6 +1,7 @@
 package dev.skald.core.leader;
 
 import dev.skald.core.call.Calls;
+import dev.skald.core.call.Survivors;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Inbox;
 import dev.skald.core.channel.Lane;
@@ -309,6 +310,17 @@ public final class Leader {
       gauges.put("nextDue", nextDue);
     }
     return gauges;
+  }
+
+  /**
+   * Before {@link #close}, sets aside the outside calls that a hung turn has nothing to do with.
+   */
+  public Survivors handOverCalls() {
+    return calls.handOver(running());
+  }
+
+  public void inherit(Survivors survivors) {
+    calls.inherit(survivors);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.call.Survivors;
 import dev.skald.core.leader.Leader;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Store;
@@ -46,6 +47,9 @@ final class Proposer {
   /** Null once the term is over, and while an entry of the last speculation is still to commit. */
   private @Nullable Speculation speculation;
 
+  /** The last speculation's outside calls, from a hung turn until the next begins. */
+  private @Nullable Survivors survivors;
+
   /** Whether its leader's tasks are in the present round. */
   private boolean inRound;
 
@@ -83,6 +87,10 @@ final class Proposer {
   /** Starts from the committed state, which must hold every entry proposed so far. */
   void beginSpeculation() {
     speculation = speculations.get();
+    if (survivors != null) {
+      speculation.leader().inherit(survivors);
+      survivors = null;
+    }
   }
 
   /** Lets out what the last committed batch had held back. */
@@ -185,6 +193,9 @@ final class Proposer {
 
   /** Drops the open batch and starts over, once any entry on its way has committed. */
   void startOver() {
+    if (speculation != null) {
+      survivors = speculation.leader().handOverCalls();
+    }
     dropSpeculation(node);
     if (!proposing) {
       beginSpeculation();
@@ -217,6 +228,10 @@ final class Proposer {
   /** Drops all that has not committed, and sends callers to {@code nextLeader}. */
   void end(int nextLeader) {
     dropSpeculation(nextLeader);
+    if (survivors != null) {
+      survivors.orphan();
+      survivors = null;
+    }
     proposing = false;
   }
 
