@@ -7,6 +7,7 @@ import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
@@ -103,6 +104,21 @@ final class BatchFormat {
       new ChangeIndex(0, 0).add(batch, 0, batch.length);
     } else if (packed.i32() != checksum(batch, checksumAt)) {
       throw new MalformedException("a batch fails its checksum");
+    }
+  }
+
+  /** Gives a copy of each change that a batch makes to one table, in order. */
+  static void forEachIn(byte[] batch, Table table, Consumer<ChangeIndex.Change> visitor) {
+    Input packed = new Input(batch);
+    Header.readOfBatch(packed);
+    byte[] changes = new byte[changesLength(packed)];
+    unpack(batch, packed, changes, 0, changes.length);
+    for (Input in = new Input(changes); in.remaining() > 0; ) {
+      int start = in.position();
+      int operation = in.u8();
+      if ((changes[skipChange(operation, in.varint(), in)] & 0xFF) == table.id()) {
+        visitor.accept(ChangeIndex.Change.at(Arrays.copyOfRange(changes, start, in.position()), 0));
+      }
     }
   }
 

@@ -24,6 +24,15 @@ final class ChangeIndex {
 
   /** One change, where it lies in its slab. A value's length of -1 deletes. */
   record Change(byte[] slab, int keyAt, int keyLength, int valueAt, int valueLength) {
+    static Change at(byte[] slab, int offset) {
+      Input in = new Input(slab, offset, slab.length);
+      boolean deletes = in.u8() == BatchFormat.DELETE;
+      int keyLength = in.varint();
+      int keyAt = in.skip(keyLength);
+      int valueLength = deletes ? -1 : in.varint();
+      return new Change(slab, keyAt, keyLength, in.position(), valueLength);
+    }
+
     @Nullable Input value() {
       return valueLength < 0 ? null : new Input(slab, valueAt, valueAt + valueLength);
     }
@@ -200,13 +209,7 @@ final class ChangeIndex {
 
   /** The change that a slot or a place points to. */
   Change change(long slot) {
-    byte[] slab = slabOf(slot);
-    Input in = new Input(slab, (int) slot & OFFSET, slab.length);
-    boolean deletes = in.u8() == BatchFormat.DELETE;
-    int keyLength = in.varint();
-    int keyAt = in.skip(keyLength);
-    int valueLength = deletes ? -1 : in.varint();
-    return new Change(slab, keyAt, keyLength, in.position(), valueLength);
+    return Change.at(slabOf(slot), (int) slot & OFFSET);
   }
 
   /** The key's slot, or the free one where it belongs. */

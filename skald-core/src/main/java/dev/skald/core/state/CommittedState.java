@@ -225,9 +225,9 @@ public final class CommittedState {
   }
 
   private ChangeIndex.@Nullable Change recent(Key key) {
-    ChangeIndex.Change change = active.index().find(key);
+    ChangeIndex.Change change = active.find(key);
     for (int i = 0; change == null && i < checkpointing.size(); i++) {
-      change = checkpointing.get(i).index().find(key);
+      change = checkpointing.get(i).find(key);
     }
     return change;
   }

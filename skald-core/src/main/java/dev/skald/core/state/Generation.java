@@ -2,12 +2,14 @@ package dev.skald.core.state;
 
 import dev.skald.core.port.Store;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The committed batches between two checkpoints. They stay packed until a row is looked up, so a
- * follower does nothing with them until the checkpoint, and does that off the loop.
+ * follower indexes none of them until the checkpoint, and does that off the loop.
  */
 final class Generation {
   /** A batch, from {@code from} up to {@code to}. */
@@ -16,6 +18,13 @@ final class Generation {
   private final int expectedRows;
   private final long expectedBytes;
   private final List<Packed> packed = new ArrayList<>();
+
+  /**
+   * The packed batches' changes to {@link Table#BACKUP}. A follower reads that table, and indexing
+   * a whole generation for it would hold up the loop.
+   */
+  private final Map<Key, ChangeIndex.Change> packedBackupRows = new HashMap<>();
+
   private final Slabs packedSpace;
   private @Nullable ChangeIndex index;
   private long bytes;
@@ -52,12 +61,23 @@ final class Generation {
       System.arraycopy(batch, 0, slab, at, batch.length);
       packed.add(new Packed(slab, at, at + batch.length));
       packedBytes += batch.length;
+      BatchFormat.forEachIn(
+          batch, Table.BACKUP, change -> packedBackupRows.put(change.key(), change));
     }
   }
 
   /** The memory that its batches hold once unpacked, roughly. */
   long bytes() {
     return bytes;
+  }
+
+  /** The row's latest change, if this generation has one. */
+  ChangeIndex.@Nullable Change find(Key key) {
+    if (key.table() != Table.BACKUP.id()) {
+      return index().find(key);
+    }
+    ChangeIndex.Change change = packedBackupRows.get(key);
+    return change != null || index == null ? change : index.find(key);
   }
 
   ChangeIndex index() {
@@ -70,6 +90,7 @@ final class Generation {
         index.add(batch.bytes(), batch.from(), batch.to());
       }
       packed.clear();
+      packedBackupRows.clear();
     }
     return index;
   }

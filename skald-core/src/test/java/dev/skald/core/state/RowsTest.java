@@ -3,10 +3,12 @@ package dev.skald.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.skald.core.port.Position;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
@@ -96,6 +98,57 @@ class RowsTest {
       assertThat(replica.store.rows).hasSize(model.size() + 1);
       model.forEach((key, value) -> assertThat(replica.store.get(key.bytes())).isEqualTo(value));
     }
+  }
+
+  private static Key backupKey(int number) {
+    return Key.of(Table.BACKUP.key().u8(number));
+  }
+
+  @Property(tries = 100)
+  void aFollowerReadsTheLatestBackupRowsWhateverItHasIndexed(@ForAll long seed) {
+    RowsTest leader = new RowsTest();
+    RowsTest follower = new RowsTest();
+    Random random = new Random(seed);
+    TreeMap<Key, byte[]> model = new TreeMap<>();
+    for (int i = 0; i < 500; i++) {
+      Key key = backupKey(random.nextInt(5));
+      Row.Raw row = new Row.Raw(new Output(8).varint(i).toBytes());
+      if (random.nextInt(3) == 0) {
+        model.remove(key);
+        leader.rows.delete(key);
+      } else if (model.put(key, row.bytes()) == null) {
+        leader.rows.insert(key, row);
+      } else {
+        leader.rows.put(key, row);
+      }
+      leader.rows.put(key(i), row);
+      follower.state.apply(new Position(1, i + 1), leader.commit());
+      switch (random.nextInt(20)) {
+        case 0 -> follower.state.checkpoint(index -> {});
+        case 1 -> follower.store.finishCheckpoint();
+        case 2 -> assertThat(follower.state.contains(key(i))).isTrue();
+        default -> {}
+      }
+      Key probe = backupKey(random.nextInt(5));
+      Row.Raw found = new Rows(follower.state).get(probe, Row.Raw::read);
+      assertThat(found == null ? null : found.bytes()).isEqualTo(model.get(probe));
+    }
+  }
+
+  @Test
+  void aFollowerReadsABackupRowWithoutUnpackingItsOtherRows() {
+    CommittedState follower = new CommittedState(new MapStore());
+    rows.put(backupKey(9), Row.Raw.EMPTY);
+    for (int i = 0; i < 200; i++) {
+      rows.put(key(i), new Row.Raw(new byte[100_000]));
+      follower.apply(new Position(1, i + 1), commit());
+    }
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+    boolean found = follower.contains(backupKey(9));
+    long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+    assertThat(found).isTrue();
+    assertThat(allocated).isLessThan(follower.unsavedBytes() / 10);
   }
 
   @Test
