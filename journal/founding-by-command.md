@@ -27,6 +27,12 @@ which replication already survives. Once it has been healthy, it drops its id.
 A running node has already opened its log, so it restarts inside its process, and the formatting is done only at start-up. That is also
 the path after a crash between the ticket and the format. We rejected exiting for the orchestrator to restart it, because plain `docker run` doesn't.
 
+## What it can't know
+
+If every volume is lost, or the living cluster can't reach its empty founders, the command founds a new cluster. The nodes are then exactly as they were before the first founding: empty volumes, and
+read-only secrets. The command runs in a pod, so it has no folder of its own to remember in. A date in the secrets, after which founding is refused, would stop a late first founding and allow an early second one.
+`ContainersTest.aClusterThatHasLostEveryVolumeIsNotFoundedAgain` is expected to fail.
+
 ## Spring Boot's jar
 
 Unpacking `BOOT-INF` onto the class path would have let `skald upgrade` replace Skald by itself, but needs a writable folder and leaves two sets of

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands of the Dockerfile and the StatefulSet, as plain processes with empty volumes. */
 @Timeout(240)
@@ -70,6 +71,24 @@ class ContainersTest {
     assertThat(Files.readString(temp.resolve("n2.log"))).doesNotContain("Founding this node");
     kill(1);
     assertThat(cluster.state("wallet/ann")).isEqualTo(json("{'balance':5,'spent':0}"));
+  }
+
+  @Test
+  @ExpectedToFail("With every volume gone, nothing is left to show that the cluster has run")
+  void aClusterThatHasLostEveryVolumeIsNotFoundedAgain() throws Exception {
+    install();
+    for (int index = 1; index <= 3; index++) {
+      startPod(index);
+      health(index);
+    }
+    found(60);
+    stop();
+    for (int index = 1; index <= 3; index++) {
+      startPod(index);
+      health(index);
+    }
+
+    assertThat(found(60).exit()).isNotZero();
   }
 
   @Test
