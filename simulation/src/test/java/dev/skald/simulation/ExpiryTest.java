@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stores drop what has expired though their shard commits nothing, and never sooner. */
 class ExpiryTest {
@@ -81,20 +80,51 @@ class ExpiryTest {
   }
 
   @Test
-  @ExpectedToFail("A repeat is applied again if its shard's leader was left on a shorter retention")
   void norEarlyBecauseTheLeaderMissedARaise() {
     int leader = cluster.leaders().get(0).leader();
     for (Node node : cluster.nodes()) {
       if (node.index() != leader) {
-        node.crash();
-        node.configure(new Settings(Duration.ofMillis(5 * RETENTION_MILLIS), 1 << 20, 64));
-        node.start();
-        cluster.time().runFor(5000);
+        restart(node, 5 * RETENTION_MILLIS);
       }
     }
     cluster.time().runFor(2 * RETENTION_MILLIS);
 
     assertThat(balanceAfterRepeat()).isEqualTo(1);
+  }
+
+  @Test
+  void norOnAReplicaThatMissedARaiseAndMayYetLead() {
+    int leader = cluster.leaders().get(0).leader();
+    restart(cluster.node((leader + 1) % 3), 5 * RETENTION_MILLIS);
+    cluster.time().runFor(2 * RETENTION_MILLIS);
+    assertThat(cluster.nodes())
+        .allMatch(
+            node ->
+                node.disk().rows(0).keySet().stream()
+                    .anyMatch(key -> key[0] == Table.CLIENT_KEY.id()));
+
+    restart(cluster.node(leader), RETENTION_MILLIS);
+    cluster.node((leader + 1) % 3).crash();
+    cluster.time().runFor(5000);
+    assertThat(balanceAfterRepeat()).isEqualTo(1);
+  }
+
+  @Test
+  void aLoweredRetentionAppliesOnceEveryNodeHasIt() {
+    cluster.nodes().forEach(node -> restart(node, RETENTION_MILLIS / 3));
+    Client client = new Client(cluster);
+    client.askOk(deposit("later"));
+    cluster.time().runFor(RETENTION_MILLIS / 3 + 1000);
+    client.askOk(deposit("later"));
+
+    assertThat(client.state("wallet", "w", Wallet.class).balance()).isEqualTo(3);
+  }
+
+  private void restart(Node node, long retentionMillis) {
+    node.crash();
+    node.configure(new Settings(Duration.ofMillis(retentionMillis), 1 << 20, 64));
+    node.start();
+    cluster.time().runFor(5000);
   }
 
   private long balanceAfterRepeat() {

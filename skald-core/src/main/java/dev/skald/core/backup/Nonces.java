@@ -40,7 +40,7 @@ public final class Nonces {
   }
 
   private final Rows rows;
-  private final long retentionMillis;
+  private final LongSupplier retention;
   private final LongSupplier random;
   private final MessageDigest sha256 = Sha256.newDigest();
   private @Nullable Secret secret;
@@ -48,15 +48,15 @@ public final class Nonces {
   /** Whether any backup may hold the present secret. */
   private boolean backedUp;
 
-  public Nonces(Rows rows, long retentionMillis, LongSupplier random, boolean backedUp) {
+  public Nonces(Rows rows, LongSupplier retention, LongSupplier random, boolean backedUp) {
     this.backedUp = backedUp;
     this.rows = rows;
-    this.retentionMillis = retentionMillis;
+    this.retention = retention;
     this.random = random;
     secret = Secret.load(rows);
     if (secret instanceof Brief(long value, long madeAt, long endsAt, long usedUntil)
-        && madeAt + retentionMillis < endsAt) {
-      save(new Brief(value, madeAt, madeAt + retentionMillis, usedUntil));
+        && madeAt + retention.getAsLong() < endsAt) {
+      save(new Brief(value, madeAt, madeAt + retention.getAsLong(), usedUntil));
     }
   }
 
@@ -72,8 +72,8 @@ public final class Nonces {
   public void release(long passed, long now) {
     if (secret != null) {
       Secret last =
-          secret instanceof Lasting lasting ? lasting.at(passed, retentionMillis) : secret;
-      save(last.released(now, retentionMillis));
+          secret instanceof Lasting lasting ? lasting.at(passed, retention.getAsLong()) : secret;
+      save(last.released(now, retention.getAsLong()));
     }
   }
 
@@ -169,7 +169,7 @@ public final class Nonces {
   public void beforeCut(long passed) {
     if (current(passed, passed) instanceof Brief brief
         && brief.usedUntil() == 0
-        && (rows.format() >= Format.V3 || brief.endsAt() - passed < retentionMillis / 2)) {
+        && (rows.format() >= Format.V3 || brief.endsAt() - passed < retention.getAsLong() / 2)) {
       renew(passed);
     }
     backedUp = true;
@@ -178,7 +178,7 @@ public final class Nonces {
   private Secret current(long passed, long now) {
     return switch (secret) {
       case null -> renew(passed);
-      case Lasting lasting -> save(lasting.at(passed, retentionMillis));
+      case Lasting lasting -> save(lasting.at(passed, retention.getAsLong()));
       // It is replaced early only if no backup can lose by that.
       case Brief brief ->
           brief.lastsUntil() <= now || (!backedUp && rows.format() >= Format.V3)
@@ -190,8 +190,8 @@ public final class Nonces {
   private Secret renew(long passed) {
     return save(
         rows.format() >= Format.V3
-            ? Lasting.of(random.getAsLong(), passed, retentionMillis)
-            : new Brief(random.getAsLong(), passed, passed + retentionMillis, 0));
+            ? Lasting.of(random.getAsLong(), passed, retention.getAsLong())
+            : new Brief(random.getAsLong(), passed, passed + retention.getAsLong(), 0));
   }
 
   private Secret save(Secret next) {

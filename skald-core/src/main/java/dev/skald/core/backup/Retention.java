@@ -6,9 +6,8 @@ import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Output;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The retentions under which a shard's clients' keys and ended sagas were written. Each of those
@@ -19,10 +18,9 @@ import org.slf4j.LoggerFactory;
  * @param upTo the latest expiry of those rows
  */
 public record Retention(long inForce, long shortest, long upTo) implements Row {
-  private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
   private static final Key KEY = Key.of(Table.BACKUP.key().u8(9));
 
-  /** {@code own} is this node's retention, here and below. */
+  /** {@code own} is the longest retention that this node knows of, here and below. */
   public static Retention load(Rows rows, long own) {
     Retention stored = rows.get(KEY, in -> new Retention(in.varlong(), in.varlong(), in.varlong()));
     return stored == null ? new Retention(0, own, 0) : stored;
@@ -33,18 +31,12 @@ public record Retention(long inForce, long shortest, long upTo) implements Row {
     out.varint(inForce).varint(shortest).varint(upTo);
   }
 
-  /** Records that a leader writes rows under its own retention. */
+  /** Records that a leader writes rows under that retention. */
   public Retention adopt(Rows rows, long own, long now) {
     if (inForce == own || rows.format() < Format.V3) {
       return this;
     }
     Retention next = new Retention(own, shortest, upTo);
-    if (inForce != 0) {
-      LOG.warn(
-          "A shard's retention changes from {} s to {} s. It must be the same on every node.",
-          inForce / 1000,
-          own / 1000);
-    }
     if (inForce != 0 && inForce < own) {
       long least = now - (own - shortest) < upTo ? Math.min(shortest, inForce) : inForce;
       next = new Retention(own, least, Math.max(upTo, now + inForce));
@@ -61,11 +53,13 @@ public record Retention(long inForce, long shortest, long upTo) implements Row {
   }
 
   /**
-   * The same for any time, from a replica's rows, and allowing for the rows that a restore keeps.
+   * The same for any retention and time, from a replica's rows, and allowing for the rows that a
+   * restore keeps.
    */
-  public static LongUnaryOperator keepsFrom(Rows rows, long own) {
-    Retention retention = load(rows, own);
+  public static LongBinaryOperator keepsFrom(Rows rows, long present) {
+    Retention retention = load(rows, present);
     LongUnaryOperator restored = Nonces.keepsFrom(rows);
-    return passed -> Math.min(retention.keepsFrom(own, passed), restored.applyAsLong(passed));
+    return (own, passed) ->
+        Math.min(retention.keepsFrom(own, passed), restored.applyAsLong(passed));
   }
 }

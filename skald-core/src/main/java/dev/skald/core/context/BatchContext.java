@@ -17,6 +17,7 @@ import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * What any code needs in order to add to a leader's batches: the shard's rows, its time and the
@@ -37,7 +38,7 @@ public sealed class BatchContext permits TurnContext {
   public final Nonces nonces;
 
   private final CommittedState state;
-  private final long retentionMillis;
+  private final LongSupplier retentionMillis;
   private Retention retention;
   private final List<Runnable> beforeSplit = new ArrayList<>();
 
@@ -45,6 +46,7 @@ public sealed class BatchContext permits TurnContext {
    * One replica, as a leader finds it.
    *
    * @param format gives the version in which rows may be written
+   * @param retentionMillis gives the longest retention of any node
    */
   public record Replica(
       ShardSpec shard,
@@ -52,7 +54,8 @@ public sealed class BatchContext permits TurnContext {
       CommittedState state,
       ShardClock clock,
       Settings settings,
-      IntSupplier format) {}
+      IntSupplier format,
+      LongSupplier retentionMillis) {}
 
   public BatchContext(Replica replica) {
     loop = replica.loop();
@@ -66,8 +69,8 @@ public sealed class BatchContext permits TurnContext {
     batch = new OpenBatch(loop, rows, settings);
     stalledWork = new StalledWork(rows, time::now);
     cuts = new Cuts(rows, this::beginCut);
-    retentionMillis = settings.retention().toMillis();
-    retention = Retention.load(rows, retentionMillis);
+    retentionMillis = replica.retentionMillis();
+    retention = Retention.load(rows, retentionMillis());
     nonces = new Nonces(rows, retentionMillis, () -> loop.random().nextLong(), cuts.stamp() > 0);
   }
 
@@ -81,20 +84,27 @@ public sealed class BatchContext permits TurnContext {
     return time.passed();
   }
 
+  /**
+   * For how long clients' keys and ended sagas are remembered. It may exceed this node's setting.
+   */
+  public long retentionMillis() {
+    return retentionMillis.getAsLong();
+  }
+
   /** When a client's key or a saga that ends now may be forgotten. */
   public long expiry() {
     noteRetention();
-    return now() + retentionMillis;
+    return now() + retentionMillis();
   }
 
   /** Records this leader's retention, so that a longer one can later be applied to its rows. */
   public void noteRetention() {
-    retention = retention.adopt(rows, retentionMillis, now());
+    retention = retention.adopt(rows, retentionMillis(), now());
   }
 
   /** Whether a client's key or an ended saga that was given that {@link #expiry} is forgotten. */
   public boolean isForgotten(long expiry) {
-    return expiry < retention.keepsFrom(retentionMillis, passed())
+    return expiry < retention.keepsFrom(retentionMillis(), passed())
         && expiry < nonces.keepsIdsFrom(passed());
   }
 

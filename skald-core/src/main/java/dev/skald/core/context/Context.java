@@ -20,7 +20,13 @@ public final class Context extends TurnContext {
       Counters counters) {
     super(
         new Replica(
-            shard, loop, state, clock, env.settings(), () -> env.clusterMap().agreement().format()),
+            shard,
+            loop,
+            state,
+            clock,
+            env.settings(),
+            () -> env.clusterMap().agreement().format(),
+            () -> env.clusterMap().agreement().retentionOr(env.settings().retention())),
         env.catalog(),
         () -> env.clusterMap().agreement(),
         env.slowCode(),

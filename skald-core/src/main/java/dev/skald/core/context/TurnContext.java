@@ -70,7 +70,7 @@ public sealed class TurnContext extends BatchContext permits Context {
       return restoration.doubtedSince(beganAt);
     }
     // Nothing tells a repeat from a new purchase, and those must not be held as too old to send.
-    boolean mayBeRepeat = restoration.covers(beganAt - settings.retention().toMillis());
+    boolean mayBeRepeat = restoration.covers(beganAt - retentionMillis());
     return fromSecret && mayBeRepeat ? passed() : 0;
   }
 

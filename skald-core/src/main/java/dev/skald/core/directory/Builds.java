@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -51,12 +52,14 @@ public final class Builds {
   private static final int AGREEMENT = 2;
   private static final int HISTORY = 3;
   private static final int NEXT = 4;
+  private static final int RETENTION = 5; // From format 3.
 
   private record Next(Manifest build, long digest, boolean firm, long lapsesAt, boolean forced) {}
 
   private final Context context;
   private final Map<Integer, Long> digestByNode = new TreeMap<>();
   private final Map<Long, Manifest> manifests = new HashMap<>();
+  private final Map<Integer, Long> retentionByNode = new HashMap<>();
   private final Map<Integer, Long> revisionByNode = new HashMap<>();
 
   /** Runs ahead of the commit. Nodes are told only what the cluster map has. */
@@ -80,6 +83,7 @@ public final class Builds {
         case AGREEMENT -> agreement = Agreement.read(new Input(value));
         case HISTORY -> history = Json.read(value, Schema.class);
         case NEXT -> next = Json.read(value, Next.class);
+        case RETENTION -> retentionByNode.put((int) id.i64(), new Input(value).varlong());
         default -> throw new MalformedException("unknown kind of row about builds");
       }
     }
@@ -100,9 +104,9 @@ public final class Builds {
       int kind = key.from(1).u8();
       if (kind == AGREEMENT) {
         Agreement old = Agreement.read(new Input(rows.require(key, Row.Raw::read).bytes()));
-        Agreement open = new Agreement(old.revision() + 1, old.format(), null, null);
+        Agreement open = new Agreement(old.revision() + 1, old.format(), null, null, 0);
         rows.put(key, new Row.Raw(open.writeTo(new Output(16)).toBytes()));
-      } else if (kind == NODE || kind == BUILD || kind == NEXT) {
+      } else if (kind == NODE || kind == BUILD || kind == NEXT || kind == RETENTION) {
         rows.delete(key);
       }
     }
@@ -116,7 +120,7 @@ public final class Builds {
 
   /** For a rehearsal's empty store, whose move to a new format would be logged as the cluster's. */
   public static void beginAtNewestFormat(Rows rows) {
-    Agreement first = new Agreement(1, Format.newest(), null, null);
+    Agreement first = new Agreement(1, Format.newest(), null, null, 0);
     rows.put(key(AGREEMENT, 0), new Row.Raw(first.writeTo(new Output(16)).toBytes()));
   }
 
@@ -132,6 +136,30 @@ public final class Builds {
     Agreement committed = context.env.clusterMap().agreement();
     return new BuildReport.Reply(
         manifest == null, report.revision() < committed.revision() ? committed : null);
+  }
+
+  /** Takes a node's own retention, which it reports from format 3, or 0. */
+  void noteRetention(int node, long millis) {
+    if (millis != 0 && !Long.valueOf(millis).equals(retentionByNode.put(node, millis))) {
+      changed = true;
+      put(RETENTION, node, new Output(10).varint(millis).toBytes());
+    }
+  }
+
+  private long longestRetention(Set<Integer> nodes) {
+    noteRetention(context.env.node(), context.settings.retention().toMillis());
+    LongSummaryStatistics all =
+        nodes.stream()
+            .filter(retentionByNode::containsKey)
+            .mapToLong(retentionByNode::get)
+            .summaryStatistics();
+    if (all.getMin() < all.getMax()) {
+      LOG.warn(
+          "The nodes' retentions differ, from {} s to {} s. Keys and sagas are kept for the longest.",
+          all.getMin() / 1000,
+          all.getMax() / 1000);
+    }
+    return all.getMax();
   }
 
   private static Manifest parse(BuildReport report) {
@@ -194,8 +222,10 @@ public final class Builds {
     builds.forEach(build -> everywhere.retainAll(build.parts()));
     builds.forEach(build -> everywhere.addAll(history.statesWithEveryField(build.schema())));
     Set<String> staying = next != null && next.firm() ? new HashSet<>(next.build().parts()) : null;
-    if (!agreement.equals(new Agreement(agreement.revision(), format, everywhere, staying))) {
-      agree(new Agreement(agreement.revision() + 1, format, everywhere, staying));
+    long retention = format >= Format.V3 ? longestRetention(nodes) : 0;
+    if (!agreement.equals(
+        new Agreement(agreement.revision(), format, everywhere, staying, retention))) {
+      agree(new Agreement(agreement.revision() + 1, format, everywhere, staying, retention));
     }
   }
 

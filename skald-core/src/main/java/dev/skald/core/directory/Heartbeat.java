@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param peers the nodes that its replicas have heard from since its last report
  * @param stamp the least that the directory's clock can read, once it has sent a reading
  * @param groups one for each of {@code led} if there is a stamp, and otherwise none
+ * @param retentionMillis the node's own, which is sent only with a stamp, or 0
  */
 record Heartbeat(
     long version,
@@ -26,7 +27,8 @@ record Heartbeat(
     List<Integer> peers,
     BuildReport build,
     @Nullable Stamp stamp,
-    List<GroupReport> groups) {
+    List<GroupReport> groups,
+    long retentionMillis) {
   static Heartbeat read(Input in) {
     return new Heartbeat(
         in.varlong(),
@@ -36,7 +38,8 @@ record Heartbeat(
         in.list(Input::varint),
         BuildReport.read(in),
         in.remaining() > 0 ? Stamp.read(in) : null,
-        in.remaining() > 0 ? in.list(GroupReport::read) : List.of());
+        in.remaining() > 0 ? in.list(GroupReport::read) : List.of(),
+        in.remaining() > 0 ? in.varlong() : 0);
   }
 
   byte[] toFrame() {
@@ -51,6 +54,7 @@ record Heartbeat(
     if (stamp != null) {
       stamp.writeTo(out).varint(groups.size());
       groups.forEach(group -> group.writeTo(out));
+      out.varint(retentionMillis);
     }
     return out.toBytes();
   }

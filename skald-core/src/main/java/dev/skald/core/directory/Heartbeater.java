@@ -148,7 +148,8 @@ public final class Heartbeater {
             peers,
             build,
             stamp == null ? null : stamp.plus(now - stampArrivedAt),
-            leaderships.values().stream().map(led -> GroupReport.of(led.standing(), now)).toList());
+            leaderships.values().stream().map(led -> GroupReport.of(led.standing(), now)).toList(),
+            env.settings().retention().toMillis());
     loop.send(node, heartbeat.toFrame());
   }
 

@@ -9,8 +9,8 @@ import dev.skald.core.port.Store;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Rows;
-import java.time.Duration;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongSupplier;
 
 /** Tells a replica's store what time has passed, so that its rows expire without any commit. */
 final class ExpiryClock {
@@ -20,7 +20,7 @@ final class ExpiryClock {
   private static final long REVIEW_MILLIS = 30_000;
 
   private final int node;
-  private final long retentionMillis;
+  private final LongSupplier retentionMillis;
   private final Loop loop;
   private final Log log;
   private final Store store;
@@ -29,10 +29,10 @@ final class ExpiryClock {
   private long reviewAt = Long.MIN_VALUE;
 
   /** An empty replica may be given a snapshot at any moment, and can't tell what that must keep. */
-  private LongUnaryOperator keepsFrom = passed -> 0;
+  private LongBinaryOperator keepsFrom = (retention, passed) -> 0;
 
-  ExpiryClock(int node, Duration retention, Loop loop, Log log, Store store) {
-    retentionMillis = retention.toMillis();
+  ExpiryClock(int node, LongSupplier retentionMillis, Loop loop, Log log, Store store) {
+    this.retentionMillis = retentionMillis;
     store.keepFrom(0);
     this.node = node;
     this.loop = loop;
@@ -47,9 +47,9 @@ final class ExpiryClock {
     }
     if (loop.millis() >= reviewAt && state.time() != 0) {
       reviewAt = loop.millis() + REVIEW_MILLIS;
-      keepsFrom = Retention.keepsFrom(new Rows(state), retentionMillis);
+      keepsFrom = Retention.keepsFrom(new Rows(state), retentionMillis.getAsLong());
     }
-    store.keepFrom(keepsFrom.applyAsLong(clock.passed()));
+    store.keepFrom(keepsFrom.applyAsLong(retentionMillis.getAsLong(), clock.passed()));
     store.expire(clock.passed());
     // Clocks' readings ride on Raft's messages, and replicas whose disks are all full send none.
     // Nor do followers send each other any, though the next leader must know whose clock is wrong.

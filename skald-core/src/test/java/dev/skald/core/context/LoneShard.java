@@ -56,7 +56,8 @@ public final class LoneShard implements Loop {
         state,
         new ShardClock(this, shard, 0),
         Settings.DEFAULT,
-        Format::oldestWritten);
+        Format::oldestWritten,
+        Settings.DEFAULT.retention()::toMillis);
   }
 
   /** As {@link #replica}, for the whole of a leader, with an application that has nothing. */

@@ -3,6 +3,7 @@ package dev.skald.core.deploy;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,19 +16,37 @@ import org.jspecify.annotations.Nullable;
  * @param format the format version to write. It never goes down.
  * @param everywhere the parts that every node and the announced next build have; null if unknown
  * @param staying the parts that the next build has, once others may not be used; otherwise null
+ * @param retentionMillis the longest retention of any node, from format 3, or 0 if unknown
  */
 public record Agreement(
-    long revision, int format, @Nullable Set<String> everywhere, @Nullable Set<String> staying) {
+    long revision,
+    int format,
+    @Nullable Set<String> everywhere,
+    @Nullable Set<String> staying,
+    long retentionMillis) {
 
   /** What a node assumes until it has heard from the directory for the first time. */
-  public static final Agreement INITIAL = new Agreement(0, Format.oldestWritten(), null, null);
+  public static final Agreement INITIAL = new Agreement(0, Format.oldestWritten(), null, null, 0);
 
   public static Agreement read(Input in) {
-    return new Agreement(in.varlong(), in.varint(), readParts(in), readParts(in));
+    long revision = in.varlong();
+    int format = in.varint();
+    return new Agreement(
+        revision,
+        format,
+        readParts(in),
+        readParts(in),
+        format >= Format.V3 && in.remaining() > 0 ? in.varlong() : 0);
   }
 
   public Output writeTo(Output out) {
-    return writeParts(staying, writeParts(everywhere, out.varint(revision).varint(format)));
+    writeParts(staying, writeParts(everywhere, out.varint(revision).varint(format)));
+    return format >= Format.V3 ? out.varint(retentionMillis) : out;
+  }
+
+  /** For how long a node whose own retention is that must remember keys and ended sagas. */
+  public long retentionOr(Duration own) {
+    return Math.max(retentionMillis, own.toMillis());
   }
 
   public boolean everyNodeHas(String part) {
