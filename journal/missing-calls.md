@@ -11,7 +11,7 @@ the field that held the end of the slow start. Until it is made up for, or highe
 
 **Cost.** New sagas are paced for longer after a fault, and those that were delayed or refused can wait tens of seconds.
 
-**Tests.** `RecoveryTest` and `PacerTest`. The two cases of `PacingTest` are as strict as in 0.1.0 again. `-Dmarket.seeds=N` runs more seeds.
+**Tests.** `RecoveryTest`, `SoundLoadTest` and `PacerTest`. The two cases of `PacingTest` are as strict as in 0.1.0 again. `-Dmarket.seeds=N` runs more seeds.
 
 ## On the way
 
@@ -39,5 +39,23 @@ But the same tester found three bugs that 0.2.0 does not have, each after an ord
 | `pace-below-normal-rate-refuses-steady-load` | After one pause of 3 s, a steady 60 calls a second over 12 shards were paced at 56 to 59, and three shards still were two minutes later. | A quiet shard's pace came out below its own normal rate. |
 | `pacing-never-ends-under-batches` | After such a pause, uneven demand of 107 a second was held at 48, and 54% of it refused, for all the 80 s that were watched. | Any quiet second began the recovery's 10 s again. |
 
-The simulated market had only steady demand, and few quiet shards. Refusing sound load without end is worse than a surge of a second or two, so the change was reverted, and the provider can again be swamped.
-`PacingTest.clientsThatReturnLongAfterAPowerCutCauseNoSurge` is expected to fail. The design still looks right: start from that commit, give `RecoveryTest` these three cases, and bound a recovery's length.
+The simulated market had only steady demand, and few quiet shards. Refusing sound load without end is worse than a surge of a second or two, so the change was reverted.
+
+## Brought back
+
+`SoundLoadTest` came first: the three finds, batches before and after a pause, growing demand, a rolling restart and a whole restart. On the reverted code, 13 of its 20 cases failed.
+
+| fault | fix |
+| --- | --- |
+| A backlog restarted the recovery's 10 s, and pacing makes a backlog. | Only while calls are still missing. Once they have all come, every second counts. |
+| Nothing bounded a recovery. | It ends after 60 s. Seconds in which only the service kept calls waiting don't count, or a long brown-out would end with no protection. |
+| A quiet shard lost two standard errors and half a call. | At most 8% is taken off, and the half call is shared by all shards. |
+| The median second hides batches. | The pace follows the lowest average of the last three spans of 6 s, if that is a fifth higher. |
+| Hanging retries counted as the whole service's backlog. | [Only retries that wait for the budget count](retries-miss-deadlines.md). For the brown-out, the expected rate no longer jumps back while a window is congested. |
+
+Ending sooner showed a new fault: once new calls were no longer paced, they took the whole budget, and 1,012 accepted sagas missed their deadlines after a 20 s outage. Now five such calls earn a
+held-back call a turn, and new sagas are refused whenever held-back steps need the budget, in a recovery or not.
+
+**A peak that was no surge.** With everything on four cores, `bench host-death --scale 0.1` then reported 3.40. Second by second, that was the start of the flood, 9 s before the kill: a burst with no
+fault, which is rightly not paced. The benchmark leaves out two seconds for it, and on so few cores it took longer. From the kill on, no second had over 1.5. The benchmark now prints that figure too, and its target is unchanged.
+A second run just missed, at 1.50, so the budget's ceiling went from 1.47 to 1.45.

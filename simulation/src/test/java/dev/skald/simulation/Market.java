@@ -9,6 +9,8 @@ import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
@@ -23,11 +25,13 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Timeline;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -35,6 +39,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Open-loop sagas that each make a charge, and a provider that times every call. It is the
@@ -42,6 +47,7 @@ import java.util.stream.LongStream;
  */
 final class Market {
   private static final long PATIENCE_MILLIS = 10_000;
+  private static final String DEBITS = "/v1/debits";
 
   /** What becomes of a sale's charge. */
   enum Card {
@@ -55,6 +61,20 @@ final class Market {
   }
 
   record Sale(Card card) {}
+
+  record Shelf(int taken) {
+    record Take() implements Step<Shelf> {
+      @Override
+      public Shelf apply(Shelf shelf, Turn<Shelf> turn) {
+        return new Shelf(shelf.taken + 1);
+      }
+
+      @Override
+      public Shelf undo(Shelf shelf, Turn<Shelf> turn) {
+        return new Shelf(shelf.taken - 1);
+      }
+    }
+  }
 
   record Gateway() {
     record Charge(String reference, Card card)
@@ -80,6 +100,19 @@ final class Market {
         return attempt.http(Http.post(Provider.ADDRESS.resolve("/v1/refunds"), this), this::read);
       }
     }
+
+    /** Another action of the same service, which the provider never answers. */
+    record Debit() implements ExternalStep<Gateway, Integer> {
+      @Override
+      public CompletionStage<Integer> run(Gateway gateway, Attempt attempt) {
+        return attempt.http(Http.post(Provider.ADDRESS.resolve(DEBITS), this), answer -> 200);
+      }
+
+      @Override
+      public CompletionStage<?> undo(Gateway gateway, Integer result, Attempt attempt) {
+        return run(gateway, attempt);
+      }
+    }
   }
 
   /** One client's saga. Times are in milliseconds. */
@@ -87,6 +120,7 @@ final class Market {
     final String id;
     final long at;
     final boolean patient;
+    String type = "sale";
     long wait = Long.MAX_VALUE;
     boolean accepted;
     boolean refused;
@@ -107,9 +141,6 @@ final class Market {
   final List<Long> calls = new ArrayList<>();
   final List<Long> failedRetries = new ArrayList<>();
 
-  /** When each start was sent that was not refused, by its shard. */
-  private final Map<Integer, List<Long>> taken = new HashMap<>();
-
   double rate;
   long latencyMillis = 50;
   double failingShare;
@@ -126,6 +157,15 @@ final class Market {
   /** The provider answers 429 to any call beyond so many at once. */
   int capacity = Integer.MAX_VALUE;
 
+  /** Whether each sale has a step on some other shard before its charge. */
+  boolean shelves;
+
+  /** Clients beyond so many wait for a connection, where the cluster can't see them. */
+  int connections = Integer.MAX_VALUE;
+
+  /** Until this time, no client's request reaches the cluster. */
+  long unreachableUntil;
+
   int refunds;
   int mostInFlight;
 
@@ -134,6 +174,8 @@ final class Market {
   private final Set<String> keysSeen = new HashSet<>();
   private final Set<String> brokenKeys = new HashSet<>();
   private final Map<String, Long> heldMillis = new HashMap<>();
+  private final Queue<Visit> outside = new ArrayDeque<>();
+  private int connected;
   private int ids;
 
   Market(long seed, int nodes, int shards, Duration deadline, int maxPerSecond, int maxInFlight) {
@@ -149,6 +191,15 @@ final class Market {
               plan.deadline(deadline);
               return plan.step("charge", (sale, done) -> new Gateway.Charge(done.id(), sale.card));
             });
+    Saga<Sale, Integer> pick =
+        Saga.of(
+            "pick",
+            Sale.class,
+            plan -> {
+              plan.deadline(deadline);
+              plan.step("take", (sale, done) -> new Shelf.Take().to(shelfOf(done.id())));
+              return plan.step("charge", (sale, done) -> new Gateway.Charge(done.id(), sale.card));
+            });
     Saga<Sale, Boolean> loan =
         Saga.of(
             "loan",
@@ -158,10 +209,16 @@ final class Market {
               plan.step("charge", (sale, done) -> new Gateway.Charge(done.id(), sale.card));
               return plan.awaitSignal("keep", Boolean.class, Duration.ofDays(1));
             });
+    Saga<Sale, Integer> debit =
+        Saga.of(
+            "debit", Sale.class, plan -> plan.step("debit", (sale, done) -> new Gateway.Debit()));
     App app =
         App.named("market")
+            .object("shelf", new Shelf(0))
             .saga(saga)
+            .saga(pick)
             .saga(loan)
+            .saga(debit)
             .service(
                 Service.of("payments", Gateway.class, new Gateway())
                     .withLimits(maxPerSecond, maxInFlight));
@@ -194,9 +251,22 @@ final class Market {
   private void arrive() {
     if (rate > 0) {
       visits.add(new Visit("s" + ids++, now(), true));
-      start(visits.getLast(), 0);
+      visits.getLast().type = shelves ? "pick" : "sale";
+      outside.add(visits.getLast());
+    }
+    for (; connected < connections && !outside.isEmpty(); connected++) {
+      start(outside.remove(), 0);
     }
     time.afterMicros((long) (random.nextExponential() * 1e6 / Math.max(rate, 10)), this::arrive);
+  }
+
+  /** So many more clients come at once. */
+  void batch(int count) {
+    for (int i = 0; i < count; i++) {
+      visits.add(new Visit("s" + ids++, now(), true));
+      connected++;
+      start(visits.getLast(), 0);
+    }
   }
 
   /** Starts sagas on one shard, evenly over so many seconds. They give up at the first 429. */
@@ -241,50 +311,42 @@ final class Market {
         .collect(Collectors.joining());
   }
 
+  /** Starts so many sagas at once, on other shards, that each have a step on that shard. */
+  void floodShelves(int shard, int count) {
+    for (int started = 0; started < count; ) {
+      Visit visit = new Visit("s" + ids++, now(), false);
+      visit.type = "pick";
+      if (cluster.topology().ordinalOf(new Address("shelf", shelfOf(visit.id)).hash()) == shard
+          && cluster.topology().ordinalOf(new Address("pick", visit.id).hash()) != shard) {
+        flood.add(visit);
+        start(visit, 0);
+        started++;
+      }
+    }
+  }
+
+  private static String shelfOf(String saga) {
+    return "shelf-" + saga;
+  }
+
   private void start(Visit visit, int failures) {
+    if (now() < unreachableUntil) {
+      time.afterMillis(random.nextLong(500, 1000), () -> start(visit, failures));
+      return;
+    }
     List<Node> up = cluster.nodes().stream().filter(Node::up).toList();
     up = up.isEmpty() ? cluster.nodes() : up;
     byte[] sale = Json.write(new Sale(Card.GOOD));
-    long sentAt = now();
-    takenLike(visit).add(sentAt);
     up.get(random.nextInt(up.size()))
         .submit(
-            List.of(Request.start("sale", visit.id, sale, 30_000)),
-            answers -> answered(visit, sentAt, failures, answers.getFirst()));
+            List.of(Request.start(visit.type, visit.id, sale, 30_000)),
+            answers -> answered(visit, failures, answers.getFirst()));
   }
 
-  private List<Long> takenLike(Visit visit) {
-    int shard = cluster.topology().ordinalOf(new Address("sale", visit.id).hash());
-    return taken.computeIfAbsent(shard, unused -> new ArrayList<>());
-  }
-
-  /**
-   * The sum of each shard's demand around that second: its starts, or its share of {@code normal}
-   * if that is more.
-   */
-  long demand(long second, int normal) {
-    long sum = 0;
-    for (List<Long> starts : taken.values()) {
-      long most = normal / taken.size();
-      for (long around = second - 1000; around <= second + 500; around += 250) {
-        most = Math.max(most, inSecond(starts, around));
-      }
-      sum += most;
-    }
-    return sum;
-  }
-
-  static long inSecond(List<Long> times, long from) {
-    return times.stream().filter(at -> at >= from && at < from + 1000).count();
-  }
-
-  private void answered(Visit visit, long sentAt, int failures, Response answer) {
+  private void answered(Visit visit, int failures, Response answer) {
     boolean refused = answer.status() == 429;
     visit.refused |= refused;
     visit.accepted |= answer.status() < 300;
-    if (refused) {
-      takenLike(visit).remove(takenLike(visit).lastIndexOf(sentAt));
-    }
     if (answer.status() == 200) {
       visit.over = true;
       visit.missedDeadline = !new String(answer.body(), UTF_8).contains("\"completed\"");
@@ -299,9 +361,13 @@ final class Market {
           (refused ? 1000 : 0) + random.nextLong(backOff / 2, backOff),
           () -> start(visit, failures + 1));
     }
+    connected -= visit.over && visit.patient ? 1 : 0;
   }
 
   private CompletionStage<Http.Response> deliver(Http.Request request) {
+    if (request.uri().getPath().equals(DEBITS)) {
+      return new CompletableFuture<>();
+    }
     if (now() >= heldUntil) {
       return serve(request);
     }
@@ -360,6 +426,10 @@ final class Market {
       }
       run(1);
     }
+  }
+
+  long missedDeadlines() {
+    return Stream.concat(visits.stream(), flood.stream()).filter(v -> v.missedDeadline).count();
   }
 
   /** The most calls in any second, wherever it begins, since that time. */

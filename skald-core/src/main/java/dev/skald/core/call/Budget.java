@@ -1,54 +1,63 @@
 package dev.skald.core.call;
 
 /**
- * One shard's budget for held-back calls to one service: late calls, retries and clean-ups. They
- * get what new calls leave of {@link #PACE} times the normal rate. New calls are counted but never
- * wait, except in a slow start, when clients that were kept waiting can't be told from new ones.
+ * A token bucket that holds one shard's calls to one service under a ceiling. Its size and one
+ * second's refill add up to the ceiling. A paced call reserves a token when it is marked, and every
+ * call takes one when it leaves. So no second has more paced calls than the ceiling allows, however
+ * slow commits bunch them, and calls that are not paced use up the room of those that are.
  */
 final class Budget {
-  /**
-   * The promise is one and a half. The rest allows for errors in the normal rate, and for bursts.
-   */
-  static final double PACE = 1.35;
+  /** The promise is one and a half. The rest allows for uneven delays on the way. */
+  private static final double CEILING = 1.45;
 
-  /** The seconds of calls that may go at once. */
-  private static final double BURST_SECONDS = 0.06;
+  /** New calls come in clumps. The bucket holds this many seconds of calls, half of it for them. */
+  private static final double BURST_SECONDS = 0.05;
 
-  /** The seconds of calls that new ones may take in advance, which held-back ones then repay. */
-  private static final double DEBT_SECONDS = 0.4;
+  /** Tokens wait in the bucket for a commit. Were that to cost any more, no backlog would drain. */
+  private static final double LEAST_PACE = 1.2;
 
-  /** Under this many calls a second, from the shard or the cluster, there is no rate to go by. */
-  private static final double LEAST_FOR_A_SHARD = 3;
-
-  private static final double LEAST_FOR_THE_CLUSTER = 30;
-
-  private final double leastRate;
-  private final boolean limited;
-  private final Bucket bucket;
+  private final double share;
   private final LastSecond lastSecond;
-  private double pace;
-  private boolean applies;
 
-  /**
-   * @param share the shard's part of all hashes
-   * @param limited whether the service has a declared limit, which takes the place of a budget
-   */
-  Budget(double share, boolean limited, long now) {
-    this.limited = limited;
-    leastRate = Math.max(LEAST_FOR_A_SHARD, share * LEAST_FOR_THE_CLUSTER);
-    bucket = new Bucket(now, 0);
+  /** Until when the bucket is too large to keep the ceiling by itself, as after slow commits. */
+  private long oversizedUntil = Long.MIN_VALUE;
+
+  private double ceiling;
+  private double pace;
+  private double tokens;
+  private long filledAt;
+
+  /** The calls that are marked and have not left, and since when none has left. */
+  private int marked;
+
+  private long markedSince;
+  private double usualCommitMillis;
+  private long averagedMillis;
+
+  /** {@code share} is the shard's part of all hashes. */
+  Budget(double share, long now) {
+    this.share = share;
+    filledAt = now;
     lastSecond = new LastSecond(now);
   }
 
-  void advance(long now, int normalRate) {
-    applies = !limited && normalRate >= leastRate;
-    pace = PACE * Math.max(normalRate, leastRate);
-    bucket.fill(now, pace, 1 + BURST_SECONDS * pace);
+  void advance(long now, double normalRate) {
+    double seconds = BURST_SECONDS + usualCommitMillis / 1000;
     lastSecond.advance(now);
+    ceiling = CEILING * normalRate;
+    // Only whole calls go, so a second may have one more or less. Over many shards that evens out.
+    pace = (ceiling - share / 2) / (1 + seconds);
+    if (pace < LEAST_PACE * normalRate) {
+      pace = LEAST_PACE * normalRate;
+      oversizedUntil = now + 1000;
+    }
+    tokens = Math.min(1 + seconds * pace, tokens + pace * (now - filledAt) / 1000);
+    filledAt = now;
   }
 
-  boolean applies() {
-    return applies;
+  /** Shards that begin to catch up together must not each have a whole call in hand. */
+  void empty() {
+    tokens = Math.min(tokens, BURST_SECONDS * pace + 0.5);
   }
 
   /** Calls a second, of all kinds together. */
@@ -56,34 +65,50 @@ final class Budget {
     return pace;
   }
 
-  /** How many new calls may begin now, in a slow start. */
-  int roomForNew() {
-    return room(0);
+  boolean hasRoomForNew(int calls) {
+    return room() >= calls;
   }
 
-  /** How many held-back calls may begin now. They leave half the burst for new calls. */
-  int roomForHeld() {
-    return room(BURST_SECONDS * pace / 2);
+  boolean hasRoomForHeld() {
+    return room() >= 1 + pace * BURST_SECONDS / 2;
   }
 
-  private int room(double reserve) {
-    // Tokens are taken at the mark, but calls leave at its commit, which may bunch them.
-    double inThisSecond = (1 + BURST_SECONDS / 2) * pace - lastSecond.count();
-    return applies
-        ? (int) Math.max(0, Math.min(bucket.tokens(), inThisSecond) - reserve)
-        : Integer.MAX_VALUE;
+  private double room() {
+    double free = tokens - marked;
+    return filledAt < oversizedUntil ? Math.min(free, ceiling + 1 - lastSecond.count()) : free;
   }
 
-  void began() {
-    bucket.take(DEBT_SECONDS * pace);
+  /**
+   * How many new calls may wait for the budget: two bursts, or what chance brings a quiet shard.
+   */
+  int longestQueue() {
+    return 8 + (int) (2 * BURST_SECONDS * pace);
+  }
+
+  /** For how long a commit that is overdue has kept marked calls from leaving, or 0. */
+  long heldUpMillis(long now) {
+    long waited = marked == 0 ? 0 : now - markedSince;
+    return waited > usualCommitMillis + Pacer.HOLD_UP_MILLIS ? waited : 0;
+  }
+
+  void marked(long now) {
     lastSecond.allowed(1);
+    if (marked++ == 0) {
+      markedSince = now;
+    }
   }
 
-  /** Calls that an overdue commit lets out all at once take the next moments' tokens too. */
-  void launched(long now, boolean commitWasOverdue) {
-    if (commitWasOverdue) {
-      bucket.take(DEBT_SECONDS * pace);
-    }
+  void launched(long markedAt, long now) {
+    // An average that rises over five seconds and falls in one, so that a hold-up counts for
+    // little.
+    long step = Math.min(now - markedSince, Pacer.HOLD_UP_MILLIS);
+    double change = Math.min(now - markedAt - usualCommitMillis, Pacer.HOLD_UP_MILLIS);
+    averagedMillis = Math.min(averagedMillis + step, 5000);
+    usualCommitMillis += change * step / Math.clamp(averagedMillis, 1, change > 0 ? 5000 : 1000);
+    marked--;
     lastSecond.made(now, 1);
+    markedSince = now;
+    // The rush after a hold-up that is too short to notice must be made up for, but no more.
+    tokens = Math.max(tokens - 1, -pace * 2 * Pacer.HOLD_UP_MILLIS / 1000);
   }
 }

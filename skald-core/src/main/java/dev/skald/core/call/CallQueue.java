@@ -8,7 +8,10 @@ package dev.skald.core.call;
 enum CallQueue {
   /** Calls that have come on time and have not been tried. They are not paced. */
   NEW,
-  /** Undos that were held back, are in flight, or have failed once or twice. */
+  /**
+   * Undos that were held back, are in flight, or have failed once or twice, and steps whose retries
+   * were held back until their deadlines.
+   */
   UNDOS,
   /** Other calls that are in flight, or have failed once or twice. */
   RETRIES,

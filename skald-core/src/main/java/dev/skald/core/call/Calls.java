@@ -121,8 +121,8 @@ public final class Calls implements CallIntake {
 
   private void noticePause() {
     long now = context.loop.millis();
-    if (now - ranAt > Throttle.HOLD_MILLIS) {
-      services.values().forEach(Throttle::resumed);
+    if (now - ranAt > Pacer.HOLD_UP_MILLIS) {
+      services.values().forEach(throttle -> throttle.pacer.resumed(ranAt, now));
     }
     ranAt = now;
   }
@@ -145,7 +145,11 @@ public final class Calls implements CallIntake {
   @Override
   public boolean admits(String service, int saga, long deadlineMillis) {
     Throttle throttle = services.get(service);
-    return throttle == null || throttle.admits(saga, deadlineMillis);
+    if (throttle == null || throttle.admits(saga, deadlineMillis)) {
+      return true;
+    }
+    throttle.refused(saga);
+    return false;
   }
 
   @Override

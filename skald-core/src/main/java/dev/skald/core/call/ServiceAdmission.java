@@ -9,18 +9,30 @@ import java.util.function.ToLongFunction;
  * would wait too long, or would take a turn that held-back steps need to meet their own deadlines.
  */
 final class ServiceAdmission {
-  /**
-   * The share of the service's rate that a backlog gets while new calls come at the normal rate.
-   */
-  private static final double LEFT_OVER = 1 - 1 / Budget.PACE;
+  /** Where a saga's call would wait. */
+  enum Place {
+    /** Nowhere, and it would take nothing from the backlog. */
+    FREE,
+    /** Ahead of the backlog, in room that the backlog could have used. */
+    AHEAD,
+    /** In the backlog, because the service has no room for it now. */
+    BEHIND,
+    /** In the backlog, because it has been refused before. */
+    RETURNING
+  }
+
+  /** The share of the paced rate that a backlog gets while new calls come at the normal rate. */
+  private static final double LEFT_OVER = 0.25;
 
   /** The share of a saga's deadline within which the backlog must be gone. */
-  private static final double DEADLINE_SHARE = 0.8;
+  private static final double DEADLINE_SHARE = 0.9;
 
   /**
    * While calls wait, the expected rate falls by this factor a second, down to the measured one.
    */
   private static final double DECAY = 0.85;
+
+  private static final double LEAST_RATE = 0.1;
 
   private final ServiceQueue calls;
   private final double declaredRate;
@@ -30,11 +42,13 @@ final class ServiceAdmission {
   /** The whole deadline of the oldest held-back step, taken as typical of the rest. */
   private long heldDeadlineMillis = Long.MAX_VALUE;
 
-  // In this second: the attempts that shortened a queue, and those that the service settled.
-  private int drained;
-  private int answers;
+  /** The least time left to a step whose retry waits for the budget. */
+  private long retryLeftMillis = Long.MAX_VALUE;
 
-  private int answersPerSecond;
+  private long retriesSeenAt;
+
+  /** The attempts of this second that shortened a queue. */
+  private int drained;
 
   /** {@code declaredRate} is the shard's share of the service's limit a second, or 0. */
   ServiceAdmission(ServiceQueue calls, double declaredRate, double pace, long now) {
@@ -46,14 +60,10 @@ final class ServiceAdmission {
 
   void ended(boolean firstAttempt, boolean answered) {
     drained += firstAttempt || answered ? 1 : 0;
-    answers += answered ? 1 : 0;
   }
 
-  int answersPerSecond() {
-    return answersPerSecond;
-  }
-
-  void advance(long now, double pace, ToLongFunction<Call> millisLeft) {
+  /** While the service is {@code congested}, an empty queue does not show that it keeps up. */
+  void advance(long now, double pace, boolean congested, ToLongFunction<Call> millisLeft) {
     boolean newSecond = now >= secondEnd;
     Key oldest = calls.firstDue(CallQueue.HELD_STEPS);
     if (oldest == null) {
@@ -66,39 +76,70 @@ final class ServiceAdmission {
               Long.MAX_VALUE - Math.max(0, heldDeadlineMillis));
     }
     if (newSecond) {
-
-      expectedRate =
-          Math.max(drained, hasBacklog() ? DECAY * expectedRate : Math.max(pace, declaredRate));
-      answersPerSecond = answers;
-      drained = answers = 0;
+      double hoped =
+          hasBacklog() || congested ? DECAY * expectedRate : Math.max(pace, declaredRate);
+      expectedRate = Math.max(LEAST_RATE, Math.max(drained, hoped));
+      drained = 0;
       secondEnd = now + 1000;
     }
   }
 
+  /**
+   * Takes the time left to the first retry in line, or the largest value for none. A step that
+   * fails again goes to the back, so its deadline counts until it passes or the line is gone.
+   */
+  void setRetryLeft(long millis, long now) {
+    long earlier = retriesWait() ? retryLeftMillis - (now - retriesSeenAt) : 0;
+    retryLeftMillis = millis != Long.MAX_VALUE && earlier > 0 ? Math.min(millis, earlier) : millis;
+    retriesSeenAt = now;
+  }
+
+  boolean retriesWait() {
+    return retryLeftMillis != Long.MAX_VALUE;
+  }
+
+  /** Whether held-back steps need most of the rate to meet their deadlines. */
+  boolean pressed(int inFlight) {
+    return hasBacklog() && !admits(Long.MAX_VALUE, inFlight, Place.AHEAD);
+  }
+
   boolean hasBacklog() {
-    return Math.max(calls.waitedMillis(CallQueue.NEW), calls.waitedMillis(CallQueue.HELD_STEPS))
-        > Throttle.HOLD_MILLIS;
+    return isBehind(CallQueue.NEW) || isBehind(CallQueue.HELD_STEPS) || retriesWait();
+  }
+
+  private boolean isBehind(CallQueue queue) {
+    return calls.waitedMillis(queue) > Pacer.HOLD_UP_MILLIS;
   }
 
   /**
-   * Held-back steps count only if the saga's call would join them, or take their share of a
-   * declared limit. Where only the budget holds them, a refusal would gain nothing: its client
-   * would come back as a new one.
+   * A backlog can have the whole rate, if new sagas are refused for its sake. So they are refused
+   * only once it needs most of that rate, and work is accepted into it on the hope of twice what is
+   * left over. Clients that come back are given half of it, or they would keep the backlog just
+   * long enough to have new sagas refused in their turn.
    */
-  boolean admits(long deadlineMillis, int inFlight, boolean wouldBeHeld, boolean limited) {
+  boolean admits(long deadlineMillis, int inFlight, Place place) {
     // New calls go in order, at the whole rate. In a burst, all in flight may be about to end.
     double newWaited = Math.max(1, calls.waitedMillis(CallQueue.NEW));
     double newMillis =
         calls.size(CallQueue.NEW) / Math.max(expectedRate / 1000, inFlight / newWaited);
     double held =
         calls.size(CallQueue.HELD_STEPS) + Math.max(0, calls.size(CallQueue.RETRIES) - inFlight);
-    double heldMillis =
-        calls.waitedMillis(CallQueue.HELD_STEPS) + 1000 * held / (LEFT_OVER * expectedRate);
+    double share =
+        switch (place) {
+          case FREE, AHEAD -> 1 - LEFT_OVER;
+          case BEHIND -> 2 * LEFT_OVER;
+          case RETURNING -> LEFT_OVER / 2;
+        };
+    double drainMillis = 1000 * held / (share * expectedRate);
+    double heldMillis = calls.waitedMillis(CallQueue.HELD_STEPS) + drainMillis;
     long forHeld =
-        wouldBeHeld
-            ? Math.min(deadlineMillis, heldDeadlineMillis)
-            : limited ? heldDeadlineMillis : Long.MAX_VALUE;
+        switch (place) {
+          case FREE -> Long.MAX_VALUE;
+          case AHEAD -> heldDeadlineMillis;
+          case BEHIND, RETURNING -> Math.min(deadlineMillis, heldDeadlineMillis);
+        };
     return newWaited + newMillis <= DEADLINE_SHARE * deadlineMillis
-        && heldMillis <= DEADLINE_SHARE * forHeld;
+        && heldMillis <= DEADLINE_SHARE * forHeld
+        && drainMillis <= DEADLINE_SHARE * retryLeftMillis;
   }
 }

@@ -47,8 +47,10 @@ final class ServiceQueue implements Row {
    */
   private @Nullable Key uncounted;
 
-  private int normalRate;
-  private long slowStartUntil;
+  private Pacer.State pace = new Pacer.State(0, 0);
+
+  /** Stores the missing calls as the time by which the normal rate would bring as many, or 0. */
+  private long madeUpAt;
 
   ServiceQueue(Context context, String name) {
     this.context = context;
@@ -105,8 +107,11 @@ final class ServiceQueue implements Row {
     boolean format1 = numbers.size() == FORMAT_1_NUMBERS;
     long savedHashes = format1 ? numbers.getLast() : numbers.get(1);
     // After a split, the totals are those of both halves.
-    normalRate = (int) Math.ceil((double) numbers.getFirst() * hashes() / savedHashes);
-    slowStartUntil = format1 ? 0 : numbers.get(2);
+    int normalRate = (int) Math.ceil((double) numbers.getFirst() * hashes() / savedHashes);
+    madeUpAt = format1 ? 0 : numbers.get(2);
+    long lastBatchAt = context.now() - context.time.idleMillis();
+    long missingMillis = Math.max(0, madeUpAt - lastBatchAt);
+    pace = new Pacer.State(normalRate, (int) (normalRate * (missingMillis / 1000.0)));
     if (format1 || savedHashes != hashes()) {
       uncounted = firstRow();
     }
@@ -148,7 +153,7 @@ final class ServiceQueue implements Row {
   public void writeTo(Output out) {
     // Partial counts are saved as those of a shard twice the size, so that no leader trusts them.
     long scale = isCounting() ? 2 : 1;
-    out.varint(scale * normalRate).varint(scale * hashes()).varint(slowStartUntil);
+    out.varint(scale * pace.normalRate()).varint(scale * hashes()).varint(madeUpAt);
     for (CallLine line : lines.values()) {
       if (line.id < KINDS.length) {
         out.varint(line.count);
@@ -158,20 +163,20 @@ final class ServiceQueue implements Row {
     }
   }
 
-  /** The saved {@link Demand#normalRate}. */
-  int normalRate() {
-    return normalRate;
+  Pacer.State pace() {
+    return pace;
   }
 
-  /** The saved end of the {@link Budget}'s slow start, in the shard's time. */
-  long slowStartUntil() {
-    return slowStartUntil;
-  }
-
-  void savePace(int rate, long until) {
-    normalRate = rate;
-    slowStartUntil = until;
-    context.rows.put(key, this);
+  /** Saves the state with the next change of a queue, or at once if it is {@code urgent}. */
+  void setPace(Pacer.State state, boolean urgent) {
+    pace = state;
+    madeUpAt =
+        state.missing() == 0
+            ? 0
+            : context.passed() + 1000L * state.missing() / Math.max(1, state.normalRate());
+    if (urgent) {
+      context.rows.put(key, this);
+    }
   }
 
   /** The service whose call has that row. */

@@ -3,29 +3,23 @@ package dev.skald.core.call;
 import dev.skald.core.context.Context;
 import dev.skald.core.model.ServiceModel;
 import dev.skald.core.state.Key;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses which of one shard's calls to one service goes next. New calls go first, and as fast as
- * their {@link Window} allows. A call that a fault has delayed is <em>held back</em>: it waits in
- * another queue, and spends the {@link Budget}.
+ * their {@link Window} and the {@link Pacer} allow. A call that a fault has delayed is <em>held
+ * back</em>: it waits in another queue, for the room that new calls leave.
  */
 final class Throttle {
-  /** A new call that a fault has kept waiting for this long is held back. */
-  static final long HOLD_MILLIS = 250;
-
-  /** Each new call earns held-back calls this part of a call, so that they never starve. */
+  /** Each new call earns held-back calls this part of a turn, so that they never starve. */
   static final double HELD_SHARE = 0.2;
-
-  /** Held-back calls may use their share in advance, by up to this many calls. */
-  private static final int TURNS_REMEMBERED = 8;
-
-  /** The longest slow start after a time without a leader. */
-  private static final long AFTER_OUTAGE_MILLIS = 10_000;
 
   // The first size of the window for an action's new calls, and for each line of the other queues.
   private static final int NEW_WINDOW = 512;
@@ -41,6 +35,9 @@ final class Throttle {
     CallQueue.FAILING
   };
 
+  /** While sagas are about to miss their deadlines, other held-back calls get few turns. */
+  private static final int MOST_STEPS_IN_A_ROW = 9;
+
   /** A call that may go now. */
   record Choice(Throttle throttle, CallQueue queue, Key row, Call call, Window window) {}
 
@@ -49,31 +46,31 @@ final class Throttle {
   /** Only for a service with declared limits. */
   final @Nullable Permits permits;
 
+  final Pacer pacer;
+
   private final Context context;
-  private final Demand demand;
-  private final Lateness lateness;
-  private final RefusedStarts refused = new RefusedStarts();
-  private final Budget budget;
   private final ServiceAdmission admission;
-  private final CommitWait commits = new CommitWait();
   private final Map<String, Window> actionWindows = new LinkedHashMap<>();
   private final Map<String, Window> undoWindows = new LinkedHashMap<>();
   private final Map<CallLine, Window> heldWindows = new HashMap<>();
+  private final List<CallQueue> heldTurns = new ArrayList<>(List.of(HELD));
+  private final List<CallQueue> stepTurns =
+      new ArrayList<>(List.of(CallQueue.RETRIES, CallQueue.HELD_STEPS, CallQueue.FAILING));
   private final long probeMillis;
   private int inFlight;
-  private int nextHeld;
+  private int stepsInARow;
   private double turnsOwed;
 
-  // Times on the loop's clock.
-  private long slowStartUntil;
+  /** When a new call was last held back, on the loop's clock. */
+  private long heldBackAt = Long.MIN_VALUE;
 
-  private long heldBackAt;
-  private long resumedAt;
+  /** What is saved of the pacer's state, even if no queue changes again. */
+  private Pacer.State saved;
 
   Throttle(Context context, String service) {
     this.context = context;
     calls = new ServiceQueue(context, service);
-    ServiceModel model = context.env.catalog().service(service);
+    ServiceModel model = context.catalog.service(service);
     int perSecond = model == null ? 0 : model.service().maxPerSecond();
     int atOnce = model == null ? 0 : model.service().maxInFlight();
     permits = perSecond == 0 && atOnce == 0 ? null : new Permits(context, service);
@@ -86,34 +83,10 @@ final class Throttle {
                 PROBE_MILLIS,
                 10 * PROBE_MILLIS);
     long now = context.loop.millis();
-    demand = new Demand(calls.normalRate(), now);
-    lateness = new Lateness(demand, now);
-    budget = new Budget(context.shard.share(), permits != null, now);
-    budget.advance(now, demand.normalRate());
-    admission = new ServiceAdmission(calls, perSecond * context.shard.share(), budget.pace(), now);
-    slowStartUntil = now;
-    heldBackAt = resumedAt = now - AFTER_OUTAGE_MILLIS;
-    startSlowly(Math.min(calls.slowStartUntil() - context.passed(), AFTER_OUTAGE_MILLIS));
-    if (context.time.idleMillis() > Lateness.LATE_MILLIS) {
-      // Long enough to make up for the time without a leader.
-      startSlowly(
-          Math.min((long) (context.time.idleMillis() / (Budget.PACE - 1)), AFTER_OUTAGE_MILLIS));
-    }
-  }
-
-  private void startSlowly(long millis) {
-    if (budget.applies()) {
-      slowStartUntil = Math.max(slowStartUntil, context.loop.millis() + millis);
-    }
-  }
-
-  private boolean inSlowStart(long now) {
-    return now < slowStartUntil;
-  }
-
-  /** Whether the oldest new call came in a slow start. Such calls stay paced after it ends. */
-  private boolean cameInSlowStart(long now) {
-    return inSlowStart(now - Math.min(calls.waitedMillis(CallQueue.NEW), 2 * HOLD_MILLIS));
+    double share = context.shard.share();
+    saved = calls.pace();
+    pacer = new Pacer(saved, context.time.idleMillis(), share, permits != null, now);
+    admission = new ServiceAdmission(calls, perSecond * share, pacer.pace(), now);
   }
 
   String service() {
@@ -126,35 +99,48 @@ final class Throttle {
 
   /** Whether calls may be waiting for the budget. */
   boolean paced() {
-    return budget.applies() && (inSlowStart(context.loop.millis()) || hasBacklog());
+    return pacer.recovering() || (pacer.applies() && backlogMillis() > Pacer.HOLD_UP_MILLIS);
   }
 
-  private boolean hasBacklog() {
+  /**
+   * How long the oldest call has been due, apart from those that keep failing. It is 0 for none.
+   */
+  private long backlogMillis() {
+    long longest = calls.waitedMillis(CallQueue.NEW);
     for (CallQueue queue : HELD) {
-      if (queue != CallQueue.FAILING && calls.waitedMillis(queue) > HOLD_MILLIS) {
-        return true;
+      if (queue != CallQueue.FAILING && calls.firstDue(queue) != null) {
+        longest = Math.max(longest, 1 + calls.waitedMillis(queue));
       }
     }
-    return false;
-  }
-
-  /** The loop did not run for a while. What it now finds in its sockets has waited that long. */
-  void resumed() {
-    resumedAt = context.loop.millis();
+    return longest;
   }
 
   /** Queues a call whose cause arose {@code age} milliseconds ago, and returns its due time. */
   long add(Call call, long age) {
-    long now = context.loop.millis();
-    boolean late = refused.contains(call.owner().hash(), now) || lateness.wasHeldUp(call, age, now);
-    boolean held =
-        late || Math.abs(now - age - resumedAt) < Lateness.LATE_MILLIS || commits.overdue(now);
-    // Under a declared limit there is always something to wait for, and purchases come first.
-    boolean yields = permits != null && call.purpose() == Call.Purpose.UNDO;
-    CallQueue queue =
-        (held && budget.applies()) || yields ? CallQueue.heldBack(call) : CallQueue.NEW;
-    calls.add(queue, context.passed(), call);
+    calls.add(
+        arrived(call, age) ? CallQueue.NEW : CallQueue.heldBack(call), context.passed(), call);
     return context.passed();
+  }
+
+  /** Counts a call that has not been tried, and says whether it is new rather than held back. */
+  boolean arrived(Call call, long age) {
+    long now = context.loop.millis();
+    if (windowOf(call).congested(now)) {
+      pacer.blocked(now);
+      return false;
+    }
+    return !pacer.arrived(call, age, now)
+        && !pacer.overflows(calls.size(CallQueue.NEW) + 1)
+        // Under a declared limit there is always something to wait for, and purchases come first.
+        && (permits == null || call.purpose() != Call.Purpose.UNDO);
+  }
+
+  private Window windowOf(Call call) {
+    Map<String, Window> windows = call.purpose() == Call.Purpose.UNDO ? undoWindows : actionWindows;
+    Window known = windows.get(call.action());
+    return known != null
+        ? known
+        : windows.computeIfAbsent(call.action(), unused -> new Window(NEW_WINDOW, probeMillis));
   }
 
   /** Whether a saga that starts now can expect its call to be made within that deadline. */
@@ -163,65 +149,115 @@ final class Throttle {
       return true;
     }
     long now = context.loop.millis();
-    boolean congested =
-        actionWindows.values().stream()
-            .anyMatch(window -> window.closed() || window.congested(now));
-    boolean wouldBeHeld =
-        congested
-            || inSlowStart(now)
-            || (budget.applies() && refused.contains(saga, now))
-            || (permits != null && now - heldBackAt < 1000);
-    if (admission.admits(deadlineMillis, inFlight, wouldBeHeld, permits != null)) {
-      return true;
+    ServiceAdmission.Place place;
+    if (pacer.wasRefused(saga, now)) {
+      place = ServiceAdmission.Place.RETURNING;
+    } else if (congested(now)
+        || pacer.overflows(calls.size(CallQueue.NEW) + 1)
+        || (permits != null && heldBackAt > now - 1000)) {
+      place = ServiceAdmission.Place.BEHIND;
+    } else if (permits != null || stepsAwaitBudget(now)) {
+      place = ServiceAdmission.Place.AHEAD;
+    } else {
+      place = ServiceAdmission.Place.FREE;
     }
-    refused.add(saga, now);
+    return admission.admits(deadlineMillis, inFlight, place);
+  }
+
+  /** Whether a held-back step would go now, were it not for the budget. */
+  private boolean stepsAwaitBudget(long now) {
+    return admission.retriesWait()
+        || (pacer.applies()
+            && calls.lines(CallQueue.HELD_STEPS).stream()
+                .anyMatch(line -> calls.firstDue(line) != null && windowOf(line).open(now)));
+  }
+
+  void refused(int saga) {
+    long now = context.loop.millis();
+    pacer.refused(saga, congested(now), now);
+  }
+
+  private boolean congested(long now) {
+    for (Window window : actionWindows.values()) {
+      if (window.closed() || window.congested(now)) {
+        return true;
+      }
+    }
     return false;
   }
 
   /** Begins a round of choices. */
   void advance(Calls.Listener listener) {
     long now = context.loop.millis();
-    if (inSlowStart(now)) {
-      demand.distort(0);
+    pacer.advance(now, backlogMillis(), calls.size(CallQueue.NEW));
+    ToLongFunction<Call> millisLeft = step -> listener.deadline(step) - context.passed();
+    admission.advance(now, pacer.pace(), congested(now), millisLeft);
+    admission.setRetryLeft(reviewRetries(now, millisLeft), now);
+  }
+
+  /**
+   * Gives the least time left to a step whose retry waits for the budget. A retry that waits for
+   * its window does not count, since refusing other sagas would not help it. One that is too late
+   * to save its saga joins the undos, where it holds up no step that is still in time.
+   */
+  private long reviewRetries(long now, ToLongFunction<Call> millisLeft) {
+    long least = Long.MAX_VALUE;
+    if (!pacer.applies() || calls.waitedMillis(CallQueue.RETRIES) <= Pacer.HOLD_UP_MILLIS) {
+      return least;
     }
-    demand.advance(now, hasBacklog());
-    budget.advance(now, demand.normalRate());
-    admission.advance(now, budget.pace(), step -> listener.deadline(step) - context.passed());
+    for (CallLine line : calls.lines(CallQueue.RETRIES)) {
+      for (Key row; (row = calls.firstDue(line)) != null; ) {
+        Call call = calls.get(row);
+        if (call.purpose() != Call.Purpose.STEP || !windowOf(line).open(now)) {
+          break;
+        }
+        long left = millisLeft.applyAsLong(call);
+        if (left > 0 || !call.history().inDoubt() || Outcomes.isListed(CallQueue.RETRIES, call)) {
+          least = left > 0 ? Math.min(least, left) : least;
+          break;
+        }
+        if (!context.hasRoom()) {
+          break;
+        }
+        long due = calls.due(row);
+        calls.remove(row);
+        calls.add(CallQueue.UNDOS, due, call);
+      }
+    }
+    return least;
   }
 
   @Nullable Choice next() {
     long now = context.loop.millis();
     Choice fresh = firstNew(now);
-    if (permits != null && !permits.any()) {
+    if ((permits != null && !permits.any()) || !pacer.hasRoomForNew()) {
       return null;
     }
-    boolean mayGo = !cameInSlowStart(now) || budget.roomForNew() > 0;
-    // New calls may be taking the whole budget. Held-back ones then have only the turns owed.
+    // New calls that are not paced may take the whole budget, so they leave turns even beyond it.
     boolean owed = turnsOwed >= 1;
     boolean heldMayGo =
-        (fresh == null || owed)
-            && (budget.roomForHeld() > 0 || (owed && (inSlowStart(now) || demand.surging())));
-    // Calls that were marked during an overdue commit would all leave at its end.
-    Choice held = mayGo && heldMayGo && !commits.overdue(now) ? firstHeld(now) : null;
-    return held != null ? held : mayGo ? fresh : null;
+        pacer.hasRoomForHeld() ? fresh == null || owed : owed && !pacer.recovering();
+    if (!heldMayGo) {
+      return fresh;
+    }
+    boolean stepsFirst = stepsInARow < MOST_STEPS_IN_A_ROW && admission.pressed(inFlight);
+    Choice held = stepsFirst ? firstOf(stepTurns, now) : null;
+    stepsInARow = held == null ? 0 : stepsInARow + 1;
+    held = held != null ? held : firstOf(heldTurns, now);
+    return held != null ? held : fresh;
   }
 
-  /** The first new call, if its window has room. It holds back any that a fault keeps waiting. */
+  /** The first new call, if its window has room. It holds back any that can't go soon. */
   private @Nullable Choice firstNew(long now) {
     for (Key row; (row = calls.firstDue(CallQueue.NEW)) != null; ) {
       Call call = calls.get(row);
-      Window window =
-          (call.purpose() == Call.Purpose.UNDO ? undoWindows : actionWindows)
-              .computeIfAbsent(call.action(), unused -> new Window(NEW_WINDOW, probeMillis));
-      boolean congested = window.congested(now);
-      if (congested && call.purpose() != Call.Purpose.UNDO) {
-
-        demand.distort(inSlowStart(now) ? 0 : admission.answersPerSecond());
-      }
+      Window window = windowOf(call);
       long due = calls.due(row);
-      boolean waitedLong =
-          context.passed() - due > HOLD_MILLIS && (permits != null || cameInSlowStart(now));
-      if (!congested && !waitedLong) {
+      boolean stuck =
+          window.congested(now)
+              || pacer.overflows(calls.size(CallQueue.NEW))
+              || (permits != null && context.passed() - due > Pacer.HOLD_UP_MILLIS);
+      if (!stuck) {
         return window.room(now) > 0 ? new Choice(this, CallQueue.NEW, row, call, window) : null;
       }
       if (!context.hasRoom()) {
@@ -235,16 +271,17 @@ final class Throttle {
   }
 
   /** The queues of held-back calls take turns, as do the lines of each, so that none starves. */
-  private @Nullable Choice firstHeld(long now) {
-    for (int i = 0; i < HELD.length; i++) {
-      nextHeld = (nextHeld + 1) % HELD.length;
-      List<CallLine> lines = calls.lines(HELD[nextHeld]);
+  private @Nullable Choice firstOf(List<CallQueue> queues, long now) {
+    for (int i = 0; i < queues.size(); i++) {
+      Collections.rotate(queues, -1);
+      CallQueue queue = queues.getLast();
+      List<CallLine> lines = calls.lines(queue);
       for (int at = 0; at < lines.size(); at++) {
         CallLine line = lines.get(at);
         Key row = calls.firstDue(line);
         if (row != null && windowOf(line).room(now) > 0) {
           lines.add(lines.remove(at));
-          return new Choice(this, HELD[nextHeld], row, calls.get(row), windowOf(line));
+          return new Choice(this, queue, row, calls.get(row), windowOf(line));
         }
       }
     }
@@ -261,8 +298,8 @@ final class Throttle {
    */
   long marginMillis(Choice choice) {
     long waited = context.passed() - calls.due(choice.row);
-    return waited > HOLD_MILLIS
-        ? Math.min(waited / 4, 2 * HOLD_MILLIS + (long) (3 * choice.window.usualMillis()))
+    return waited > Pacer.HOLD_UP_MILLIS
+        ? Math.min(waited / 4, 2 * Pacer.HOLD_UP_MILLIS + (long) (3 * choice.window.usualMillis()))
         : 0;
   }
 
@@ -287,18 +324,15 @@ final class Throttle {
   void began(InFlightCall flight, CallQueue from) {
     inFlight++;
     flight.window.began(flight.markedAt, flight.weight);
-    turnsOwed += from == CallQueue.NEW ? HELD_SHARE : -1;
-    turnsOwed = Math.clamp(turnsOwed, -TURNS_REMEMBERED, 1 + HELD_SHARE);
-    budget.began();
-    commits.marked(flight.markedAt);
+    turnsOwed = from == CallQueue.NEW ? Math.min(1, turnsOwed + HELD_SHARE) : 0;
+    pacer.budget.marked(flight.markedAt);
     if (permits != null) {
       permits.use(flight);
     }
   }
 
   void launched(InFlightCall flight) {
-    long now = context.loop.millis();
-    budget.launched(now, commits.launched(now));
+    pacer.budget.launched(flight.markedAt, context.loop.millis());
     if (permits != null) {
       permits.launched(flight);
     }
@@ -315,14 +349,14 @@ final class Throttle {
 
   /** Saves what the next leader must know. An idle shard's rate falls to 0, and then it rests. */
   void tick() {
-    int rate = demand.normalRate();
     long now = context.loop.millis();
-    // The next leader can't tell refused clients from new ones, so it must start slowly.
-    long left = Math.max(slowStartUntil - now, refused.millisLeft(now));
-    long until = left > 0 ? context.passed() + left : 0;
-    if (Math.abs(rate - calls.normalRate()) > calls.normalRate() / 32
-        || Math.abs(until - calls.slowStartUntil()) > HOLD_MILLIS) {
-      calls.savePace(rate, until);
-    }
+    actionWindows.values().forEach(window -> pacer.overdue(window.overdue(now), now));
+    Pacer.State state = pacer.state();
+    int rate = saved.normalRate();
+    boolean changed =
+        Math.abs(state.normalRate() - rate) > rate / 32
+            || Math.abs(state.missing() - saved.missing()) > rate;
+    saved = changed ? state : saved;
+    calls.setPace(state, changed);
   }
 }

@@ -46,10 +46,6 @@ final class Window {
     limit = initial;
   }
 
-  int inFlight() {
-    return inFlight;
-  }
-
   double usualMillis() {
     return usualMillis;
   }
@@ -68,7 +64,17 @@ final class Window {
 
   /** Whether it is full because the service has been failing, or is slower than usual. */
   boolean congested(long now) {
-    return room(now) == 0 && (limit < initial || isSlow(now - sumOfStarts / Math.max(1, inFlight)));
+    return room(now) == 0 && (limit < initial || overdue(now) > 0);
+  }
+
+  /** The calls in flight, if on average they have taken much longer than usual, or else 0. */
+  int overdue(long now) {
+    return inFlight > 0 && isSlow(now - sumOfStarts / inFlight) ? inFlight : 0;
+  }
+
+  /** Whether it has room for more than a probe. */
+  boolean open(long now) {
+    return !closed() && room(now) > 0;
   }
 
   boolean closed() {
@@ -76,7 +82,7 @@ final class Window {
   }
 
   private boolean isSlow(long millis) {
-    return millis > 2 * usualMillis + Throttle.HOLD_MILLIS;
+    return millis > 2 * usualMillis + Pacer.HOLD_UP_MILLIS;
   }
 
   void began(long now, int weight) {

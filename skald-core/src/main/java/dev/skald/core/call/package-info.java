@@ -3,8 +3,8 @@
  *
  * <p>An unsettled {@code Call} is a row in one {@code CallQueue} of its service's {@code
  * ServiceQueue}. The service's {@code Throttle} chooses which goes next, within a {@code Window} of
- * calls in flight, a {@code Budget} for held-back calls, and any {@code Permits} of a declared
- * limit. An {@code InFlightCall} is one attempt. {@code Outcomes} records how it ended, and {@code
- * Resolutions} records what an operator says.
+ * calls in flight, what the {@code Pacer} allows after a fault, and any {@code Permits} of a
+ * declared limit. An {@code InFlightCall} is one attempt. {@code Outcomes} records how it ended,
+ * and {@code Resolutions} records what an operator says.
  */
 package dev.skald.core.call;

@@ -50,7 +50,7 @@ class ServiceQueueTest {
     assertThat(next.isCounting()).isFalse();
     assertThat(next.size(CallQueue.NEW)).isEqualTo(own.size());
     assertThat(next.size(CallQueue.RETRIES)).isZero();
-    assertThat(next.normalRate()).isEqualTo(RATE / 2);
+    assertThat(next.pace().normalRate()).isEqualTo(RATE / 2);
   }
 
   private void inherit() {

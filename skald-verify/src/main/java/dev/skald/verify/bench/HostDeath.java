@@ -202,6 +202,12 @@ public final class HostDeath extends Scenario {
       Span burst =
           new Span(whole.from(), whole.from() + (death.backlog() == Backlog.CHARGES ? 2 : 0));
       provider.scoreSurge(card, new Span(burst.to(), whole.to()), death.normal());
+      // On few cores that burst can outlast its two seconds.
+      Span sinceKill = new Span(death.draining().from(), whole.to());
+      card.figure(
+          "the same, from the kill on",
+          provider.peak(sinceKill) / provider.rate(death.normal()),
+          "x");
     } else {
       Span always = new Span(0, load.span().to());
       card.atMost("provider's peak in the whole run", provider.peak(always), "/s", providerLimit);

@@ -1,0 +1,160 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.simulation.Market.Card;
+import dev.skald.testkit.cluster.Node;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What protects a service after a fault soon gets out of the way of load that it can serve. */
+@ParameterizedClass
+@MethodSource("dev.skald.simulation.Market#seeds")
+class SoundLoadTest {
+  private final long seed;
+
+  SoundLoadTest(long seed) {
+    this.seed = seed;
+  }
+
+  private Market warm(int nodes, int shards, int rate) {
+    Market market = new Market(seed, nodes, shards, Duration.ofSeconds(30), 0, 0);
+    market.rate = rate;
+    market.run(20);
+    return market;
+  }
+
+  /** Gives the time at which the pause ended. */
+  private static long pause(Market market, int seconds) {
+    market.cluster.nodes().forEach(Node::pause);
+    market.run(seconds);
+    market.cluster.nodes().forEach(Node::resume);
+    return market.now();
+  }
+
+  /** No saga that came from that time on was refused or kept waiting, and none ever was late. */
+  private static void assertServedFrom(Market market, long from) {
+    long to = market.run(1);
+    assertThat(market.visits.stream().filter(visit -> visit.at >= from && visit.refused).count())
+        .as("refused %s", market)
+        .isZero();
+    assertThat(market.p99(from, to)).as("%s", market).isLessThan(250);
+    assertThat(market.missedDeadlines()).as("missed their deadline %s", market).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 50})
+  void hangingRetriesOfOneActionGetNoOtherActionsSagasRefused(int rate) {
+    Market market = warm(1, 1, rate);
+    long from = market.now();
+    for (int i = 0; i < 300; i++) {
+      market.startAll("debit", Card.GOOD, 1);
+      market.run(0.015);
+    }
+    market.run(90);
+
+    assertServedFrom(market, from);
+  }
+
+  @Test
+  void demandGrowsWhileAnotherActionHangs() {
+    Market market = warm(1, 1, 50);
+    market.startAll("debit", Card.GOOD, 300);
+    market.run(40);
+    market.rate = 150;
+    long rose = market.run(40);
+
+    assertServedFrom(market, rose + 20_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "12, 60, 60",
+    "12, 60, 90",
+    "12, 40, 40",
+    "36, 150, 150",
+    "1, 100, 120",
+    "1, 100, 145"
+  })
+  void steadyLoadIsServedAfterAPause(int shards, int rate, int rateAfter) {
+    Market market = warm(1, shards, rate);
+    long resumed = pause(market, 3);
+    market.rate = rateAfter;
+    market.run(60);
+
+    assertServedFrom(market, resumed + 40_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 200, 3", "1, 400, 5", "1, 60, 2", "6, 200, 3"})
+  void batchesThatBeginAfterAPauseAreServed(int shards, int batch, int everySeconds) {
+    Market market = warm(1, shards, 40);
+    long resumed = pause(market, 3);
+    while (market.now() < resumed + 60_000) {
+      market.batch(batch);
+      market.run(everySeconds);
+    }
+
+    assertServedFrom(market, resumed + 30_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void batchesThatWereNormalBeforeAPauseAreServed(int rate) {
+    Market market = warm(1, 1, rate);
+    long resumed = 0;
+    for (int i = 0; i < 30; i++) {
+      resumed = i == 10 ? pause(market, 3) : resumed;
+      market.batch(200);
+      market.run(3);
+    }
+
+    assertServedFrom(market, resumed + 25_000);
+  }
+
+  @Test
+  void demandThatKeepsGrowingAfterAPauseIsServed() {
+    Market market = warm(1, 3, 60);
+    long resumed = pause(market, 3);
+    for (int i = 0; i < 60; i++) {
+      market.rate *= 1.03;
+      market.run(1);
+    }
+
+    assertServedFrom(market, resumed + 35_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 300})
+  void aRollingRestartRefusesNothing(int rate) {
+    Market market = warm(3, 12, rate);
+    long began = market.now();
+    for (Node node : market.cluster.nodes()) {
+      node.crash();
+      market.run(3);
+      node.start();
+      market.run(6);
+    }
+    long rolled = market.run(35);
+
+    assertThat(market.visits).noneMatch(visit -> visit.at >= began && visit.refused);
+    assertServedFrom(market, rolled + 25_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 5", "200, 20"})
+  void loadIsServedAfterTheWholeClusterRestarts(int rate, int downSeconds) {
+    Market market = warm(3, 12, rate);
+    market.cluster.nodes().forEach(Node::crash);
+    market.run(downSeconds);
+    market.cluster.nodes().forEach(Node::start);
+    long started = market.run(90);
+
+    assertServedFrom(market, started + 70_000);
+  }
+}
