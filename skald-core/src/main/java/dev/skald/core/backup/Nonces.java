@@ -60,6 +60,27 @@ public final class Nonces {
     }
   }
 
+  /**
+   * Release 0.2.0 neither marks a secret as it restores a shard, nor heeds the mark as it releases
+   * the calls. This makes up for that, unless ids that were used with the secret may be gone.
+   */
+  public void catchUpWith(Restoration restoration, long passed) {
+    if (!(secret instanceof Brief brief) || !restoration.covers(brief.madeAt())) {
+      return;
+    }
+    boolean unmarked = brief.usedUntil() == 0;
+    boolean stillMarked = brief.equals(brief.restored()) && !restoration.holdsCalls();
+    if ((unmarked || stillMarked) && passed >= brief.endsAt()) {
+      save(new Brief(brief.value(), brief.madeAt(), brief.endsAt(), 0));
+    } else if (unmarked || stillMarked) {
+      Brief held = brief.restored();
+      save(
+          restoration.holdsCalls()
+              ? held
+              : held.released(restoration.releasedAt(), retention.getAsLong()));
+    }
+  }
+
   /** Marks the secret of a shard that is being restored, until {@link #release}. */
   public static void inherit(Rows rows) {
     Secret stored = Secret.load(rows);

@@ -2,6 +2,7 @@ package dev.skald.core.context;
 
 import dev.skald.core.backup.Cuts;
 import dev.skald.core.backup.Nonces;
+import dev.skald.core.backup.Restoration;
 import dev.skald.core.backup.Retention;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
@@ -72,6 +73,7 @@ public sealed class BatchContext permits TurnContext {
     retentionMillis = replica.retentionMillis();
     retention = Retention.load(rows, retentionMillis());
     nonces = new Nonces(rows, retentionMillis, () -> loop.random().nextLong(), cuts.stamp() > 0);
+    nonces.catchUpWith(Restoration.load(rows), time.passed());
   }
 
   /** See {@link ShardTime#now}. */
