@@ -52,3 +52,14 @@ B gave 18 to 23 and C 34 to 48. `BadNeighboursTest` now uses that log. Its limit
 Every other test keeps the tiny segments. Keeping more segments ready was not tried: it would take real nodes' disk space to suit sizes that they never have.
 
 B's runs also showed a real bug, which did not set its tail: [bystanders were taken for heavy objects](bystander-taken-for-heavy.md).
+
+## A again: the rest was the simulated log too
+
+Over 32 seeds, A's figure lay between 79 and 112, and its slowest undos came in clumps that ended together. With segments of 1 MiB and nothing else changed, 16 seeds gave 77 to 84.
+So A now uses that log, and its limit was lowered from 120 to 105. `-Dmarket.seeds=N` sweeps it.
+
+## A fourth: the test mismeasured its own yardstick
+
+`OverloadTest.aShardWhoseLoopIsFullFinishesWhatItAcceptsInFewCommits` wants a full loop to accept 90% of its capacity, and failed with 19,763 sagas in 10 s against 20,000. On five seeds whose handlers
+are equally slow, the shard accepted 19,643 to 19,891, but the capacity came out at 2,222 to 2,778 a second. It was taken from 100 sagas, less the provider's 50 ms, in which the loop was working too.
+Measured with 1,500 sagas and a provider that answers at once, it is 1,926 to 2,024. The limits are unchanged. Timing the last call, not the last answer, still left out the sagas' final turns.

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** What is refused when there is too much work, and what is not. */
 class AdmissionTest {
@@ -71,9 +72,10 @@ class AdmissionTest {
     assertThat(singles.refusedShare(congested)).as("%s", singles).isZero();
   }
 
-  @Test
-  void undosAndCommandsPassAFloodOfStarts() {
-    Shop shop = new Shop(3, 4, 300, 1);
+  @ParameterizedTest
+  @MethodSource("dev.skald.simulation.Market#seeds")
+  void undosAndCommandsPassAFloodOfStarts(long seed) {
+    Shop shop = new Shop(Shop.layout(3).with(Shop.REAL_LOG), 4, 300, seed, app -> app);
     shop.cluster.network().allowOvertaking();
     Shop.Stream flood = shop.checkouts(() -> "hot", shop::anyKey, 0).rate(6 * NODE_RATE / 4);
     Shop.Stream declined = shop.checkouts(() -> "hot", shop::anyKey, 1).rate(200);
@@ -86,7 +88,7 @@ class AdmissionTest {
     shop.run(1);
 
     assertThat(flood.refusedShare(period)).isGreaterThan(0.25);
-    assertThat(declined.p99AfterCharge(period)).as("three commits, and two hops").isLessThan(120);
+    assertThat(declined.p99AfterCharge(period)).as("three commits, and two hops").isLessThan(105);
     assertThat(cancels.sentIn(period))
         .allMatch(visit -> visit.code == ResultCode.NOT_FOUND && visit.endedAt - visit.at < 100);
     assertThat(listings.p99(period)).isLessThan(100);

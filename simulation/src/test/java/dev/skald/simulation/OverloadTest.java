@@ -35,10 +35,13 @@ class OverloadTest {
   void aShardWhoseLoopIsFullFinishesWhatItAcceptsInFewCommits() {
     Layout slow = new Layout(3, 1, 1, Settings.DEFAULT, true);
     Market market = new Market(1, slow, Duration.ofSeconds(30), 0, 0);
-    market.flood(0, 100, 0.001);
+    // With a slow provider, work done while it is awaited would be left out of the measure.
+    market.latencyMillis = 0;
+    market.flood(0, 1500, 0.001);
     market.drain();
+    market.latencyMillis = 50;
     double capacity =
-        100 * 1000.0 / market.flood.stream().mapToLong(v -> v.wait).max().orElseThrow();
+        1500 * 1000.0 / market.flood.stream().mapToLong(v -> v.wait).max().orElseThrow();
     market.flood.clear();
     market.flood(0, (int) (30 * capacity), 10);
     market.run(2);
