@@ -45,6 +45,61 @@ class FoldersTest {
   }
 
   @Test
+  void aNewNodeIsNotGivenTheFolderOfAnother() throws Exception {
+    try (RealCluster cluster = RealCluster.up(temp.resolve("live"))) {
+      Path data = Files.createDirectories(cluster.dir().resolve("n4/data"));
+      Path stray = Files.writeString(data.resolve("map"), "of another history");
+
+      Cli refused = Cli.run("add-node", "--dir", cluster.dir(), "--no-start");
+      assertThat(refused.err()).contains("n4 holds the files of a node");
+      assertThat(Cli.succeed("nodes", "--dir", cluster.dir()).out()).doesNotContain("n4");
+
+      Files.delete(stray); // An empty folder may be a mount point.
+      assertThat(Cli.succeed("add-node", "--dir", cluster.dir(), "--no-start").out())
+          .contains("n4");
+    }
+  }
+
+  /** A file that stays the same file needs no room, so this holds on a full disk too. */
+  @Test
+  void startingAgainMakesNoNewFileOutsideTheNodes() throws Exception {
+    try (RealCluster cluster = RealCluster.up(temp.resolve("live"), "--nodes=1")) {
+      List<String> names = List.of("cluster.json", "run/n1.pid", "run/n1.mark");
+      for (String name : names) {
+        Files.createLink(temp.resolve(name.replace('/', '-')), cluster.dir().resolve(name));
+      }
+
+      Cli.succeed("down", "--dir", cluster.dir());
+      assertThat(cluster.dir().resolve("run/n1.pid")).doesNotExist();
+      Cli.succeed("up", "--dir", cluster.dir());
+
+      for (String name : names) {
+        Path before = temp.resolve(name.replace('/', '-'));
+        assertThat(Files.isSameFile(before, cluster.dir().resolve(name))).as(name).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void anUpgradeThatReachesNoMachineDoesNotReportSuccess() throws Exception {
+    Path dir = temp.resolve("far");
+    Cli.succeed(
+        "init",
+        "--dir",
+        dir,
+        "--hosts=127.0.0.1,127.0.0.2,127.0.0.3",
+        "--provider=https://127.0.0.1:1",
+        "--port",
+        RealCluster.freePorts());
+
+    Cli run = Cli.run("upgrade", "--dir", dir);
+
+    assertThat(run.err()).contains("No node can be reached");
+    assertThat(run.exit()).isNotZero();
+    assertThat(Cli.succeed("upgrade", "--dir", dir, "--force").out()).contains("Installed");
+  }
+
+  @Test
   void aBackupMendsTheFilesThatItSharesAndARestoreDeletesNoneOfThem() throws Exception {
     Path disk = temp.resolve("disk");
     Path backups = disk.resolve("backups");

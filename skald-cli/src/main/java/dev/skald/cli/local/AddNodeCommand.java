@@ -95,6 +95,9 @@ public final class AddNodeCommand extends FolderCommand {
             && cluster.nodes().stream().noneMatch(node -> node.name().equals(last.name()));
     int number = unfinished ? listed.size() : listed.size() + 1;
     String name = "n" + number;
+    if (!unfinished) {
+      setup.requireUnused(name);
+    }
     int firstPort = Endpoint.parse(listed.getFirst().peer()).port();
     boolean containers =
         listed.size() > 1 && Endpoint.parse(listed.get(1).peer()).port() == firstPort;

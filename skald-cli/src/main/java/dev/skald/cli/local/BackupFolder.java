@@ -22,6 +22,7 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -95,7 +96,7 @@ final class BackupFolder implements AutoCloseable {
     return new BackupFolder(root, null);
   }
 
-  /** The complete backups, oldest first. */
+  /** The complete backups, by name. */
   List<String> names() throws IOException {
     if (!Files.isDirectory(root.resolve("backups"))) {
       return List.of();
@@ -104,6 +105,30 @@ final class BackupFolder implements AutoCloseable {
         .filter(name -> name.endsWith(".json"))
         .map(name -> name.substring(0, name.length() - ".json".length()))
         .toList();
+  }
+
+  /**
+   * The latest backup. Skald's own names are in order of time, and one that an operator has renamed
+   * is placed by the time in it.
+   */
+  Optional<String> latest() throws IOException {
+    List<String> own = ownNames();
+    List<String> candidates = new ArrayList<>(names());
+    candidates.removeAll(own);
+    if (!own.isEmpty()) {
+      candidates.addFirst(own.getLast());
+    }
+    String latest = null;
+    long latestTime = Long.MIN_VALUE;
+    for (String name : candidates) {
+      long time =
+          read(name).shards().stream().mapToLong(shard -> shard.cut().time()).max().orElse(0);
+      if (time > latestTime) {
+        latest = name;
+        latestTime = time;
+      }
+    }
+    return Optional.ofNullable(latest);
   }
 
   /** The cluster that these are backups of. One that is damaged must not stop the next. */

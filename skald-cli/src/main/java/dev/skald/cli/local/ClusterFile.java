@@ -87,21 +87,29 @@ record ClusterFile(
 
   /** If the folder has been moved or restored elsewhere, the paths follow it. */
   static ClusterFile read(Path dir) throws IOException {
+    ClusterFile file = asWritten(dir);
+    String now = dir.toRealPath().toString();
+    return file.dir.equals(now) ? file : file.movedTo(now);
+  }
+
+  /** Whether the file was written for another folder. */
+  static boolean hasMoved(Path dir) throws IOException {
+    return !asWritten(dir).dir.equals(dir.toRealPath().toString());
+  }
+
+  private static ClusterFile asWritten(Path dir) throws IOException {
     if (!Files.exists(in(dir))) {
       throw new ConfigException(dir + " holds no cluster; make one with: skald init --dir " + dir);
     }
-    ClusterFile file;
     try {
       byte[] json = TextFiles.readSecret(in(dir)).getBytes(UTF_8);
       if (Json.tree(json).path("version").asInt(0) != VERSION) {
         throw new BadJsonException("this release reads only \"version\": " + VERSION);
       }
-      file = Codec.of(ClusterFile.class).fromClient(json);
+      return Codec.of(ClusterFile.class).fromClient(json);
     } catch (BadJsonException e) {
       throw new ConfigException(in(dir) + ": " + e.getMessage(), e);
     }
-    String now = dir.toRealPath().toString();
-    return file.dir.equals(now) ? file : file.movedTo(now);
   }
 
   /** Replaces the file atomically. It holds tokens, so only its owner may read it. */

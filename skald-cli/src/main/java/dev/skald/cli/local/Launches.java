@@ -1,8 +1,13 @@
 package dev.skald.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,7 +17,8 @@ import java.util.UUID;
 
 /**
  * Starts background JVMs and finds them again. A process id alone may have been reused, so each JVM
- * also carries a random mark on its command line.
+ * also carries a random mark on its command line. The files that hold these are overwritten in
+ * place and never deleted, so that a node can be started again on a full disk.
  */
 final class Launches {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
@@ -25,6 +31,9 @@ final class Launches {
 
   Process start(String name, List<String> command, Path log) throws IOException {
     String id = UUID.randomUUID().toString();
+    forget(name);
+    overwrite(run.resolve(name + ".mark"), id);
+    overwrite(spare(name), "\n"); // Any lack of room must show before there is a process.
     List<String> marked = new ArrayList<>(command);
     marked.add(1, mark(id));
     if (Files.isExecutable(SETSID)) {
@@ -37,9 +46,26 @@ final class Launches {
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
             .start();
     process.getOutputStream().close();
-    Files.writeString(run.resolve(name + ".mark"), id);
-    Files.writeString(run.resolve(name + ".pid"), process.pid() + "\n");
+    try {
+      overwrite(spare(name), process.pid() + "\n");
+      Files.move(spare(name), run.resolve(name + ".pid"), ATOMIC_MOVE);
+    } catch (IOException unrecorded) {
+      process.destroyForcibly();
+      throw unrecorded;
+    }
     return process;
+  }
+
+  private static void overwrite(Path file, String text) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+      Channels.newOutputStream(channel).write(text.getBytes(UTF_8));
+      channel.truncate(channel.position());
+    }
+  }
+
+  /** The file of the process id, while there is no process. */
+  private Path spare(String name) {
+    return run.resolve(name + ".stopped");
   }
 
   /** The process that was started under that name, if it still runs. */
@@ -58,8 +84,10 @@ final class Launches {
   }
 
   void forget(String name) throws IOException {
-    Files.deleteIfExists(run.resolve(name + ".pid"));
-    Files.deleteIfExists(run.resolve(name + ".mark"));
+    Path pidFile = run.resolve(name + ".pid");
+    if (Files.exists(pidFile)) {
+      Files.move(pidFile, spare(name), ATOMIC_MOVE);
+    }
   }
 
   /** It depends on the folder too, so that a copy of a folder can't stop the original's nodes. */

@@ -61,7 +61,7 @@ public final class RestoreCommand extends FolderCommand {
   @Override
   void run() throws IOException, InterruptedException {
     try (BackupFolder folder = BackupFolder.forReading(from)) {
-      String chosen = choose(folder.names());
+      String chosen = choose(folder);
       BackupFolder.Contents backup = folder.read(chosen);
       requireEmpty();
       boolean whole = false;
@@ -93,13 +93,20 @@ public final class RestoreCommand extends FolderCommand {
     }
   }
 
-  private String choose(List<String> names) {
+  private String choose(BackupFolder folder) throws IOException {
+    List<String> names = folder.names();
     if (names.isEmpty()) {
       throw new ConfigException(from + " holds no backup");
     } else if (name != null && !names.contains(name)) {
       throw new ConfigException("There is no backup " + name + "; there are " + names);
     }
-    return name == null ? names.getLast() : name;
+    try {
+      return name != null ? name : folder.latest().orElseThrow();
+    } catch (IOException | ConfigException unreadable) {
+      throw new IOException(
+          unreadable.getMessage() + ". It may be the latest; give --backup with one of " + names,
+          unreadable);
+    }
   }
 
   private void requireEmpty() throws IOException {

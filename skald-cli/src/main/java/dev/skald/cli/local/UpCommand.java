@@ -35,7 +35,9 @@ public final class UpCommand extends FolderCommand {
       options.create(dir, example, new AotCache(this::say));
     }
     try (LocalCluster local = LocalCluster.lock(dir)) {
-      local.file().write(); // In case the folder has moved.
+      if (ClusterFile.hasMoved(dir)) {
+        local.file().write();
+      }
       local.start(local.file().programs(), timeoutOption.timeout());
       for (ClusterFile.Program program : local.file().programs()) {
         say("%-9s%s".formatted(program.name() + " ", program.http()));

@@ -50,6 +50,10 @@ public final class UpgradeCommand extends FolderCommand {
       ClusterFile after = new AotCache(this::say).addTo(before.withClasspath(installed));
       if (isRunning(local)) {
         deploy(local, after);
+      } else if (before.separateHosts() && !force) {
+        throw new IOException(
+            "No node can be reached from here, so the new code was not checked. If the cluster is"
+                + " stopped, --force installs it unchecked.");
       } else {
         say("No node is running, so the new code is not checked against the stored work.");
       }

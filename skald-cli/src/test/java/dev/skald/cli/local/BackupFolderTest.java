@@ -3,6 +3,7 @@ package dev.skald.cli.local;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skald.core.backup.ShardCut;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,33 @@ class BackupFolderTest {
       folder.write(Instant.EPOCH, EMPTY);
       assertThatThrownBy(() -> folder.prune(2)).hasMessageContaining(damaged + ".json is damaged");
       assertThat(folder.names()).hasSize(3);
+    }
+  }
+
+  private static BackupFolder.Contents cutAt(long time) {
+    ShardCut cut = new ShardCut(1, 0, 1, 0, time, List.of());
+    return new BackupFolder.Contents(
+        2, EMPTY.origin(), List.of(new BackupFolder.Shard(cut, List.of())));
+  }
+
+  @Test
+  void aBackupThatWasRenamedIsTheLatestOnlyIfItWasTakenLast(@TempDir Path dir) throws IOException {
+    try (BackupFolder folder = BackupFolder.forWriting(dir)) {
+      String first = folder.write(Instant.EPOCH, cutAt(100));
+      String second = folder.write(Instant.EPOCH, cutAt(200));
+      String third = folder.write(Instant.EPOCH, cutAt(300));
+
+      Files.move(dir.resolve("backups/" + first + ".json"), dir.resolve("backups/kept.json"));
+      assertThat(folder.latest()).contains(third);
+
+      Files.move(dir.resolve("backups/" + third + ".json"), dir.resolve("backups/0-kept.json"));
+      assertThat(folder.latest()).contains("0-kept");
+
+      Files.delete(dir.resolve("backups/0-kept.json"));
+      assertThat(folder.latest()).contains(second);
+
+      Files.writeString(dir.resolve("backups/kept.json"), "{");
+      assertThatThrownBy(folder::latest).hasMessageContaining("kept.json is damaged");
     }
   }
 

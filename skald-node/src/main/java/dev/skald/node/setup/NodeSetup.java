@@ -1,5 +1,7 @@
 package dev.skald.node.setup;
 
+import static java.nio.file.FileVisitOption.FOLLOW_LINKS;
+
 import dev.skald.core.directory.Overview;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Endpoint;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.toml.TomlMapper;
@@ -47,6 +50,26 @@ public final class NodeSetup {
   public URI url(Endpoint endpoint) {
     boolean plain = byProxy() || endpoint.loopback();
     return URI.create((plain ? "http://" : "https://") + endpoint);
+  }
+
+  /**
+   * Refuses a folder that holds a node already. If the directory does not list that node, its data
+   * is of another history of the cluster, and would overwrite this one.
+   */
+  public void requireUnused(String name) throws IOException {
+    Path folder = root.resolve(name);
+    if (!Folders.exists(folder)) {
+      return;
+    }
+    try (Stream<Path> files =
+        Files.find(folder, 2, (path, kind) -> kind.isRegularFile(), FOLLOW_LINKS)) {
+      if (files.findAny().isPresent()) {
+        throw new ConfigException(
+            folder
+                + " holds the files of a node that this cluster does not list, as after an earlier"
+                + " copy was put back. Move it away, and never start it.");
+      }
+    }
   }
 
   /** Writes the folder of the last of {@code nodes}, which are the directory's up to that one. */
