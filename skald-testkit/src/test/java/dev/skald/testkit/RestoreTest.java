@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
+import dev.skald.api.Callback;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
+import dev.skald.api.Outcome;
 import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.api.Retry;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
+import dev.skald.api.Step;
 import dev.skald.api.StepWithResult;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
@@ -175,6 +178,29 @@ class RestoreTest {
       }
     }
 
+    /** Its callback makes a second call. */
+    record Knock() implements Step<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.call(new Till.Ring(), new Rung());
+        return door;
+      }
+
+      @Override
+      public Door undo(Door door, Turn<Door> turn) {
+        turn.call(new Till.Ring());
+        return door;
+      }
+    }
+
+    record Rung() implements Callback<Door, String> {
+      @Override
+      public Door apply(Door door, Outcome<String> outcome, Turn<Door> turn) {
+        turn.call(new Till.Ring());
+        return door;
+      }
+    }
+
     record Count() implements StepWithResult<Door, Integer> {
       @Override
       public Reply<Door, Integer> apply(Door door, Turn<Door> turn) {
@@ -200,6 +226,15 @@ class RestoreTest {
             .saga(LINGER)
             .saga(VISIT)
             .saga(SCAN)
+            .saga(
+                Saga.of(
+                    "knock",
+                    Boolean.class,
+                    plan -> {
+                      plan.step("first", (in, done) -> new Door.Knock().to("back"));
+                      plan.step("second", (in, done) -> new Door.Knock().to("back"));
+                      return plan.awaitSignal("go", Boolean.class, Duration.ofMinutes(1));
+                    }))
             .saga(
                 Saga.of(
                     "fill", Basket.class, plan -> plan.step("pay", (in, done) -> new Till.Pay())))
@@ -270,6 +305,20 @@ class RestoreTest {
 
     assertThat(visitAndPress("b", "a")).isEqualTo(before);
     assertThat(before.values().stream().flatMap(List::stream)).hasSize(6).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void callsOfStepsUndosAndCallbacksGetTheirOldKeys() throws IOException {
+    Snapshot backup = backUp();
+    ask(Request.start("knock", "k", Json.write(true), 0));
+    pass(Duration.ofMinutes(10));
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    ask(Request.start("knock", "k", Json.write(true), 0));
+    pass(Duration.ofMinutes(10));
+
+    assertThat(before).hasSize(6).doesNotHaveDuplicates();
+    assertThat(keys).containsExactlyInAnyOrderElementsOf(before);
   }
 
   record Basket(Set<String> items) {}

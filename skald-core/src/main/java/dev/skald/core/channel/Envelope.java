@@ -58,6 +58,15 @@ public sealed interface Envelope {
               in.bytes(),
               ReplyTo.read(in));
       case 9 -> new Cancel(Address.read(in), Address.read(in), ReplyTo.read(in));
+      case 10 -> // From format 3.
+          new Event(
+              Address.read(in),
+              Address.read(in),
+              in.name(),
+              in.bytes(),
+              in.bool(),
+              in.bytes(),
+              in.i64());
       default -> throw new MalformedException("unknown kind of message " + kind);
     };
   }
@@ -75,10 +84,29 @@ public sealed interface Envelope {
     }
   }
 
-  /** An event, or a callback whose {@code outcome} is a result or, if {@code refused}, a reason. */
+  /**
+   * An event, or a callback whose {@code outcome} is a result or, if {@code refused}, a reason.
+   *
+   * @param cause the nonce of the outside call that it settles, or 0
+   */
   record Event(
-      Address from, Address to, String handler, byte[] body, boolean refused, byte[] outcome)
+      Address from,
+      Address to,
+      String handler,
+      byte[] body,
+      boolean refused,
+      byte[] outcome,
+      long cause)
       implements ForHandler {
+    public Event(
+        Address from, Address to, String handler, byte[] body, boolean refused, byte[] outcome) {
+      this(from, to, handler, body, refused, outcome, 0);
+    }
+
+    public Event causedBy(long nonce) {
+      return new Event(from, to, handler, body, refused, outcome, nonce);
+    }
+
     @Override
     public int destination() {
       return to.hash();
@@ -86,7 +114,14 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      to.writeTo(from.writeTo(out.u8(0))).string(handler).bytes(body).bool(refused).bytes(outcome);
+      to.writeTo(from.writeTo(out.u8(cause == 0 ? 0 : 10)))
+          .string(handler)
+          .bytes(body)
+          .bool(refused)
+          .bytes(outcome);
+      if (cause != 0) {
+        out.i64(cause);
+      }
     }
   }
 

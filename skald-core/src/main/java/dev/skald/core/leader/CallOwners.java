@@ -21,7 +21,10 @@ final class CallOwners implements Calls.Listener {
     if (call.purpose() != Call.Purpose.ACTION) {
       sagas.callApplied(call, result);
     } else if (call.replyTo() != null) {
-      objects.deliver(call.replyTo().done(new Address("service", service), result));
+      objects.deliver(
+          call.replyTo()
+              .done(new Address("service", service), result)
+              .causedBy(call.key().nonce()));
     }
   }
 
@@ -30,13 +33,17 @@ final class CallOwners implements Calls.Listener {
     if (call.purpose() != Call.Purpose.ACTION) {
       sagas.callRefused(call, reason);
     } else if (call.replyTo() != null) {
-      objects.deliver(call.replyTo().refused(new Address("service", service), reason));
+      objects.deliver(
+          call.replyTo()
+              .refused(new Address("service", service), reason)
+              .causedBy(call.key().nonce()));
     }
   }
 
   @Override
   public void gaveUp(String service, Call call, String reason) {
     if (call.replyTo() != null) {
+      // It has no cause, since a call may give up more than once.
       objects.deliver(call.replyTo().unknown(new Address("service", service), reason));
     }
   }

@@ -72,6 +72,8 @@ final class BufferedTurn implements Turn<Object> {
   private @Nullable TurnEntries entries;
   private @Nullable Key request;
   private LongSupplier requestContents = () -> 0;
+  private long causeNonce;
+  private String cause = "";
   private @Nullable Map<ActionModel, Integer> callCounts;
 
   /** What a newer build had added to the state, and to the entries that this turn has read. */
@@ -218,23 +220,33 @@ final class BufferedTurn implements Turn<Object> {
     return this;
   }
 
+  /**
+   * Names the step or the outcome that it handles, so that its calls get the same keys if it runs
+   * again after a restore. No other turn that is applied may have both that nonce and that name.
+   */
+  void causedBy(long nonce, String name) {
+    causeNonce = nonce;
+    cause = name;
+  }
+
   private long nextNonce(ActionModel action) {
-    if (request == null) {
+    if (request == null && causeNonce == 0) {
       return context.loop.random().nextLong();
-    } else if (!context.namesCalls()) {
+    } else if (request != null && !context.namesCalls()) {
       return context.nonce(request, requestContents.getAsLong() + effects.size());
     }
     callCounts = callCounts == null ? new IdentityHashMap<>(2) : callCounts;
     int earlier = callCounts.merge(action, 1, Integer::sum) - 1;
-    long nonce = context.nonce(request, requestContents.getAsLong());
-    return context.nonces.forCall(nonce, "", action.service(), action.name(), earlier);
+    long nonce = request == null ? causeNonce : context.nonce(request, requestContents.getAsLong());
+    return context.nonces.forCall(nonce, cause, action.service(), action.name(), earlier);
   }
 
   private void invoke(Action<?, ?> action, @Nullable ReplyTo replyTo) {
     ActionModel model = catalog.actionOf(action);
     requireStaying(Parts.action(model.service(), model.name()));
     StepKey key = new StepKey(useShard(() -> nextNonce(model)), 0);
-    long doubtedSince = useShard(() -> context.doubtedSince(now, request != null));
+    long doubtedSince =
+        useShard(() -> context.doubtedSince(now, request != null || causeNonce != 0));
     add(
         new Effect.Invoke(
             model.service(),

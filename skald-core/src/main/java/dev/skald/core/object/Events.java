@@ -17,6 +17,7 @@ import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Output;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,9 @@ final class Events {
     this.steps = steps;
   }
 
-  void deliver(Envelope.Event event) {
+  void deliver(Envelope.Event given) {
+    // It may have to be stored, and format 2 has no place for its cause.
+    Envelope.Event event = context.rows.format() >= Format.V3 ? given : given.causedBy(0);
     ObjectRow object = ObjectRow.load(context.rows, event.to());
     Parking.Queue queue = parking.find(object, event.from());
     CodeName code = codeOf(event);
@@ -128,6 +131,7 @@ final class Events {
         object,
         handler,
         (state, turn) -> {
+          turn.causedBy(event.cause(), event.refused() ? "refused" : "applied");
           Callback<Object, Object> callback =
               (Callback<Object, Object>) handler.codec().fromStore(event.body());
           String unknown = ReplyTo.reasonIfUnknown(event);

@@ -153,6 +153,7 @@ final class Steps {
         (state, turn) -> {
           Object message = handler.codec().fromStore(step.body());
           turn.storeResult();
+          turn.causedBy(step.key().nonce(), "step " + step.key().branch() + " " + step.handler());
           return switch (handler.kind()) {
             case STEP -> ((Step<Object>) message).apply(state, turn);
             case STEP_WITH_RESULT -> ((StepWithResult<Object, Object>) message).apply(state, turn);
@@ -172,7 +173,7 @@ final class Steps {
     } else if (taken.object() != null) {
       ObjectRow object = ObjectRow.load(context.rows, undo.to());
       try {
-        Turns.Done done = reverse(object, taken);
+        Turns.Done done = reverse(object, undo.key(), taken);
         if (done.turn().deletes() && !spareOtherSteps(undo, done.turn())) {
           putOff(undo, key, taken);
           return;
@@ -212,13 +213,14 @@ final class Steps {
   }
 
   @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
-  private Turns.Done reverse(ObjectRow object, Taken taken) throws Refusal, Failure {
+  private Turns.Done reverse(ObjectRow object, StepKey key, Taken taken) throws Refusal, Failure {
     Handler handler = turns.handler(object.address, taken.handler());
     return turns.runUnguarded(
         object,
         handler,
         (state, turn) -> {
           Object message = handler.codec().fromStore(taken.body());
+          turn.causedBy(key.nonce(), "undo " + key.branch() + " " + taken.handler());
           return handler.kind() == Handler.Kind.STEP
               ? ((Step<Object>) message).undo(state, turn)
               : ((StepWithResult<Object, Object>) message)
