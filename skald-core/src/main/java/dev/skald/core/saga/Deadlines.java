@@ -2,6 +2,8 @@ package dev.skald.core.saga;
 
 import dev.skald.api.Plan;
 import dev.skald.core.model.SagaModel;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Output;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -18,17 +20,32 @@ final class Deadlines {
     for (int stage = 0; stage < saga.stages; stage++) {
       expected -= skippedMillis(saga, model, stage);
     }
-    return saga.terms.deadlineMillis() == expected;
+    return saga.terms.deadlineMillis() == expected
+        && (saga.timeOuts == 0 || saga.timeOuts == timeOutsOf(model));
+  }
+
+  /** A hash of the plan's time-outs, since others may have the same sum. It is 0 if it has none. */
+  static long timeOutsOf(SagaModel model) {
+    Output timeOuts = null;
+    for (Plan.Entry<Object> step : model.saga().steps()) {
+      if (step.kind().waits() && step.stage() < model.saga().firstFinalStage()) {
+        timeOuts = (timeOuts == null ? new Output(32) : timeOuts).i64(step.timeout().toMillis());
+      }
+    }
+    return timeOuts == null ? 0 : Bytes.hash(timeOuts.array(), 0, timeOuts.size()) | 1;
   }
 
   /** {@code followedPlan} is what {@link #followsPlan} said before that stage. */
-  static void stageBegun(SagaRow saga, SagaModel model, boolean followedPlan) {
-    if (followedPlan) {
-      long skipped = skippedMillis(saga, model, saga.stages - 1);
-      saga.terms = skipped == 0 ? saga.terms : saga.terms.sooner(Duration.ofMillis(skipped));
-    } else if (saga.awaitedStep() >= 0) {
-      // What was added for its waits is not known, so nothing is taken off, and none is cut short.
-      saga.postponeTo(0, timeToGoOn(saga, model));
+  static void stageBegun(SagaRow saga, SagaModel model, boolean followedPlan, long now) {
+    boolean waits = saga.awaitedStep() >= 0;
+    // Without the hash only the sum is known to agree, so it must be left all that it now needs.
+    boolean exact = followedPlan && saga.timeOuts != 0;
+    long skipped = followedPlan ? skippedMillis(saga, model, saga.stages - 1) : 0;
+    if (skipped > 0) {
+      saga.terms = saga.terms.sooner(Duration.ofMillis(skipped));
+    }
+    if (!exact && (waits || skipped > 0)) {
+      saga.postponeTo(now, model.saga().deadline().toMillis() + laterWaits(saga, model));
     }
   }
 
@@ -47,7 +64,12 @@ final class Deadlines {
     if (model == null) {
       return 0;
     }
-    long millis = saga.awaitedStep() < 0 ? 0 : model.saga().deadline().toMillis();
+    long afterWait = saga.awaitedStep() < 0 ? 0 : model.saga().deadline().toMillis();
+    return afterWait + laterWaits(saga, model);
+  }
+
+  private static long laterWaits(SagaRow saga, SagaModel model) {
+    long millis = 0;
     for (Plan.Entry<Object> step : model.saga().steps()) {
       if (step.stage() >= saga.stages && step.stage() < model.saga().firstFinalStage()) {
         millis += step.timeout().toMillis();

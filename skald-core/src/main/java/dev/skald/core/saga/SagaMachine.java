@@ -15,6 +15,7 @@ import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -347,6 +348,9 @@ final class SagaMachine {
   private void launch(SagaRow saga, SagaModel model, List<Planner.Piece> pieces) {
     boolean finishing = saga.status == SagaRow.Status.FINISHING;
     boolean sameTerms = Deadlines.followsPlan(saga, model);
+    if (sameTerms && saga.stages == 0 && context.rows.format() >= Format.V3) {
+      saga.timeOuts = Deadlines.timeOutsOf(model);
+    }
     long since = readySince(saga);
     CallPlaces places = new CallPlaces(pieces);
     saga.stages++;
@@ -398,7 +402,7 @@ final class SagaMachine {
         }
       }
     }
-    Deadlines.stageBegun(saga, model, sameTerms);
+    Deadlines.stageBegun(saga, model, sameTerms, context.now());
   }
 
   private long nameOf(SagaRow saga, SagaModel model, Planner.Piece call, CallPlaces places) {

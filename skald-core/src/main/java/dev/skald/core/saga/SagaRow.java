@@ -36,6 +36,7 @@ final class SagaRow implements Row {
   // What follows the fields of format 2 in a running saga's row.
   private static final int NAMES_CALLS = 1;
   private static final int HAS_MEANINGS = 2;
+  private static final int HAS_TIME_OUTS = 4;
 
   private static final Status[] STATUSES = Status.values();
 
@@ -44,7 +45,7 @@ final class SagaRow implements Row {
   private static final int MANY_BRANCHES = 32;
 
   // Bounds on the encoding: of the saga's own numbers, of a branch's or a signal's, and of UTF-8.
-  private static final int NUMBER_BYTES = 168;
+  private static final int NUMBER_BYTES = 176;
   private static final int PART_NUMBER_BYTES = 32;
   private static final int MOST_BYTES_A_CHAR = 3;
 
@@ -75,6 +76,10 @@ final class SagaRow implements Row {
   boolean namesCalls;
 
   SagaModel.Terms terms = NO_TERMS;
+
+  /** The hash of the time-outs that its deadline was made of, or 0. It is stored from format 3. */
+  long timeOuts;
+
   long startedAt;
 
   /** When the latest stage, or the undoing, began; or when it ended. */
@@ -253,6 +258,7 @@ final class SagaRow implements Row {
     if ((flags & HAS_MEANINGS) != 0) {
       readMeanings(in);
     }
+    timeOuts = (flags & HAS_TIME_OUTS) != 0 ? in.i64() : 0;
     deferred = in.remaining() > 0 ? DeferredMessages.Queue.read(in) : null;
     return this;
   }
@@ -291,11 +297,18 @@ final class SagaRow implements Row {
       branches.get(i).writeTo(out);
     }
     out.string(stall).varint(failures).varint(retryAt).bool(listed).bool(hasCallback).string(trace);
-    if (namesCalls || meanings || deferred != null) {
-      out.u8((namesCalls ? NAMES_CALLS : 0) | (meanings ? HAS_MEANINGS : 0));
+    int flags =
+        (namesCalls ? NAMES_CALLS : 0)
+            | (meanings ? HAS_MEANINGS : 0)
+            | (timeOuts != 0 ? HAS_TIME_OUTS : 0);
+    if (flags != 0 || deferred != null) {
+      out.u8(flags);
     }
     if (meanings) {
       writeMeanings(out);
+    }
+    if (timeOuts != 0) {
+      out.i64(timeOuts);
     }
     if (deferred != null) {
       deferred.writeTo(out);
