@@ -7,8 +7,8 @@ its set in another order got 409, "had no effect", for a payment that 0.2.0 took
 limit gave 410 for good to a journal cursor of 0.2.0.
 
 **Fix.** A search that reaches the limit answers 503, which settles nothing. The leader remembers how far it came, so each repeat goes further and
-the last gets the true answer. Cursors use the same search. A handler's signal has no client to repeat it, so if its search is cut short it is
-listed for an operator, and no callback is told that it was refused.
+the last gets the true answer. Cursors use the same search. A handler's signal has no client to repeat it, and was at first
+listed for an operator, which [lost its callback](late-signal-loses-callback.md).
 
 **Cost.** One more attempt for each 8 MiB, also for a true conflict. A leader keeps up to 4,096 places in memory, and a new leader begins again.
 

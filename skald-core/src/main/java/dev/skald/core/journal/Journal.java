@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public final class Journal {
 
   private static final int MAX_BOOKMARKS = 4096;
 
+  /** A search that has not been resumed for this long gives up its bookmark to another. */
+  private static final long ABANDONED_MILLIS = 600_000;
+
   /** What reading a block costs at the least, in bytes. */
   private static final int BLOCK_COST = 2048;
 
@@ -44,8 +48,11 @@ public final class Journal {
   /** Names a search of one owner's journal. */
   private record Search(Address owner, List<?> sought) {}
 
-  /** How far the long searches have come, the least recently used first. */
-  private final SequencedMap<Search, Head> bookmarks = new LinkedHashMap<>();
+  /** How far a long search has come, and until when on the loop's clock no other may oust it. */
+  private record Bookmark(Head at, long neededUntil) {}
+
+  /** Those that can be spared the soonest come first. */
+  private final SequencedMap<Search, Bookmark> bookmarks = new LinkedHashMap<>();
 
   private final BatchContext context;
   private final List<Block> open = new ArrayList<>();
@@ -172,10 +179,11 @@ public final class Journal {
 
   private @Nullable StoredEntry find(Search search, Head from, Predicate<StoredEntry> wanted)
       throws Failure {
-    Head bookmark = bookmarks.get(search);
-    boolean resumed = bookmark != null && bookmark.number() <= from.number();
-    Head at = bookmark != null && resumed ? bookmark : from;
+    Bookmark bookmark = bookmarks.get(search);
+    boolean resumed = bookmark != null && bookmark.at().number() <= from.number();
+    Head at = bookmark != null && resumed ? bookmark.at() : from;
     Reader reader = new Reader(search.owner());
+    StoredEntry found = null;
     while (at.number() > 0) {
       if (reader.blockBytes > MAX_SEARCHED_BYTES) {
         bookmark(search, at);
@@ -184,20 +192,24 @@ public final class Journal {
       }
       StoredEntry stored = reader.read(at);
       if (stored == null || wanted.test(stored)) {
-        if (resumed) {
-          bookmark(search, at);
-        }
-        return stored;
+        found = stored;
+        break;
       }
       at = stored.previous();
     }
-    return null;
+    if (resumed) {
+      bookmarks.putFirst(search, new Bookmark(at, Long.MIN_VALUE));
+    }
+    return found;
   }
 
+  /** If too many searches took turns to oust each other, none would ever end. */
   private void bookmark(Search search, Head at) {
-    bookmarks.putLast(search, at);
+    long now = context.loop.millis();
+    bookmarks.putLast(search, new Bookmark(at, now + ABANDONED_MILLIS));
     if (bookmarks.size() > MAX_BOOKMARKS) {
-      bookmarks.pollFirstEntry();
+      Map.Entry<Search, Bookmark> first = bookmarks.firstEntry();
+      bookmarks.remove(first.getValue().neededUntil() <= now ? first.getKey() : search);
     }
   }
 

@@ -156,7 +156,9 @@ final class Interventions {
       SagaRow saga = no.code() == ResultCode.UNKNOWN ? store.load(message.saga()) : null;
       if (saga == null) {
         refuse(message.saga(), message, message.replyTo(), what, message.value(), no.reason());
-      } else if (saga.ended() || !defer(saga, message, what + " waits: " + no.reason())) {
+      } else if (saga.ended()) {
+        outbox.post(message); // The search of its journal goes on in a later turn.
+      } else if (!defer(saga, message, what + " waits: " + no.reason())) {
         // It is not known whether the saga would refuse, so no callback is told that it did.
         refuse(message.saga(), message, null, what, message.value(), no.reason());
       }
