@@ -388,6 +388,85 @@ class ConsoleTest {
     assertThat(page.locator("#toast")).containsText("moved");
   }
 
+  @Test
+  void aRetryThatSendsNothingSaysWhy() {
+    pretendStalled(() -> "500");
+    String answer =
+        "{\"retried\": 0, \"notSent\": [{\"call\": \"c\", \"reason\": \"its key is too old\"}]}";
+    page.route(
+        "**/v1/admin/retry/**", route -> route.fulfill(new Route.FulfillOptions().setBody(answer)));
+    part("tr", "checkout/s1").getByText("Retry").click();
+    assertThat(page.locator("#toast")).isVisible();
+    assertThat(page.locator("#toast").textContent())
+        .isEqualTo("checkout/s1: c is not sent again, because its key is too old.");
+  }
+
+  @Test
+  void dismissingAMessageThatHasGoneDoesNotClaimToDiscardIt() {
+    String row =
+        """
+        {"stalled": [{"type": "wallet", "key": "gone", "what": "refused r1", "refused": "r1",
+          "reason": "it is closed", "since": 0, "failures": 1}]}
+        """;
+    page.route(
+        "**/v1/admin/stalled*", route -> route.fulfill(new Route.FulfillOptions().setBody(row)));
+    signIn("adminToken");
+    part("nav a", "Stalled").click();
+    page.onceDialog(Dialog::accept);
+    part("tr", "wallet/gone").getByText("Dismiss").click();
+    assertThat(page.locator("#toast")).isVisible();
+    assertThat(page.locator("#toast").textContent()).contains("no longer kept");
+  }
+
+  @Test
+  void theResolveDialogShowsTheLatestReason() {
+    AtomicReference<String> reason = new AtomicReference<>("500");
+    pretendStalled(reason::get);
+    reason.set("504, sent under c-charge");
+    assertThat(part("tr", "checkout/s1")).containsText("c-charge");
+    part("tr", "checkout/s1").getByText("Resolve").click();
+    assertThat(page.locator("#resolve-reason").textContent()).contains("c-charge");
+
+    reason.set("504, sent under c-charge and c-fee");
+    assertThat(page.locator("#resolve-reason")).containsText("c-fee");
+  }
+
+  /** Chromium sends a request again if its connection closes with no answer, unseen by the page. */
+  @Test
+  void aCopyOfARetryOrAResolveGetsTheFirstAnswer() throws Exception {
+    List<String> answers = new ArrayList<>();
+    shop.client().send(new Stock.Restock(1), "twice");
+    shop.setProviderFailing(true);
+    try {
+      shop.client().start(SAGA, "twice", Shop.cart("twice", "GB"));
+      signIn("adminToken");
+      part("nav a", "Stalled").click();
+      var retry =
+          page.waitForResponse(
+              "**/v1/admin/retry/**",
+              () -> part("tr", "checkout/twice").getByText("Retry").click());
+      page.route(
+          "**/v1/admin/resolve/**",
+          route -> {
+            answers.add(route.fetch().text());
+            route.resume();
+          });
+      part("tr", "checkout/twice").getByText("Resolve").click();
+      page.getByLabel("The service carried it out").check();
+      page.getByLabel("Its result").fill("\"ch_found\"");
+      page.locator("dialog button.primary").click();
+      assertThat(page.locator("#toast")).containsText("Recorded the outcome");
+      assertThat(answers).containsExactly("{}");
+
+      // Nothing is stalled now, so a retry that ran again would count no work.
+      assertThat(retry.text()).contains("\"retried\":1");
+      assertThat(page.request().fetch(retry.request()).text()).isEqualTo(retry.text());
+    } finally {
+      shop.setProviderFailing(false);
+    }
+    shop.client().await(SAGA, "twice", WAIT);
+  }
+
   private void recordRefusalOf(String saga) {
     part("tr", saga).getByText("Resolve").click();
     page.getByLabel("It did not, and never will. Treat").check();

@@ -4,6 +4,7 @@ import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import dev.skald.core.request.Request;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -20,10 +21,14 @@ final class RetryCommand extends ClusterCommand {
     return send(cluster, owner.type(), owner.key()).join();
   }
 
-  /** A second copy would grant each call that has given up another attempt. */
+  /**
+   * The key keeps a proxy's copy from granting a call another attempt. A cluster that is still at
+   * format 2 ignores it, so no copy is sent from here.
+   */
   static CompletableFuture<JsonNode> send(Transport cluster, String type, String key) {
     return cluster.sendOnce(
         HttpCall.of("POST", "v1", "admin", "retry", type, key)
+            .withIdempotencyKey(UUID.randomUUID().toString())
             .withHold(Duration.ofMillis(Request.OPERATOR_WAIT_MILLIS)));
   }
 

@@ -38,6 +38,7 @@ final class Dispatcher {
   private final SagaEngine sagas;
   private final RefusedMessages refused;
   private final @Nullable Directory directory;
+  private final RepeatedCommands commands;
   final CallRelease callRelease;
   final CallOwners callOwners;
   final Retries retries;
@@ -58,6 +59,7 @@ final class Dispatcher {
     this.sagas = sagas;
     this.refused = refused;
     callOwners = new CallOwners(objects, sagas);
+    commands = new RepeatedCommands(context);
     retries = new Retries(context);
     callRelease = new CallRelease(context, this::retry);
   }
@@ -107,16 +109,21 @@ final class Dispatcher {
         }
         answer.accept(directory.run(command));
       }
-      case Request.Retry retry -> retries.begin(retry.address(), this::retryForOperator, answer);
+      case Request.Retry retry ->
+          commands.retry(
+              retry, answer, done -> retries.begin(retry.address(), this::retryForOperator, done));
       case Request.Lift lift -> retries.begin(lift.address(), this::retryOwnCode, answer);
       case Request.CancelAt cancel -> answer.accept(sagas.cancel(cancel));
-      case Request.Dismiss dismiss -> {
-        int count = refused.dismiss(dismiss.address(), dismiss.id()) ? 1 : 0;
-        answer.accept(Response.ok(new JsonObject().number("dismissed", count).toBytes()));
-      }
+      case Request.Dismiss dismiss ->
+          commands.dismiss(dismiss, answer, done -> done.accept(dismiss(dismiss)));
       case Request.Pause pause -> answer.accept(pause(pause));
       case Request.Resolve resolve ->
-          calls.resolve(resolve.address(), resolve.callKey(), resolve.body(), answer, callOwners);
+          commands.resolve(
+              resolve,
+              answer,
+              done ->
+                  calls.resolve(
+                      resolve.address(), resolve.callKey(), resolve.body(), done, callOwners));
       case Request.OfCut unused ->
           throw new Failure(ResultCode.INVALID, "a backup's request must be sent alone");
       case Request.ReleaseCalls unused -> answer.accept(callRelease.begin());
@@ -159,6 +166,11 @@ final class Dispatcher {
   private JsonObject describeStalled(Key key) {
     StalledWork.Item item = context.rows.require(key, StalledWork.Item::read);
     return sagas.addStatus(item.owner(), item.describe());
+  }
+
+  private Response dismiss(Request.Dismiss request) {
+    int count = refused.dismiss(request.address(), request.id()) ? 1 : 0;
+    return Response.ok(new JsonObject().number("dismissed", count).toBytes());
   }
 
   private Response pause(Request.Pause request) throws Failure {

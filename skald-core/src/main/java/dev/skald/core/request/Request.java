@@ -26,6 +26,11 @@ public sealed interface Request {
     return Format.oldestWritten();
   }
 
+  /** The same request, less anything that it can do without and that format lacks. */
+  default Request inFormat(int agreed) {
+    return this;
+  }
+
   /** It goes to the shard that holds this hash. */
   int hash();
 
@@ -275,12 +280,37 @@ public sealed interface Request {
   /**
    * Tries all of an object's or a saga's stalled work again now, as only an operator may. Gives
    * {@code {"retried", "notSent": [{"call", "reason"}], "moreNotSent"?}}.
+   *
+   * @param idempotencyKey or empty
    */
-  record Retry(Address address) implements Addressed {
-    /** A second copy would grant each call that has given up one more attempt. */
+  record Retry(Address address, String idempotencyKey) implements Addressed {
+    public Retry(Address address) {
+      this(address, "");
+    }
+
+    /** Without a key, a second copy would grant each call that has given up one more attempt. */
     @Override
     public boolean repeatable() {
-      return false;
+      return !idempotencyKey.isEmpty();
+    }
+
+    @Override
+    public int format() {
+      return idempotencyKey.isEmpty() ? Format.oldestWritten() : Format.V3;
+    }
+
+    /** An operator may need a retry to get an upgrade finished. */
+    @Override
+    public Retry inFormat(int agreed) {
+      return agreed >= Format.V3 ? this : new Retry(address);
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      if (!idempotencyKey.isEmpty()) {
+        Address.checkKey("The idempotency key", idempotencyKey);
+      }
     }
 
     @Override
@@ -344,7 +374,9 @@ public sealed interface Request {
       return OPERATOR_WAIT_MILLIS;
     }
 
-    /** A second copy finds no such call, which would deny what the first one did. */
+    /**
+     * Before format 3, a second copy finds no such call, which would deny what the first one did.
+     */
     @Override
     public boolean repeatable() {
       return false;

@@ -30,6 +30,7 @@ public final class RequestCodec {
     LIFT,
     CANCEL_AT,
     HOLD,
+    KEYED_RETRY,
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -62,7 +63,10 @@ public final class RequestCodec {
       case Request.Purge r -> begin(Tag.PURGE, r, out).string(r.caller());
       case Request.Lift r -> begin(Tag.LIFT, r, out);
       case Request.CancelAt r -> begin(Tag.CANCEL_AT, r, out).string(r.caller()).string(r.step());
-      case Request.Retry r -> begin(Tag.RETRY, r, out);
+      case Request.Retry r ->
+          r.idempotencyKey().isEmpty()
+              ? begin(Tag.RETRY, r, out)
+              : begin(Tag.KEYED_RETRY, r, out).string(r.idempotencyKey());
       case Request.Pause r ->
           out.u8(Tag.PAUSE.ordinal())
               .i32(r.hash())
@@ -105,6 +109,7 @@ public final class RequestCodec {
       case LIFT -> new Request.Lift(Address.read(in));
       case CANCEL_AT -> new Request.CancelAt(Address.read(in), in.string(), in.string());
       case RETRY -> new Request.Retry(Address.read(in));
+      case KEYED_RETRY -> new Request.Retry(Address.read(in), in.string());
       case PAUSE ->
           new Request.Pause(
               in.i32(), in.oneOf(Request.Pause.Verb.values()), in.string(), in.string());

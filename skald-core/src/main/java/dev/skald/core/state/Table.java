@@ -11,8 +11,8 @@ public enum Table {
   /** One batch's journal entries, by retention and batch number. */
   JOURNAL(Store.JOURNAL_TABLE),
   /**
-   * The answer to a client's call, by object and idempotency key; or, from format 3, how often a
-   * request has been given a nonce, by a hash of it. Both expire.
+   * The answer to a client's call, by object and idempotency key. From format 3, also the answer to
+   * an operator's command, and how often a request has been given a nonce. All expire.
    */
   CLIENT_KEY(2),
   /** A saga's progress or, until it expires, its outcome. */

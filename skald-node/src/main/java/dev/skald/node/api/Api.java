@@ -163,7 +163,11 @@ public final class Api implements Router {
         "v1/admin/cancel/*/*/*",
         ADMIN,
         in -> ask(new Request.CancelAt(in.address(3), in.caller.name(), in.segment(5))));
-    add(POST, "v1/admin/retry/*/*", ADMIN, in -> ask(new Request.Retry(in.address(3))));
+    add(
+        POST,
+        "v1/admin/retry/*/*",
+        ADMIN,
+        in -> ask(new Request.Retry(in.address(3), in.key(IDEMPOTENCY_KEY))));
     add(GET, "v1/admin/paused", INSPECT, in -> pausing(Verb.LIST, "", ""));
     add(POST, "v1/admin/pause/*/*", ADMIN, in -> pausing(Verb.PAUSE, in.segment(3), in.segment(4)));
     add(

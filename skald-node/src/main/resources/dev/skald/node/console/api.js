@@ -33,7 +33,7 @@ function failure(method, status, detail) {
  * Gives the body of a 2xx answer, or throws an Error whose `status` is 0 if none came, and whose
  * `unknown` says whether the request may have taken effect.
  */
-export async function request(method, segments, query = {}, sent = undefined) {
+export async function request(method, segments, query = {}, sent = undefined, headers = {}) {
   const path = segments.map(encodeURIComponent).join("/");
   const search = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
   let response, body;
@@ -41,7 +41,7 @@ export async function request(method, segments, query = {}, sent = undefined) {
     response = await fetch(`/v1/${path}${search.size ? `?${search}` : ""}`, {
       method,
       body: sent,
-      headers: { Authorization: `Bearer ${session.token()}` },
+      headers: { ...headers, Authorization: `Bearer ${session.token()}` },
       cache: "no-store",
       signal: AbortSignal.timeout(10_000),
     });
@@ -55,6 +55,9 @@ export async function request(method, segments, query = {}, sent = undefined) {
     ? failure(method, response.status, body.detail)
     : failure(method, 502, `Something other than a node answered ${response.status}.`);
 }
+
+/** A header for a request that must take effect once, though the browser may send it twice. */
+export const newIdempotencyKey = () => ({ "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") });
 
 /** Joins pages, which may be short or empty before the end, until there are `limit` rows. */
 export async function list(segments, field, limit, cursor, query = {}, mostRequests = Infinity) {

@@ -14,7 +14,7 @@ const present = (children) => children.flat(Infinity).filter((child) => child ||
 
 /**
  * Makes `parent` show `children`, keeping the nodes that have not changed, so that a refresh
- * disturbs neither a click, the focus nor selected text.
+ * disturbs neither a click, the focus nor selected text. A button that stays gets the new action.
  */
 export function show(parent, ...children) {
   const wanted = el("div", children).childNodes;
@@ -29,7 +29,10 @@ function merge(parent, wanted) {
     const old = parent.childNodes[i];
     if (!old) parent.append(fresh);
     else if (!old.cloneNode().isEqualNode(fresh.cloneNode())) old.replaceWith(fresh);
-    else merge(old, [...fresh.childNodes]);
+    else {
+      if (fresh.onclick) old.onclick = fresh.onclick;
+      merge(old, [...fresh.childNodes]);
+    }
   });
   while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
 }
@@ -94,13 +97,14 @@ addEventListener("pointerdown", ({ pointerType }) => pointerType === "mouse" || 
 addEventListener("wheel", () => (aimedAt = undefined), { passive: true });
 
 /**
- * A button that runs `action` and reports its outcome. `subject` names all that the action
- * depends on, so that `show` never keeps one row's button for another row.
+ * A button that runs `action` and reports its outcome. `subject` names what the action
+ * is aimed at, so that `show` never keeps one row's button for another row.
  */
 export function button(label, subject, action, kind = "") {
-  const node = el(`button.${kind}`, label);
-  node.dataset.subject = subject;
-  node.onclick = async (click) => {
+  const fresh = el(`button.${kind}`, label);
+  fresh.dataset.subject = subject;
+  fresh.onclick = async (click) => {
+    const node = click.currentTarget;
     if (click.detail > 0 && aimedAt !== undefined && aimedAt !== aimOf(node)) {
       aimedAt = undefined;
       return toast("The page moved under the pointer, so nothing was done. Check the row, and click again.");
@@ -115,7 +119,7 @@ export function button(label, subject, action, kind = "") {
       node.disabled = false;
     }
   };
-  return node;
+  return fresh;
 }
 
 let toastTimer;
@@ -125,7 +129,7 @@ export function toast(text) {
   node.textContent = text;
   node.hidden = false;
   clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => (node.hidden = true), 6000);
+  toastTimer = setTimeout(() => (node.hidden = true), Math.max(6000, 80 * text.length));
 }
 
 /** A key with spaces or other characters that a reader would not see is quoted, with escapes. */

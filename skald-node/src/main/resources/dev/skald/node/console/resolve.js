@@ -8,8 +8,14 @@ const form = dialog.querySelector("form");
 const problem = dialog.querySelector(".problem");
 form.elements.close.onclick = () => dialog.close();
 
-export const resolveButton = (row) =>
-  button("Resolve", `${row.type}/${row.key}/${row.call}`, () => ask(row));
+const subjectOf = ({ type, key, call }) => `${type}/${key}/${call}`;
+const showReason = ({ reason }) => show(document.getElementById("resolve-reason"), reason);
+
+/** A call's attempts go on while its dialog is open, and its reason names each key that they use. */
+export function resolveButton(row) {
+  if (current?.subject === subjectOf(row)) showReason(row);
+  return button("Resolve", subjectOf(row), () => ask(row));
+}
 
 /** The result is passed on as it was typed, so that a long number keeps its digits. */
 function bodyOf(outcome, result) {
@@ -26,8 +32,9 @@ function bodyOf(outcome, result) {
 /** The one use of the dialog that may still write in it. An answer can come after the next has begun. */
 let current;
 
-function ask({ type, key, call, reason }) {
-  const use = (current = { inDoubt: false });
+function ask(row) {
+  const { type, key, call } = row;
+  const use = (current = { subject: subjectOf(row), inDoubt: false });
   const showing = () => current === use && dialog.open;
   const owner = nameOf(type, key);
   form.reset();
@@ -35,7 +42,7 @@ function ask({ type, key, call, reason }) {
   show(problem);
   show(document.getElementById("resolve-owner"), owner);
   show(document.getElementById("resolve-call"), call);
-  show(document.getElementById("resolve-reason"), reason);
+  showReason(row);
   dialog.showModal();
   form.onsubmit = async (event) => {
     event.preventDefault();
@@ -46,7 +53,9 @@ function ask({ type, key, call, reason }) {
       toast(`Recorded the outcome for ${owner}.`);
       if (showing()) dialog.close();
     } catch (failure) {
-      const earlier = use.inDoubt && !failure.unknown ? " Your earlier answer may have been recorded." : "";
+      const earlier = failure.status === 404
+        ? ". It has been settled, so this or another answer may have been recorded."
+        : use.inDoubt && !failure.unknown ? " Your earlier answer may have been recorded." : "";
       use.inDoubt ||= failure.unknown;
       if (showing()) show(problem, failure.message + earlier);
       else toast(`${owner}: ${failure.message}${earlier}`);

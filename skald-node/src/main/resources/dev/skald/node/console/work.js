@@ -1,6 +1,6 @@
 // Running sagas and stalled work, and what an operator can do about them.
 
-import { list, may, request } from "./api.js";
+import { list, may, newIdempotencyKey, request } from "./api.js";
 import { badge, button, card, el, empty, inline, link, muted, nameOf, table } from "./dom.js";
 import { age, count } from "./format.js";
 import { sum } from "./rates.js";
@@ -30,10 +30,19 @@ export function stalledCauses(cluster) {
   return { causes, total, text: `${count(total)}${shards.every(({ leader }) => leader) ? "" : "+"}` };
 }
 
+function describeRetry(owner, { retried, notSent = [], moreNotSent = 0 }) {
+  if (notSent.length === 0) return retried ? `Trying ${owner} again.` : `${owner} has no stalled work now.`;
+  const [{ call, reason }] = notSent;
+  const more = notSent.length - 1 + moreNotSent;
+  return `${owner}: ${call} is not sent again, because ${reason}.`
+    + (more ? ` Nor are ${count(more)} more.` : "")
+    + (retried ? " Its other work is being tried again." : "");
+}
+
 export const retryButton = (type, key) =>
   may("admin") && button("Retry", `${type}/${key}`, async () => {
-    await request("POST", ["admin", "retry", type, key]);
-    return `Trying ${nameOf(type, key)} again.`;
+    const answer = await request("POST", ["admin", "retry", type, key], {}, undefined, newIdempotencyKey());
+    return describeRetry(nameOf(type, key), answer);
   });
 
 /** Only for a saga that has not yet decided, either way. */
@@ -47,8 +56,8 @@ export const cancelButton = (type, id, { status, decided }) =>
 const dismissButton = ({ type, key, refused }) =>
   button("Dismiss", `${type}/${key}/${refused}`, async () => {
     if (!confirm(`Discard this message to ${nameOf(type, key)}? It will never be delivered.`)) return "";
-    await request("POST", ["admin", "dismiss", type, key, refused]);
-    return "The message is discarded.";
+    const { dismissed } = await request("POST", ["admin", "dismiss", type, key, refused]);
+    return dismissed ? "The message is discarded." : "That message is no longer kept. A retry may have delivered it.";
   }, "danger");
 
 export const incomplete = ({ unavailable }) =>

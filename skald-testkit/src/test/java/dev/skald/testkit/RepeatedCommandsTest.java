@@ -1,0 +1,143 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.Action;
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Refusal;
+import dev.skald.api.Retry;
+import dev.skald.api.Service;
+import dev.skald.api.Turn;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** A copy of an operator's command does nothing more, and gets the first one's answer. */
+class RepeatedCommandsTest {
+  record Bank(AtomicInteger attempts) {
+    record Pay() implements Action<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        bank.attempts.incrementAndGet();
+        return CompletableFuture.failedStage(new IOException("no answer"));
+      }
+    }
+  }
+
+  record Seller() {
+    @Exposed
+    record Payout() implements Event<Seller> {
+      @Override
+      public Seller apply(Seller seller, Turn<Seller> turn) {
+        turn.call(new Bank.Pay());
+        turn.send(new Greet(), turn.key());
+        return seller;
+      }
+    }
+
+    record Greet() implements Event<Seller> {
+      @Override
+      public Seller apply(Seller seller, Turn<Seller> turn) throws Refusal {
+        throw new Refusal("no greetings");
+      }
+    }
+  }
+
+  private static final Address ADA = new Address("seller", "ada");
+
+  private final AtomicInteger attempts = new AtomicInteger();
+  private final Cluster cluster =
+      new Cluster(
+          App.named("shop")
+              .object("seller", new Seller())
+              .service(
+                  Service.of("bank", Bank.class, new Bank(attempts))
+                      .withRetry(Retry.DEFAULT.withMaxAttempts(1))),
+          new Layout(1, 1, 1, Settings.DEFAULT),
+          1,
+          null);
+
+  @BeforeEach
+  void stallACallAndAMessage() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.time().runFor(3000);
+    ask(Request.call("seller", "ada", "payout", Json.write(new Seller.Payout()), "k"));
+    assertThat(attempts).hasValue(1);
+  }
+
+  @Test
+  void aRetryGrantsOneAttemptForEachKey() {
+    Response first = ask(new Request.Retry(ADA, "k"));
+    restart();
+    // The node has yet to learn that its format has keys.
+    assertThat(ask(new Request.Retry(ADA, "k")).status()).isIn(200, 429);
+    assertThat(ask(new Request.Retry(ADA, "k")).body()).isEqualTo(first.body());
+    assertThat(attempts).hasValue(2);
+
+    ask(new Request.Retry(ADA, "another"));
+    ask(new Request.Retry(ADA));
+    assertThat(attempts).hasValue(4);
+  }
+
+  @Test
+  void aResolveSucceedsAgainOnlyWithTheSameFinding() {
+    String call = listed("call");
+    Request again =
+        new Request.Resolve(ADA, call, Json.write(Map.of("applied", false, "repeat", true)));
+    assertThat(ask(again).status()).isEqualTo(200);
+    restart();
+    assertThat(ask(again).status()).isEqualTo(200);
+    assertThat(attempts).hasValue(2);
+
+    Request other = new Request.Resolve(ADA, call, Json.write(Map.of("applied", true)));
+    assertThat(ask(other).status()).isEqualTo(404);
+  }
+
+  @Test
+  void aDismissalSaysWhetherTheMessageHasBeenDiscarded() {
+    String id = listed("refused");
+    assertThat(dismissed(id)).isOne();
+    assertThat(dismissed(id)).isOne();
+    assertThat(dismissed("other")).isZero();
+    assertThat(dismissed("other")).isZero();
+  }
+
+  private int dismissed(String id) {
+    return json(new Request.Dismiss(ADA, id)).path("dismissed").asInt();
+  }
+
+  private String listed(String field) {
+    return json(new Request.ListStalled(0, "", 10)).findValue(field).asString();
+  }
+
+  private void restart() {
+    cluster.node(0).crash();
+    cluster.node(0).start();
+    cluster.time().runUntil(cluster::healthy, 60_000);
+  }
+
+  private JsonNode json(Request request) {
+    return Json.tree(ask(request).body());
+  }
+
+  private Response ask(Request request) {
+    Response answer = cluster.ask(cluster.node(0), request);
+    cluster.time().runFor(15_000);
+    return answer;
+  }
+}
