@@ -12,6 +12,7 @@ import dev.skald.tidewell.Order;
 import dev.skald.tidewell.Stock;
 import dev.skald.tidewell.Wallet;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -140,6 +141,29 @@ class UnknownChargeTest {
           stage.provider.setMoods(() -> Mood.NORMAL);
           stage.time.runFor(8000);
           assertThat(stage.status(Checkout.SAGA, ID)).isEqualTo("completed");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSlowClockDoesNotShortenTheWaitThatAServiceAskedFor(int slow) {
+    Stage.play(
+        1,
+        stage -> {
+          leaveTwoClocks(stage, stage.cluster.node(slow), -60_000);
+          List<Long> times = new ArrayList<>();
+          buy(
+              stage,
+              () -> {
+                times.add(stage.time.trueMillis());
+                return times.size() == 1 ? Mood.BUSY : Mood.NORMAL;
+              });
+          stage.await(() -> !times.isEmpty());
+          stage.time.runFor(300);
+          stage.cluster.node(slow).setClockError(0);
+
+          stage.await(() -> times.size() > 1);
+          assertThat(times.get(1) - times.get(0)).isBetween(1000L, 3000L);
         });
   }
 

@@ -48,7 +48,12 @@ final class Outcomes {
                     + refused.reason();
         long wait = Math.min(ages.least(call) / 4, LONGEST_REFUSED_MILLIS);
         failed(
-            flight, call.with(history.failed(reason)), Math.max(wait, restMillis), true, listener);
+            flight,
+            call.with(history.failed(reason)),
+            Math.max(wait, restMillis),
+            0,
+            true,
+            listener);
       }
       case Ending.Failed failed -> {
         history = history.failed(failed.reason());
@@ -62,8 +67,7 @@ final class Outcomes {
                 || failed.waitMillis() > STALLED_WAIT_MILLIS
                 || failed.cause() == Ending.Cause.APPLICATION
                 || flight.window.closed();
-        long wait = Math.max(failed.waitMillis(), restMillis);
-        failed(flight, call.with(history), wait, stalled, listener);
+        failed(flight, call.with(history), restMillis, failed.waitMillis(), stalled, listener);
       }
     }
   }
@@ -75,8 +79,14 @@ final class Outcomes {
         || call.history().failures() >= STALLED_FAILURES;
   }
 
+  /** {@code askedWait} is the service's or the action's, which no slow clock may shorten. */
   private void failed(
-      InFlightCall flight, Call failed, long leastWait, boolean stalled, Calls.Listener listener) {
+      InFlightCall flight,
+      Call failed,
+      long leastWait,
+      long askedWait,
+      boolean stalled,
+      Calls.Listener listener) {
     context.counters.add(Counters.Count.FAILED_ATTEMPTS, 1);
     ServiceQueue calls = flight.home().calls();
     Call call = ages.correct(failed);
@@ -86,16 +96,14 @@ final class Outcomes {
     }
     long wait =
         Math.max(leastWait, context.time.backOff(call.history().failures(), flight.policy()));
+    long due = context.time.after(wait);
+    if (askedWait > 0) {
+      due = Math.max(due, context.time.latest() + askedWait);
+    }
     if (stalled) {
-      list(
-          calls,
-          CallQueue.FAILING,
-          context.time.after(wait),
-          call,
-          call.history().lastFailure(),
-          listener);
+      list(calls, CallQueue.FAILING, due, call, call.history().lastFailure(), listener);
     } else {
-      queue(calls, context.time.after(wait), call, listener);
+      queue(calls, due, call, listener);
     }
   }
 
