@@ -16,6 +16,6 @@ turns with the others.
 | Never merge | It is what the brief says, but the manual promises merging, and programs rely on it: a sweep each second would run 86,400 times after a day's stop. |
 | Have each leader remember the gap before it | Leaders often change again just after a restart, and the second would know of no gap. |
 
-**Cost.** A handler that is slower than its own period now falls ever further behind, where it used to skip. A change of leader during a backlog of over 2 s still merges that backlog's occurrences.
+**Cost.** A handler that is slower than its own period now falls ever further behind, where it used to skip. That test for an outage also caught [a backlog](split-in-backlog-drops-occurrences.md) and [a slow clock](slow-clock-drops-occurrences.md), and has been replaced.
 
 **Test.** `SchedulesTest.aPeriodShorterThanAHeartbeatLosesNoOccurrence` counted 628 firings of 1,000 before. `occurrencesMissedInAnOutageFireAsOne` holds the other side.

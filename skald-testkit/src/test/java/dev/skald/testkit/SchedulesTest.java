@@ -12,6 +12,7 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Costs;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
@@ -36,6 +37,17 @@ class SchedulesTest {
       @Override
       public Meter apply(Meter meter, Turn<Meter> turn) {
         turn.schedule("tick", Recurrence.cron(expression, ZoneOffset.UTC), new Tick());
+        return meter;
+      }
+    }
+
+    @Exposed
+    record Burst(Instant at) implements Event<Meter> {
+      @Override
+      public Meter apply(Meter meter, Turn<Meter> turn) {
+        for (int i = 0; i < 100; i++) {
+          turn.schedule("tick" + i, at, new Tick());
+        }
         return meter;
       }
     }
@@ -133,6 +145,85 @@ class SchedulesTest {
 
     assertThat(ticksAt(start + 86_419_500)).isEqualTo(2);
     assertThat(ticksAt(start + 86_421_000)).isEqualTo(3);
+  }
+
+  /** Makes work for ten seconds fall due at that time. */
+  private void burstAt(long millis) {
+    byte[] burst = Json.write(new Meter.Burst(Instant.ofEpochMilli(millis)));
+    for (int i = 0; i < 200; i++) {
+      assertThat(ask(Request.call("meter", "b" + i, "burst", burst, "")).status()).isEqualTo(200);
+    }
+    assertThat(cluster.time().trueMillis()).isLessThan(millis);
+    cluster.nodes().forEach(node -> node.setCosts(new Costs(500, 0, 0, 0)));
+  }
+
+  private Node leader() {
+    return cluster.node(cluster.leaders().get(0).leader());
+  }
+
+  private void runUntil(long millis) {
+    cluster.time().runFor(millis - cluster.time().trueMillis());
+  }
+
+  @Test
+  void aChangeOfLeaderDuringABacklogLosesNoOccurrence() {
+    long start = every(Duration.ofSeconds(1), Duration.ZERO);
+    burstAt(start + 10_000);
+    runUntil(start + 16_000);
+
+    Node leader = leader();
+    leader.crash();
+    cluster.nodes().forEach(node -> node.suspect(leader.index()));
+    cluster.time().runFor(2000);
+    leader.start();
+
+    assertThat(ticksAt(start + 60_500)).isEqualTo(60);
+  }
+
+  @Test
+  void anOutageDuringABacklogMergesOnlyItsOwnOccurrencesThoughTheLeaderChangesAgain() {
+    long start = every(Duration.ofSeconds(1), Duration.ZERO);
+    burstAt(start + 10_000);
+    runUntil(start + 15_500);
+
+    cluster.nodes().forEach(Node::losePower);
+    cluster.time().runFor(100_000);
+    cluster.nodes().forEach(Node::start);
+    cluster.time().runUntil(() -> !cluster.leaders().isEmpty(), 10_000);
+    long missed = (cluster.time().trueMillis() - start) / 1000 - 15;
+    cluster.time().runFor(1000);
+    Node leader = leader();
+    leader.crash();
+    cluster.nodes().forEach(node -> node.suspect(leader.index()));
+    cluster.time().runFor(2000);
+    leader.start();
+
+    assertThat(ticksAt(start + 160_500) + missed - 1).isBetween(159L, 161L);
+  }
+
+  @Test
+  void aSlowClockBesideAStoppedNodeLosesNoOccurrence() {
+    long start = every(Duration.ofSeconds(1), Duration.ZERO);
+    int leader = leader().index();
+    Node stopped = cluster.node((leader + 1) % 3);
+    cluster.node((leader + 2) % 3).setClockError(-60_000);
+    runUntil(start + 5000);
+
+    stopped.crash();
+    cluster.time().runFor(20_000);
+    stopped.start();
+
+    assertThat(ticksAt(start + 60_500)).isEqualTo(60);
+  }
+
+  @Test
+  void occurrencesMissedWhileEveryNodeSleptFireAsOne() {
+    long start = every(Duration.ofSeconds(10), Duration.ZERO);
+    assertThat(ticksAt(start + 15_000)).isEqualTo(1);
+
+    cluster.time().skip(86_400_000);
+
+    assertThat(ticksAt(start + 86_419_500)).isEqualTo(2);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.skald.core.context;
 
 import dev.skald.api.Retry;
 import dev.skald.core.port.Loop;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,15 +18,19 @@ public final class ShardTime {
   /** Long enough to hear from every live replica. */
   private static final long ASKING_MILLIS = 300;
 
-  /** A shard that has not run for longer than this has had an outage, not just a new leader. */
-  private static final long OUTAGE_MILLIS = 2000;
+  private static final long WARNING_MILLIS = 2000;
 
   private final ShardClock clock;
   private final Loop loop;
   private final long idleMillis;
   private long now;
   private long passed;
-  private long resumedAt;
+  private @Nullable Outage lastOutage;
+
+  // The true time at the last round, as well as it is known, and the monotonic time then.
+  private long ranUntil;
+  private long ranAt;
+
   private long earliest;
   private boolean certain = true;
   private long doubtedAt;
@@ -36,18 +41,29 @@ public final class ShardTime {
     this.clock = clock;
     this.loop = loop;
     passed = committed;
-    readClocks();
-    resumedAt = passed;
+    estimate();
+    ranUntil = now;
+    ranAt = loop.millis();
+    Outage gap = new Outage(committed, passed);
+    lastOutage = committed != 0 && gap.counts() ? gap : null;
     idleMillis = now - committed;
   }
 
   /** Called at the start of each round of work. */
   public void readClocks() {
-    long before = passed;
-    passed = Math.max(passed, clock.passed());
-    if (passed - before > OUTAGE_MILLIS) {
-      resumedAt = passed;
+    estimate();
+    // A leap of passed shows no outage, since a slow clock can hold it back while the shard runs.
+    long at = loop.millis();
+    ranUntil += at - ranAt <= Outage.LEAST_MILLIS ? at - ranAt : 0;
+    ranAt = at;
+    if (earliest - ranUntil > Outage.LEAST_MILLIS) {
+      lastOutage = new Outage(ranUntil, earliest);
     }
+    ranUntil = certain ? now : Math.max(ranUntil, earliest);
+  }
+
+  private void estimate() {
+    passed = Math.max(passed, clock.passed());
     ShardClock.Estimate time = clock.estimate(passed);
     now = Math.max(passed, time.now());
     earliest = Math.max(passed, time.earliest());
@@ -56,7 +72,7 @@ public final class ShardTime {
       warned = false;
     }
     certain = time.certain();
-    if (!certain && !warned && loop.millis() - doubtedAt > OUTAGE_MILLIS) {
+    if (!certain && !warned && loop.millis() - doubtedAt > WARNING_MILLIS) {
       warned = true;
       LOG.warn("Handlers on shard {} can't read the time, because {}.", clock.shard, DOUBT);
     }
@@ -89,14 +105,9 @@ public final class ShardTime {
     return passed;
   }
 
-  /** When this leader began, or last went on after its time had leapt, as it does over a pause. */
-  public long resumedAt() {
-    return resumedAt;
-  }
-
-  /** Whether work that fell due then, and is still to do, has waited out an outage. */
-  public boolean wasInOutage(long due) {
-    return resumedAt - due > OUTAGE_MILLIS;
+  /** The last gap that this leader has seen: a pause of its own, or since the batch before it. */
+  public @Nullable Outage lastOutage() {
+    return lastOutage;
   }
 
   /** Whether {@link #now} and {@link #passed} are close. */
@@ -119,7 +130,7 @@ public final class ShardTime {
     return idleMillis;
   }
 
-  /** When a retry falls due. One fast clock can't put it off. */
+  /** When a retry falls due. One fast clock can't put it off, but a slow one can hasten it. */
   public long after(long delayMillis) {
     return Math.min(now, passed + MAX_CLOCK_LEAD_MILLIS) + delayMillis;
   }

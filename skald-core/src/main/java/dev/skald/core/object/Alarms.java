@@ -7,6 +7,7 @@ import dev.skald.api.Refusal;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.Outage;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
@@ -24,6 +25,7 @@ final class Alarms {
   private final ScheduleBook schedules;
   private final SlowTurns slow;
   private final Spacing spacing;
+  private final Outages outages;
 
   /** How many more firings have had their objects read. */
   private int readAhead;
@@ -35,6 +37,11 @@ final class Alarms {
     this.context = context;
     this.turns = turns;
     this.schedules = schedules;
+    outages = new Outages(context);
+  }
+
+  void tick() {
+    outages.update();
   }
 
   void run() {
@@ -50,9 +57,8 @@ final class Alarms {
   }
 
   private Schedule withAnyOutage(Schedule schedule) {
-    return context.time.wasInOutage(schedule.due())
-        ? schedule.afterOutage(context.time.resumedAt())
-        : schedule;
+    Outage outage = outages.longestSince(schedule.due());
+    return outage == null ? schedule : schedule.after(outage);
   }
 
   private void fire(ScheduleBook.Timer timer, Schedule stored) {
@@ -133,7 +139,7 @@ final class Alarms {
    * a failing handler, fires by itself.
    */
   private @Nullable Schedule following(Schedule schedule, Recurrence recurrence, long occurrence) {
-    Schedule.Outage outage = schedule.outage();
+    Outage outage = schedule.outage();
     long after =
         outage != null && schedule.occurrence() >= outage.from() ? outage.until() : occurrence;
     long next = Occurrences.next(recurrence, occurrence, after);

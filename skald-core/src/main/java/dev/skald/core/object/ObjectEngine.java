@@ -92,6 +92,7 @@ public final class ObjectEngine {
 
   public void tick(boolean inboxCongested) {
     events.tick(inboxCongested);
+    alarms.tick();
   }
 
   public Response read(Address address) throws Failure {

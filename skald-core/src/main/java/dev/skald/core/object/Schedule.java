@@ -2,6 +2,7 @@ package dev.skald.core.object;
 
 import dev.skald.api.Recurrence;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.Outage;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Row;
 import dev.skald.core.wire.Format;
@@ -33,9 +34,6 @@ record Schedule(
     @Nullable ZoneOffset offset,
     @Nullable Outage outage)
     implements Row {
-  /** A time in which the schedule's shard was down. */
-  record Outage(long from, long until) {}
-
   private static final int ONCE = 0;
   private static final int EVERY = 1;
   private static final int CRON = 3;
@@ -128,7 +126,7 @@ record Schedule(
         out.i32(offset.getTotalSeconds());
       }
       if (outage != null) {
-        out.varint(outage.from).varint(outage.until);
+        out.varint(outage.from()).varint(outage.until());
       }
     }
   }
@@ -138,12 +136,11 @@ record Schedule(
     return new Schedule(handler, body, rule, occurrence, time, failures, offset, outage);
   }
 
-  /** Notes that its shard was down from its due time until then. Of two, the longer is kept. */
-  Schedule afterOutage(long until) {
-    return outage != null && outage.until - outage.from >= until - due
+  /** Notes that its shard was down while it was due. Of two outages, the longer is kept. */
+  Schedule after(Outage down) {
+    return outage != null && outage.millis() >= down.millis()
         ? this
-        : new Schedule(
-            handler, body, rule, occurrence, due, failures, offset, new Outage(due, until));
+        : new Schedule(handler, body, rule, occurrence, due, failures, offset, down);
   }
 
   /** Another occurrence. One that has passed queues behind the schedules that are due already. */
@@ -156,7 +153,7 @@ record Schedule(
         Math.max(next, passed),
         0,
         Occurrences.offsetAt(recurrence, next),
-        outage != null && next <= outage.until ? outage : null);
+        outage != null && next <= outage.until() ? outage : null);
   }
 
   Schedule inFormat(int format) {
