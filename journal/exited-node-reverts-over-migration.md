@@ -7,6 +7,8 @@
 **Fix.** It goes back only if nothing in its data folder has changed, or if the old build reads all that the new one stores. Otherwise it keeps the new code, and the command says how to go on. The directory's record of
 builds would not do as evidence: a node may lead before it reports, and a lone node's directory is down with it.
 
+The first version stopped the upgrade, with the node down, at anything in that folder that could not be read, such as a volume's `lost+found`. Those are now passed over.
+
 **Cost.** That node stays down until `skald up`.
 
 **Test.** `FoldersTest.aNodeThatMayHaveMigratedValuesKeepsTheNewCodeThoughItExits`.

@@ -236,9 +236,13 @@ class FoldersTest {
     BankBuild old = BankBuild.original().withAddedField();
     Path next = old.withMigration().exitingUnless(mended).compileIn(temp);
     try (RealCluster cluster = bank(old)) {
+      // Stands for anything in the folder that can't be read.
+      Path data = cluster.dir().resolve("n1/data");
+      Files.createSymbolicLink(data.resolve("loop"), data);
+
       Cli upgrade = Cli.run("upgrade", "--dir", cluster.dir(), "--classpath", next);
 
-      assertThat(upgrade.exit()).isNotZero();
+      assertThat(upgrade.err()).contains("n1 exited");
       assertThat(Files.readString(cluster.dir().resolve("cluster.json"))).contains("lib/2/");
       Files.createFile(mended);
       Cli.succeed("up", "--dir", cluster.dir());
@@ -288,6 +292,19 @@ class FoldersTest {
 
     assertThat(refused.err()).contains("lacks migration 1 of the state of account");
     assertThat(restored).isEmptyDirectory();
+    Path earlier = old.withMigration().withNewestFormat(2).compileIn(temp);
+    assertThat(
+            Cli.run(
+                    "restore",
+                    "--from",
+                    backups,
+                    "--dir",
+                    restored,
+                    "--classpath",
+                    earlier,
+                    "--force")
+                .err())
+        .contains("can't read the backup's format");
     Cli.succeed("restore", "--from", backups, "--dir", restored, "--classpath", code, "--force");
   }
 

@@ -1,6 +1,7 @@
 package dev.skald.cli.local;
 
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.host.Restore;
 import dev.skald.core.json.Json;
@@ -145,7 +146,7 @@ public final class RestoreCommand extends FolderCommand {
           "These settings give several nodes one data folder here; leave out --set data, and move"
               + " each node's folder afterwards");
     }
-    Schema build = options.namesCode() && !force ? schemaOf(cluster) : null;
+    Schema build = options.namesCode() ? schemaToCheck(cluster, backup.format()) : null;
     for (NodeConfig config : configs) {
       RestoredFolder.claim(config.data(), config.clusterIdentity(), config.node());
       claimed.add(config.data());
@@ -156,16 +157,29 @@ public final class RestoreCommand extends FolderCommand {
     return cluster;
   }
 
-  private static Schema schemaOf(ClusterFile cluster) throws IOException, InterruptedException {
+  /** Null with --force, which still takes no release that could not open the data at all. */
+  private @Nullable Schema schemaToCheck(ClusterFile cluster, int format)
+      throws IOException, InterruptedException {
     Path home = Path.of(cluster.dir());
     Folders.create(home.resolve("run"));
+    Manifest build;
     try {
-      return Preflight.manifestOf(cluster.nodes().getFirst(), home, Duration.ZERO).schema();
+      build = Preflight.manifestOf(cluster.nodes().getFirst(), home, Duration.ZERO);
     } catch (IOException doesNotStart) {
+      if (force) {
+        return null;
+      }
       throw new IOException(
           "The code could not be checked, which --force skips. " + doesNotStart.getMessage(),
           doesNotStart);
     }
+    if (build.format() < format) {
+      throw new IOException(
+          "Nothing was restored, since that code's release of Skald can't read the backup's format "
+              + format
+              + ". Build it with a later release.");
+    }
+    return force ? null : build.schema();
   }
 
   /** Fails if {@code build} is given and can't read the data. */

@@ -7,11 +7,15 @@ import dev.skald.core.deploy.UpgradeCheck;
 import dev.skald.node.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -181,15 +185,30 @@ public final class UpgradeCommand extends FolderCommand {
 
   /** Call it while the node is stopped. */
   private static FileTime lastWrite(ClusterFile.Node node) throws IOException {
-    FileTime last = FileTime.fromMillis(0);
-    try (Stream<Path> files =
-        Files.walk(NodeConfig.load(Path.of(node.config())).data(), FileVisitOption.FOLLOW_LINKS)) {
-      for (Path file : files.toList()) {
-        FileTime written = Files.getLastModifiedTime(file);
-        last = written.compareTo(last) > 0 ? written : last;
-      }
-    }
-    return last;
+    var newest =
+        new SimpleFileVisitor<Path>() {
+          FileTime time = FileTime.fromMillis(0);
+
+          @Override
+          public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
+            return visitFile(folder, attributes);
+          }
+
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            time = Collections.max(List.of(time, attributes.lastModifiedTime()));
+            return FileVisitResult.CONTINUE;
+          }
+
+          // The folder may hold what is not the node's, such as a volume's lost+found.
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException unreadable) {
+            return FileVisitResult.CONTINUE;
+          }
+        };
+    Path data = NodeConfig.load(Path.of(node.config())).data();
+    Files.walkFileTree(data, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, newest);
+    return newest.time;
   }
 
   /** Whether {@code reader}'s build is known to read whatever {@code writer}'s stores. */
