@@ -11,6 +11,7 @@ import dev.skald.node.storage.FoundingFile;
 import dev.skald.node.storage.FoundingFile.State;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,11 @@ import org.slf4j.LoggerFactory;
  * do that by themselves, since an empty disk looks the same when its data has been lost.
  */
 final class Founding {
-  static final String ADVICE =
+  private static final String ADVICE =
       "This node started with an empty disk, and waits to copy its shards from its peers. If the cluster is new, start all its nodes and run: skald found";
+
+  private static final String RESTORED =
+      "This cluster was made from a backup, so founding it would hide its data. A node with an empty disk copies its shards from its peers. If they are empty too, give each node the data folder that skald restore wrote for it";
 
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
 
@@ -41,15 +45,22 @@ final class Founding {
   private final Node node;
   private final NodeConfig config;
   private final FoundingFile file;
+  private final boolean restored;
 
   /** Make it before the node opens its storage. */
   Founding(Node node, NodeConfig config) {
     this.node = node;
     this.config = config;
     file = FoundingFile.prepare(config.data());
+    restored = Files.exists(config.restoreMark());
     if (waiting()) {
-      LOG.warn(ADVICE);
+      LOG.warn(advice());
     }
+  }
+
+  /** What an operator should do while this node is {@link #waiting}. */
+  String advice() {
+    return restored ? RESTORED : ADVICE;
   }
 
   /** Whether this node's disk has been neither founded nor filled from its peers. */
@@ -111,6 +122,9 @@ final class Founding {
 
   /** The operator's command. A repeat finishes what an earlier one began, and does no more. */
   CompletableFuture<Answer> found() {
+    if (restored) {
+      return completedFuture(Answer.problem(409, RESTORED));
+    }
     if (config.node() >= config.founders()) {
       return completedFuture(alreadyFounded(config.name()));
     }

@@ -71,7 +71,7 @@ final class NodeViews implements Views {
       return "This node can't read its file of client tokens";
     }
     return node.founding.waiting()
-        ? Founding.ADVICE
+        ? node.founding.advice()
         : "This node is catching up, cut off, slow or stopping, or can't write to its disk";
   }
 

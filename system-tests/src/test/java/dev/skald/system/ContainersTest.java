@@ -92,6 +92,15 @@ class ContainersTest {
   }
 
   @Test
+  void aRestoredClusterWhoseVolumesWereLeftEmptyIsNotFounded() throws Exception {
+    install("restore", "--from=src/test/backups/0.2.0");
+    startPod(1);
+
+    assertThat(health(1).body().path("detail").asString()).contains("made from a backup");
+    assertThat(found(10).err()).contains("made from a backup");
+  }
+
+  @Test
   void aTicketTakenJustBeforeACrashLeadsToALogAtTheNextStart() throws Exception {
     install();
     for (int index = 1; index <= 3; index++) {
@@ -128,6 +137,10 @@ class ContainersTest {
 
   /** Lays out what the image holds, and writes the nodes' folders that become their secrets. */
   private void install() throws IOException {
+    install("init", "--shards=3");
+  }
+
+  private void install(String command, String option) throws IOException {
     for (String script : List.of("bin/skald", "bin/find-jdk")) {
       Path copy = temp.resolve("opt/skald").resolve(script);
       Files.createDirectories(copy.getParent());
@@ -148,7 +161,7 @@ class ContainersTest {
 
     int port = RealCluster.freePorts();
     Cli.succeed(
-        "init",
+        command,
         "--dir=" + temp.resolve("etc/skald"),
         "--containers",
         "--hosts=127.0.0.1,127.0.0.2,127.0.0.3",
@@ -156,7 +169,7 @@ class ContainersTest {
         "--provider=http://127.0.0.1:" + port,
         "--memory=768MiB",
         "--loops=1",
-        "--shards=3");
+        option);
     cluster = new RealCluster(temp.resolve("etc/skald"));
   }
 

@@ -69,6 +69,11 @@ public record NodeConfig(
     return parse(TextFiles.read(file), file);
   }
 
+  /** Exists if the cluster was made from a backup. It is with the keys, so it outlasts a disk. */
+  public Path restoreMark() {
+    return peer.authority().resolveSibling("restored");
+  }
+
   /** As {@link #load}, for the node that this process is: its environment overrides the file. */
   public static NodeConfig loadOwn(Path file) {
     return ConfigReader.read(TextFiles.read(file), file, true);
