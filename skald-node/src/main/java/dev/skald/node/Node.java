@@ -114,9 +114,13 @@ final class Node {
     cleanUp.push(this::stopLoops);
     Transport transport = new Transport(config, clusterMap, peerTls, reactors, new Frames());
     int callsEach = Math.ceilDiv(config.outboundConnections(), config.loops());
+    long answersEach = config.memory().answers() / config.loops();
     List<NodeLoop> loops =
         reactors.stream()
-            .map(r -> new NodeLoop(r, transport.port(r.index()), new HttpCaller(r, callsEach)))
+            .map(
+                r ->
+                    new NodeLoop(
+                        r, transport.port(r.index()), new HttpCaller(r, callsEach, answersEach)))
             .toList();
     host =
         new Host(

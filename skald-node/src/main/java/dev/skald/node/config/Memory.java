@@ -47,6 +47,11 @@ public record Memory(long total) {
     return usable() / 16;
   }
 
+  /** Off the heap: services' answers that have partly arrived, among the connections' buffers. */
+  public long answers() {
+    return usable() / 16;
+  }
+
   /**
    * How many HTTPS connections fit in their share, at the 7 KiB of native memory that each takes.
    */

@@ -22,7 +22,7 @@ final class Http1Connection extends ServiceConnection {
     channel
         .pipeline()
         .addLast(new HttpClientCodec(4096, ResponseReader.MAX_HEAD, 64 << 10), new EndOfRead());
-    reader = new ResponseReader(channel, pool.origin, this::answered);
+    reader = new ResponseReader(channel, pool, this::answered);
   }
 
   @Override

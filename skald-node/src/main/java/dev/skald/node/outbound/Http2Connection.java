@@ -104,7 +104,7 @@ final class Http2Connection extends ServiceConnection {
       stream.close();
       return;
     }
-    new ResponseReader(stream, pool.origin, response -> stream.close()).expect(request);
+    new ResponseReader(stream, pool, response -> stream.close()).expect(request);
     unflushed.add(request);
     request
         .writeTo(stream, null)

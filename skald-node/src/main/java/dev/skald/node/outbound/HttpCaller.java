@@ -29,6 +29,7 @@ public final class HttpCaller {
   private record PoolKey(String service, Origin origin) {}
 
   final Reactor loop;
+  final AnswerBudget answers;
 
   private final int maxConnections;
   private final Resolver resolver;
@@ -38,13 +39,23 @@ public final class HttpCaller {
   private long seconds;
   private boolean serving;
 
-  /** Requests that would need more than {@code maxConnections} wait for their turn. */
-  public HttpCaller(Reactor loop, int maxConnections) {
-    this(loop, maxConnections, InetAddress::getAllByName, System.getenv());
+  /**
+   * Requests that would need more than {@code maxConnections} wait for their turn.
+   *
+   * @param answerBytes see {@link AnswerBudget}
+   */
+  public HttpCaller(Reactor loop, int maxConnections, long answerBytes) {
+    this(loop, maxConnections, answerBytes, InetAddress::getAllByName, System.getenv());
   }
 
-  HttpCaller(Reactor loop, int maxConnections, Resolver resolver, Map<String, String> environment) {
+  HttpCaller(
+      Reactor loop,
+      int maxConnections,
+      long answerBytes,
+      Resolver resolver,
+      Map<String, String> environment) {
     this.loop = loop;
+    answers = new AnswerBudget(answerBytes);
     this.maxConnections = maxConnections;
     this.resolver = resolver;
     this.environment = environment;

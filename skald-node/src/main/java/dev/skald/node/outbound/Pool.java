@@ -35,6 +35,7 @@ final class Pool {
   final String service;
   final Origin origin;
   final @Nullable Proxy proxy;
+  final AnswerBudget answers;
 
   private final HttpCaller caller;
   private final Callable<Route> finder;
@@ -59,6 +60,7 @@ final class Pool {
       @Nullable Proxy proxy,
       Callable<Route> finder) {
     this.caller = caller;
+    answers = caller.answers;
     this.service = service;
     this.origin = origin;
     this.proxy = proxy;

@@ -28,10 +28,10 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
   private @Nullable OutboundRequest asked;
 
   /** Adds itself to the end of the channel's pipeline. */
-  ResponseReader(Channel channel, Origin origin, Consumer<FullHttpResponse> onAnswer) {
-    this.origin = origin;
+  ResponseReader(Channel channel, Pool pool, Consumer<FullHttpResponse> onAnswer) {
+    origin = pool.origin;
     this.onAnswer = onAnswer;
-    channel.pipeline().addLast(new Aggregator(), this);
+    channel.pipeline().addLast(pool.answers.meter(channel, pool.service), new Aggregator(), this);
   }
 
   void expect(OutboundRequest request) {

@@ -43,7 +43,7 @@ class HttpCallerTest {
   private final List<String> requests = new CopyOnWriteArrayList<>();
   private final AtomicInteger opened = new AtomicInteger();
   private final AtomicInteger closed = new AtomicInteger();
-  private HttpCaller caller = new HttpCaller(loops.first(), 3);
+  private HttpCaller caller = new HttpCaller(loops.first(), 3, 64 << 20);
   private volatile String answer = OK;
   private Service<?> service = Service.of("pay", String.class, "");
   private final List<String> lookedUp = new CopyOnWriteArrayList<>();
@@ -180,7 +180,7 @@ class HttpCallerTest {
   @Test
   void aRequestIsUnsentOnlyIfNoneOfItLeft() {
     answer = "";
-    caller = new HttpCaller(loops.first(), 1);
+    caller = new HttpCaller(loops.first(), 1, 64 << 20);
     var written = caller.send(service, Http.get(uri), 60_000).toCompletableFuture();
     eventually(() -> assertThat(requests).hasSize(1));
     var waiting = caller.send(service, Http.get(uri), 50).toCompletableFuture();
@@ -274,7 +274,7 @@ class HttpCallerTest {
           lookedUp.add(host);
           return addresses;
         };
-    caller = new HttpCaller(loops.first(), 3, resolver, Map.of());
+    caller = new HttpCaller(loops.first(), 3, 64 << 20, resolver, Map.of());
   }
 
   private CompletableFuture<Http.Response> send(Http.Request request) {

@@ -36,7 +36,8 @@ class OddHostTest {
           Service.of("hooks", String.class, "")
               .withProxy(URI.create("http://127.0.0.1:" + proxy.getLocalPort()));
       var answer =
-          new HttpCaller(loops.first(), 3).send(service, Http.get(URI.create(address)), 5000);
+          new HttpCaller(loops.first(), 3, 64 << 20)
+              .send(service, Http.get(URI.create(address)), 5000);
 
       assertThatThrownBy(answer.toCompletableFuture()::get)
           .hasCauseInstanceOf(NotSentException.class)

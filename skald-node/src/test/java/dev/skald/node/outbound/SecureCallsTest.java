@@ -71,8 +71,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Calls over TLS and HTTP/2, to a server that echoes each request's body. */
 @Timeout(120)
 class SecureCallsTest {
+  private static final int LARGE = 3 << 20;
+
   private final TestLoops loops = new TestLoops(1).start();
-  private final HttpCaller caller = new HttpCaller(loops.first(), 100);
+  private final HttpCaller caller = new HttpCaller(loops.first(), 100, 2 << 20);
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final List<Channel> connections = new CopyOnWriteArrayList<>();
@@ -295,6 +297,34 @@ class SecureCallsTest {
     assertThat(paths.contains("/late")).isEqualTo(cameInTime.get());
   }
 
+  @Test
+  void largeAnswersOverHttp1TakeTurnsInTheirBudget() throws Exception {
+    service = service.withTls(clientTls(false));
+    SslContext tls = SslContextBuilder.forServer(certificate, key).build();
+    URI uri = serve("https", channel -> speakHttp1(secure(channel, tls)));
+
+    var answers = IntStream.range(0, 12).mapToObj(i -> post(uri.resolve("/large"))).toList();
+
+    answers.forEach(answer -> assertThat(answer.join().body()).hasSize(LARGE));
+  }
+
+  @Test
+  void anHttp2AnswerBeyondTheBudgetFailsAlone() throws Exception {
+    URI uri = serveHttp2(100);
+
+    var answers = IntStream.range(0, 2).mapToObj(i -> post(uri.resolve("/large"))).toList();
+
+    var outcomes =
+        answers.stream()
+            .map(answer -> answer.handle((whole, no) -> no == null ? "whole" : no.getMessage()))
+            .map(CompletableFuture::join);
+    assertThat(outcomes)
+        .containsExactlyInAnyOrder(
+            "whole", "its answer was dropped, since too many large ones came at once");
+    assertThat(post(uri.resolve("/large")).get().body()).hasSize(LARGE);
+    assertThat(connections).hasSize(1);
+  }
+
   private void after(int hops, Runnable task) {
     if (hops == 0) {
       task.run();
@@ -412,7 +442,11 @@ class SecureCallsTest {
       } else if (!request.uri().equals("/silent")) {
         var answer =
             new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, HttpResponseStatus.OK, request.content().retain());
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.OK,
+                request.uri().equals("/large")
+                    ? Unpooled.wrappedBuffer(new byte[LARGE])
+                    : request.content().retain());
         int missing = request.uri().equals("/short") ? 5 : 0;
         answer.headers().setInt("content-length", answer.content().readableBytes() + missing);
         answer.headers().set("upgrade", "h2c");

@@ -26,7 +26,7 @@ class TroubledHostsTest {
   private final CompletableFuture<Void> testEnded = new CompletableFuture<>();
   private final List<AutoCloseable> sockets = new ArrayList<>();
   private final HttpCaller caller =
-      new HttpCaller(loops.first(), MOST_CONNECTIONS, this::resolve, Map.of());
+      new HttpCaller(loops.first(), MOST_CONNECTIONS, 64 << 20, this::resolve, Map.of());
 
   @AfterEach
   void stop() throws Exception {
