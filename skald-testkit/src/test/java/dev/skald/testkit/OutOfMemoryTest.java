@@ -16,10 +16,8 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The JVM collects its whole heap before it refuses memory, which can outlast an election. */
 class OutOfMemoryTest {
@@ -74,25 +72,6 @@ class OutOfMemoryTest {
     assertThat(RUNS).as("more than one shows that the leader changed").hasValueBetween(2, 3);
     Response stalled = cluster.ask(cluster.node(0), new Request.ListStalled(0, "", 10));
     assertThat(Json.tree(stalled.body()).findValuesAsString("what")).contains("handler");
-  }
-
-  @Test
-  @ExpectedToFail("A process that ends at once can't tell the next leader what it was running")
-  void storedWorkThatEndsItsProcessStopsOnlyOneNode() {
-    App app = App.named("reports").object("report", new Report());
-    Cluster cluster = new Cluster(app, new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
-    cluster.time().runUntil(cluster::healthy, 60_000);
-    RUNS.set(0);
-    collection =
-        () ->
-            cluster.nodes().stream()
-                .filter(node -> node.up() && node.host().leading() > 0)
-                .forEach(node -> cluster.time().afterMillis(1, node::crash));
-    order(cluster, "huge");
-
-    cluster.time().runFor(40_000);
-
-    assertThat(RUNS).hasValue(1);
   }
 
   private static void order(Cluster cluster, String key) {

@@ -49,6 +49,18 @@ public final class SlowCode {
   private final Map<Address, Long> retriedAt = new ConcurrentHashMap<>();
   private volatile boolean anyHung;
 
+  /** The code that never returned because the process ended. */
+  final FatalWork fatalWork;
+
+  /** For a leader that runs outside any cluster. */
+  public SlowCode() {
+    this(FatalWork.inMemory());
+  }
+
+  public SlowCode(FatalWork fatalWork) {
+    this.fatalWork = fatalWork;
+  }
+
   /** Takes the time of one run. */
   public void ran(CodeName code, Address owner, long nanos) {
     History history = nanos > SLOW_NANOS ? strike(code, owner) : histories.get(code);

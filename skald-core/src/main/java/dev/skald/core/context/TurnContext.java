@@ -37,7 +37,9 @@ public sealed class TurnContext extends BatchContext permits Context {
     this.counters = counters;
     restoration = Restoration.load(rows);
     pauses = new Pauses(rows, slowCode, time::now);
-    user = new UserCode(loop, slice, rows, stalledWork, counters, slowCode, pauses);
+    user =
+        new UserCode(
+            loop, slice, rows, stalledWork, counters, slowCode, pauses, this::afterEventualCommit);
   }
 
   /** Which parts of the application every node has, as far as this one knows. */

@@ -15,7 +15,11 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,14 +28,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one way into the application's code. It contains code that throws, hangs, is slow or runs out
- * of memory.
+ * The one way into the application's code. It contains code that throws, hangs, is slow, runs out
+ * of memory or ends the process.
  */
 public final class UserCode {
   private static final Logger LOG = LoggerFactory.getLogger(UserCode.class);
   private static final String HUNG =
       "its code did not return, or took too much memory; it is not run again until an operator retries it";
 
+  private static final String FATAL =
+      "this node's process has ended more than once while it ran this work, which waits before it is"
+          + " tried again; deploy a fix and retry it, or pause its handler";
+
+  private static final int MOST_WAIVED = 1024;
   private static final long SECOND_NANOS = 1_000_000_000;
 
   /** Some of the application's code, with the encoding and decoding around it. */
@@ -46,6 +55,18 @@ public final class UserCode {
   private final Counters counters;
   private final SlowCode slowCode;
   private final Pauses pauses;
+  private final FatalWork fatalWork;
+  private final int firstSlot;
+  private final Consumer<Runnable> afterCommit;
+
+  /**
+   * When suspected work may run. Each leader waits afresh, so a node that the work has just stopped
+   * has time to come back before the next one tries.
+   */
+  private final Map<Long, Long> suspectsWaitUntil = new HashMap<>();
+
+  /** The owners that an operator has lately retried, the latest last. Their work does not wait. */
+  private final SequencedSet<Address> waived = new LinkedHashSet<>();
 
   /** Whose quarantine has been lifted by a batch that is still to commit. */
   private final Set<Address> lifted = new HashSet<>();
@@ -76,7 +97,11 @@ public final class UserCode {
       StalledWork stalledWork,
       Counters counters,
       SlowCode slowCode,
-      Pauses pauses) {
+      Pauses pauses,
+      Consumer<Runnable> afterCommit) {
+    this.afterCommit = afterCommit;
+    fatalWork = slowCode.fatalWork;
+    firstSlot = fatalWork.firstSlot();
     this.slowCode = slowCode;
     this.pauses = pauses;
     this.loop = loop;
@@ -100,13 +125,50 @@ public final class UserCode {
 
   /** Runs code on behalf of an object or a saga. */
   public <T extends @Nullable Object> T run(Address owner, Code<T> code) throws Refusal, Failure {
-    return run(owner, new CodeName(owner.type(), ""), false, code);
+    return run(owner, new CodeName(owner.type(), ""), Bytes.EMPTY, false, code);
   }
 
   /** Runs a handler or an action, and notes whether it is slow. */
   public <T extends @Nullable Object> T run(Address owner, CodeName name, Code<T> code)
       throws Refusal, Failure {
-    return run(owner, name, true, code);
+    return run(owner, name, Bytes.EMPTY, code);
+  }
+
+  /** {@code input} tells this run from the same code's other runs for that owner. */
+  public <T extends @Nullable Object> T run(
+      Address owner, CodeName name, byte[] input, Code<T> code) throws Refusal, Failure {
+    return run(owner, name, input, true, code);
+  }
+
+  /** Fails unless that code may run, and otherwise gives it in a form that runs off the loop. */
+  public <T extends @Nullable Object> Code<T> toRunAside(
+      Address owner, CodeName name, byte[] input, Code<T> code) throws Failure {
+    check(owner, name);
+    long work = fatalWork.fingerprint(owner, name, input);
+    checkWait(owner, name, work);
+    return () -> fatalWork.noting(work, firstSlot, code);
+  }
+
+  /** An operator wants the owner's work to run now, though the process may have ended in it. */
+  public void waiveWaits(Address owner) {
+    waived.addLast(owner);
+    if (waived.size() > MOST_WAIVED) {
+      waived.removeFirst();
+    }
+  }
+
+  private void checkWait(Address owner, CodeName name, long work) throws Failure {
+    long wait = fatalWork.suspects(work) ? fatalWork.waitMillis(work) : 0;
+    if (wait == 0 || waived.contains(owner)) {
+      return;
+    }
+    long now = loop.millis();
+    if (suspectsWaitUntil.putIfAbsent(work, now + wait) == null) {
+      LOG.error("Work of {} is put off for {} s: {}.", name, wait / 1000, FATAL);
+    }
+    if (now < suspectsWaitUntil.getOrDefault(work, now)) {
+      throw Failure.notNow(FATAL);
+    }
   }
 
   /** Fails unless that code may run for that owner. */
@@ -119,9 +181,9 @@ public final class UserCode {
   }
 
   /** Takes in what code that ran off the loop has returned or thrown, as if it had run here. */
-  public <T extends @Nullable Object> T conclude(Address owner, CodeName name, Code<T> outcome)
-      throws Refusal, Failure {
-    return run(owner, name, false, outcome);
+  public <T extends @Nullable Object> T conclude(
+      Address owner, CodeName name, byte[] input, Code<T> outcome) throws Refusal, Failure {
+    return run(owner, name, input, false, outcome);
   }
 
   /** Code that ran off the loop has run out of memory. Its leader may be gone by now. */
@@ -138,15 +200,22 @@ public final class UserCode {
   }
 
   private <T extends @Nullable Object> T run(
-      Address owner, CodeName name, boolean timed, Code<T> code) throws Refusal, Failure {
+      Address owner, CodeName name, byte[] input, boolean timed, Code<T> code)
+      throws Refusal, Failure {
     check(owner, name);
+    long work = fatalWork.fingerprint(owner, name, input);
+    checkWait(owner, name, work);
+    if (fatalWork.suspects(work)) {
+      // Its return would prove less: an equal message later in the batch may be the fatal one.
+      afterCommit.accept(() -> fatalWork.acquit(work));
+    }
     long began = loop.nanos();
     shardNanos = 0;
     runningCode = name;
     running = owner;
     loop.enterUserCode();
     try {
-      return code.run();
+      return fatalWork.noting(work, firstSlot, code);
     } catch (Refusal | Failure | DamagedException passedOn) {
       throw passedOn;
     } catch (UnreadableException unreadable) {
@@ -233,7 +302,7 @@ public final class UserCode {
   public <T extends @Nullable Object> T runFirmly(Address owner, CodeName name, Code<T> code)
       throws Failure {
     try {
-      return run(owner, name, false, code);
+      return run(owner, name, Bytes.EMPTY, false, code);
     } catch (Refusal refusal) {
       throw new Failure(ResultCode.FAILED, "it refused, which it may not: " + refusal.getMessage());
     }

@@ -3,6 +3,7 @@ package dev.skald.core.host;
 import dev.skald.api.App;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.context.Environment;
+import dev.skald.core.context.FatalWork;
 import dev.skald.core.context.RejoinPacer;
 import dev.skald.core.context.SlowCode;
 import dev.skald.core.directory.Heartbeater;
@@ -74,7 +75,7 @@ public final class Host {
             growth,
             new Leaders(clusterMap),
             new RejoinPacer(),
-            new SlowCode(),
+            new SlowCode(new FatalWork(storage.runningWork())),
             observer,
             loops.getFirst().random().nextLong() | 1,
             build);

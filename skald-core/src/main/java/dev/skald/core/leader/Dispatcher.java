@@ -203,6 +203,7 @@ final class Dispatcher {
   }
 
   private @Nullable String retryForOperator(StalledWork.Item item) {
+    context.user.waiveWaits(item.owner());
     if (item.kind() == StalledWork.Kind.REFUSED) {
       return refused.retry(item, this::handle);
     }

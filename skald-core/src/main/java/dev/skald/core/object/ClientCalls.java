@@ -168,6 +168,7 @@ final class ClientCalls {
           turns.run(
               object,
               handler,
+              body,
               (state, turn) ->
                   invoke(handler, message.value(), state, turn.answering(key, contents)));
       if (turns.sendsToCongested(done)) {

@@ -130,6 +130,7 @@ final class Events {
     return turns.run(
         object,
         handler,
+        event.body(),
         (state, turn) -> {
           turn.causedBy(event.cause(), event.refused() ? "refused" : "applied");
           Callback<Object, Object> callback =

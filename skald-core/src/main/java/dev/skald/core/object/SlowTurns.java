@@ -117,7 +117,8 @@ final class SlowTurns implements SideTurn.Listener {
   }
 
   /** Runs a handler here, or gives what it did off the loop, or starts it there and unwinds. */
-  Turns.Done run(Address object, CodeName name, BufferedTurn turn, UserCode.Code<Turns.Done> code)
+  Turns.Done run(
+      Address object, CodeName name, byte[] body, BufferedTurn turn, UserCode.Code<Turns.Done> code)
       throws Refusal, Failure {
     Line line = isAttempting(object) ? attempting : null;
     if (line != null) {
@@ -126,15 +127,15 @@ final class SlowTurns implements SideTurn.Listener {
       if (side != null && side.readTooMuch()) {
         line.runsAside = MAX_RUNS_ASIDE;
       } else if (side != null && !side.overtaken && !side.hung) {
-        return context.user.conclude(object, name, side::outcome);
+        return context.user.conclude(object, name, body, side::outcome);
       }
       if (line.runsAside < MAX_RUNS_ASIDE && context.slowCode.isSlow(name, object)) {
-        context.user.check(object, name);
-        startOrWait(line, new SideTurn(context, object, name, turn, code, this));
+        UserCode.Code<Turns.Done> aside = context.user.toRunAside(object, name, body, code);
+        startOrWait(line, new SideTurn(context, object, name, turn, aside, this));
         throw new Suspended();
       }
     }
-    return context.user.run(object, name, code);
+    return context.user.run(object, name, body, code);
   }
 
   private void startOrWait(Line line, SideTurn side) {

@@ -1,8 +1,10 @@
 package dev.skald.core.object;
 
 import dev.skald.core.channel.StepKey;
+import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
@@ -11,6 +13,8 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,11 @@ final class StepKeys {
   private static final int KEY_BYTES = 14;
 
   private static final int PAGE = 1024;
+
+  /** One turn reads no more pages than this in which nothing can be undone. */
+  private static final int MOST_PAGES = 32;
+
+  private static final int MOST_BOOKMARKS = 1024;
 
   /**
    * One step's record.
@@ -53,6 +62,12 @@ final class StepKeys {
 
   private final Rows rows;
 
+  /**
+   * For objects with more keys than one turn reads, the key before which none of theirs can be
+   * undone. The least recently advanced is first.
+   */
+  private final SequencedMap<Address, Key> bookmarks = new LinkedHashMap<>();
+
   StepKeys(TurnContext context) {
     rows = context.rows;
   }
@@ -68,6 +83,10 @@ final class StepKeys {
   /** The key must be new. */
   void add(Key key, Taken taken) {
     rows.insert(key, taken);
+    if (taken.object() != null) {
+      bookmarks.computeIfPresent(
+          taken.object(), (object, mark) -> key.compareTo(mark) < 0 ? key : mark);
+    }
   }
 
   void replace(Key key, Taken taken) {
@@ -78,19 +97,30 @@ final class StepKeys {
     rows.delete(key);
   }
 
-  /** Whether any step on {@code object} may still be undone. */
-  boolean anyUndoable(Address object) {
+  /** Whether any step on {@code object} may still be undone. It fails if it can't yet tell. */
+  boolean anyUndoable(Address object) throws Failure {
     return scan(object, (step, taken) -> true);
   }
 
   /** Whether such a step other than {@code own}passes {@code test}. */
-  boolean anyOtherUndoable(Address object, StepKey own, BiPredicate<StepKey, Taken> test) {
+  boolean anyOtherUndoable(Address object, StepKey own, BiPredicate<StepKey, Taken> test)
+      throws Failure {
     return scan(object, (step, taken) -> !step.equals(own) && test.test(step, taken));
   }
 
-  private boolean scan(Address object, BiPredicate<StepKey, Taken> test) {
+  private boolean scan(Address object, BiPredicate<StepKey, Taken> test) throws Failure {
     Key first = Key.of(Table.STEP_KEY.key().i32(object.hash()));
-    for (Key from = first; from != null; ) {
+    boolean noneSoFar = true;
+    int pages = 0;
+    for (Key from = bookmarks.getOrDefault(object, first); from != null; ) {
+      if (noneSoFar && pages++ == MOST_PAGES) {
+        bookmarks.putLast(object, from);
+        if (bookmarks.size() > MOST_BOOKMARKS) {
+          bookmarks.pollFirstEntry();
+        }
+        throw new Failure(
+            ResultCode.BUSY, "the object has had so many steps that its deletion takes more tries");
+      }
       KeyPage page = rows.page(from, first.endOfPrefix(), PAGE);
       for (Key key : page.keys()) {
         Taken taken = rows.require(key, Taken::read);
@@ -98,6 +128,7 @@ final class StepKeys {
             && test.test(StepKey.read(key.from(Table.OWNER_AT)), taken)) {
           return true;
         }
+        noneSoFar &= !object.equals(taken.object());
       }
       from = page.next();
     }

@@ -150,6 +150,7 @@ final class Steps {
     return turns.run(
         object,
         handler,
+        step.body(),
         (state, turn) -> {
           Object message = handler.codec().fromStore(step.body());
           turn.storeResult();
@@ -218,6 +219,7 @@ final class Steps {
     return turns.runUnguarded(
         object,
         handler,
+        taken.body(),
         (state, turn) -> {
           Object message = handler.codec().fromStore(taken.body());
           turn.causedBy(key.nonce(), "undo " + key.branch() + " " + taken.handler());
@@ -233,7 +235,7 @@ final class Steps {
    * must not wait for its own saga, or for one that waits in turn, so it leaves the deletion to
    * them.
    */
-  private boolean spareOtherSteps(Envelope.Undo undo, BufferedTurn turn) {
+  private boolean spareOtherSteps(Envelope.Undo undo, BufferedTurn turn) throws Failure {
     StepKey own = undo.key();
     if (!keys.anyOtherUndoable(undo.to(), own, (step, other) -> true)) {
       return true;

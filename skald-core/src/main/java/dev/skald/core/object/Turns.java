@@ -81,12 +81,14 @@ final class Turns {
     return run(
         object,
         handler,
+        body,
         (state, turn) -> ((Event<Object>) handler.codec().fromStore(body)).apply(state, turn));
   }
 
   /** Fails a turn that would delete the object from under a saga's undo. */
-  Done run(ObjectRow object, Handler handler, Invocation invocation) throws Refusal, Failure {
-    Done done = runUnguarded(object, handler, invocation);
+  Done run(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
+      throws Refusal, Failure {
+    Done done = runUnguarded(object, handler, body, invocation);
     if (done.turn().deletes() && stepKeys.anyUndoable(object.address)) {
       throw deletionMustWait();
     }
@@ -99,7 +101,7 @@ final class Turns {
   }
 
   /** As {@link #run}, but it is for the caller to say whether the turn may delete. */
-  Done runUnguarded(ObjectRow object, Handler handler, Invocation invocation)
+  Done runUnguarded(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
       throws Refusal, Failure {
     ObjectModel model = model(object);
     BufferedTurn turn = new BufferedTurn(context, object);
@@ -111,6 +113,7 @@ final class Turns {
     return slow.run(
         object.address,
         new CodeName(handler.owner(), handler.name()),
+        body,
         turn,
         () -> {
           Object returned = turn.run(invocation, turn.readState(model, version, state));

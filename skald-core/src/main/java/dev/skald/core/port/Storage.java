@@ -1,10 +1,19 @@
 package dev.skald.core.port;
 
+import java.nio.LongBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node's data folder. What it opens is used on the given loop, and calls back there. */
 public interface Storage {
+  int RUNNING_WORK_LONGS = 512;
+
+  /**
+   * Memory of {@link #RUNNING_WORK_LONGS} that the next process finds as this one left it, though
+   * perhaps not after a loss of power. Call it once. Any thread may use the result.
+   */
+  LongBuffer runningWork();
+
   /** Opens a replica's share of the node's log, which is empty if the disk has none. */
   Log openLog(int shard, Loop loop);
 

@@ -87,6 +87,11 @@ final class DataFolder implements AutoCloseable {
     return root.resolve("reserve");
   }
 
+  /** The {@link RunningWorkFile}. */
+  Path runningWork() {
+    return root.resolve("running-work");
+  }
+
   /** Holds work in progress, and is emptied at each start. */
   Path scratch() {
     return root.resolve("scratch");
@@ -101,7 +106,7 @@ final class DataFolder implements AutoCloseable {
     if (!isEmpty()) {
       throw refusal("already holds a node's data. Choose another");
     }
-    for (Path own : List.of(map(), erasure(), reserve())) {
+    for (Path own : List.of(map(), erasure(), reserve(), runningWork())) {
       if (Folders.exists(own)) {
         throw inTheWay(own);
       }
@@ -111,7 +116,15 @@ final class DataFolder implements AutoCloseable {
   /** Undoes {@link #claim}, and deletes all that the node has stored. Other files stay. */
   void release() throws IOException {
     for (Path own :
-        List.of(stores(), log(), scratch(), map(), erasure(), reserve(), root.resolve(IDENTITY))) {
+        List.of(
+            stores(),
+            log(),
+            scratch(),
+            map(),
+            erasure(),
+            reserve(),
+            runningWork(),
+            root.resolve(IDENTITY))) {
       Folders.delete(own);
     }
   }

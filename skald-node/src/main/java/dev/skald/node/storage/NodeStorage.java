@@ -10,6 +10,7 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
 import java.io.IOException;
+import java.nio.LongBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -123,6 +124,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
     } catch (IOException | IllegalStateException e) {
       throw unusable(dataDir, e);
     }
+  }
+
+  @Override
+  public LongBuffer runningWork() {
+    return RunningWorkFile.map(folder.runningWork());
   }
 
   @Override

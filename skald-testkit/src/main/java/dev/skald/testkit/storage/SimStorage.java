@@ -11,6 +11,7 @@ import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.LongBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ public final class SimStorage {
     private final Map<Integer, StoreContents> stores = new TreeMap<>();
 
     private byte @Nullable [] map;
+    private long[] runningWork = new long[Storage.RUNNING_WORK_LONGS];
 
     private Image(MemoryDisk log) {
       this.log = log;
@@ -41,6 +43,7 @@ public final class SimStorage {
       Image copy = new Image(log.copy());
       stores.forEach((shard, contents) -> copy.stores.put(shard, contents.copy()));
       copy.map = map;
+      copy.runningWork = runningWork.clone();
       return copy;
     }
   }
@@ -109,6 +112,7 @@ public final class SimStorage {
   public void crash() {
     if (process != null) {
       process.end();
+      disk.runningWork = disk.runningWork.clone(); // A handler may still be on its way out.
       process = null;
     }
   }
@@ -249,6 +253,11 @@ public final class SimStorage {
     Running(WriteAheadLog log, SimProcess owner) {
       this.log = log;
       this.owner = owner;
+    }
+
+    @Override
+    public LongBuffer runningWork() {
+      return LongBuffer.wrap(disk.runningWork);
     }
 
     @Override

@@ -1,0 +1,165 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Turn;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Delay;
+import dev.skald.testkit.cluster.Hang;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The process ends in the middle of a handler, and a supervisor starts it again. */
+class FatalWorkTest {
+  private static Runnable onRender = () -> {};
+
+  public record Album(int rendered) {
+    @Exposed
+    public record Order(String picture) implements Event<Album> {
+      @Override
+      public Album apply(Album album, Turn<Album> turn) {
+        turn.schedule(picture, turn.now().plus(Duration.ofSeconds(1)), new Render(picture));
+        return album;
+      }
+    }
+
+    @Exposed
+    public record Render(String picture) implements Event<Album> {
+      @Override
+      public Album apply(Album album, Turn<Album> turn) {
+        if (picture.equals("odd")) {
+          onRender.run();
+        } else if (picture.equals("slow")) {
+          Delay.thisTurn(50_000);
+        }
+        return new Album(album.rendered + 1);
+      }
+    }
+  }
+
+  private final Cluster cluster =
+      new Cluster(
+          App.named("albums").object("album", new Album(0)),
+          new Layout(3, 1, 1, Settings.DEFAULT),
+          1,
+          null);
+  private int deathsLeft;
+  private int deaths;
+  private int returns;
+
+  @BeforeEach
+  void start() {
+    onRender = this::dieIfWanted;
+    cluster.time().runUntil(cluster::healthy, 60_000);
+  }
+
+  /** A handler that has been slow on a node runs beside the loop there. */
+  @ParameterizedTest
+  @ValueSource(strings = {"quick", "slow"})
+  void workThatAlwaysEndsItsProcessIsListedAndLeavesTheClusterUp(String soundPicture) {
+    deathsLeft = Integer.MAX_VALUE;
+    call(new Album.Order("odd"), "order");
+    // The same handler of the same object goes on returning for other messages.
+    for (int i = 0; i < 300; i++) {
+      call(new Album.Render(soundPicture), "render");
+      cluster.time().runFor(1000);
+    }
+    int earlier = deaths;
+
+    for (int i = 0; i < 120; i++) {
+      assertThat(call(new Album.Render(soundPicture), "render").status()).isEqualTo(200);
+      cluster.time().runFor(1000);
+    }
+
+    assertThat(deaths).isEqualTo(earlier).isLessThanOrEqualTo(9);
+    assertThat(stalled("what")).containsExactly("schedule odd");
+    assertThat(stalled("reason").getFirst()).contains("process has ended");
+
+    deathsLeft = 0;
+    cluster.ask(cluster.node(0), new Request.Retry(new Address("album", "a")));
+    cluster.time().runFor(2000);
+    assertThat(returns).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 6})
+  void soundWorkThatKillsKeepInterruptingRunsWithoutAnOperator(int kills) {
+    deathsLeft = kills;
+    call(new Album.Order("odd"), "order");
+
+    cluster.time().runUntil(() -> returns > 0, 7_200_000);
+    cluster.time().runFor(5000);
+
+    assertThat(deaths).isEqualTo(kills);
+    assertThat(returns).isOne();
+    assertThat(stalled("what")).isEmpty();
+  }
+
+  @Test
+  void killsDoNotAddUpOnceTheWorkHasCommitted() {
+    for (int round = 1; round <= 8; round++) {
+      deathsLeft = 1;
+      call(new Album.Order("odd"), "order");
+      cluster.time().runFor(10_000);
+      assertThat(returns).isEqualTo(round);
+      cluster.time().runUntil(() -> cluster.healthy() && leader().starts() > 1, 120_000);
+      assertThat(call(new Album.Render("odd"), "render").status()).isEqualTo(200);
+      returns--;
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The next leader can't tell such a death from a kill, so it runs the work too")
+  void workThatEndsItsProcessStopsOnlyOneNode() {
+    deathsLeft = Integer.MAX_VALUE;
+    call(new Album.Order("odd"), "order");
+
+    cluster.time().runFor(20_000);
+
+    assertThat(deaths).isOne();
+  }
+
+  private void dieIfWanted() {
+    if (deathsLeft-- <= 0) {
+      returns++;
+      return;
+    }
+    deaths++;
+    Node node = leader();
+    node.crash();
+    Hang.thisTurn();
+    cluster.time().afterMillis(3000, node::start);
+  }
+
+  private Node leader() {
+    return cluster.nodes().stream()
+        .filter(node -> node.up() && node.host().leaderOf(0) == node.index())
+        .findAny()
+        .orElseThrow();
+  }
+
+  private Response call(Object message, String handler) {
+    return cluster.ask(
+        cluster.node(0), Request.call("album", "a", handler, Json.write(message), ""));
+  }
+
+  private List<String> stalled(String field) {
+    Response list = cluster.ask(cluster.node(0), new Request.ListStalled(0, "", 10));
+    return Json.tree(list.body()).findValuesAsString(field);
+  }
+}
