@@ -51,11 +51,16 @@ The simulated market had only steady demand, and few quiet shards. Refusing soun
 | Nothing bounded a recovery. | It ends after 60 s. Seconds in which only the service kept calls waiting don't count, or a long brown-out would end with no protection. |
 | A quiet shard lost two standard errors and half a call. | At most 8% is taken off, and the half call is shared by all shards. |
 | The median second hides batches. | The pace follows the lowest average of the last three spans of 6 s, if that is a fifth higher. |
-| Hanging retries counted as the whole service's backlog. | [Only retries that wait for the budget count](retries-miss-deadlines.md). For the brown-out, the expected rate no longer jumps back while a window is congested. |
+| Hanging retries counted as the whole service's backlog. | [Only retries that wait for the budget count](retries-miss-deadlines.md). For the brown-out, a new backlog of an action that is still in trouble is judged by the rate last measured. |
 
 Ending sooner showed a new fault: once new calls were no longer paced, they took the whole budget, and 1,012 accepted sagas missed their deadlines after a 20 s outage. Now five such calls earn a
 held-back call a turn, and new sagas are refused whenever held-back steps need the budget, in a recovery or not.
 
+The brown-out's mend at first held the expected rate down while *any* action's window was closed. A long-failed action then had another's burst refused under a declared limit, which `SoundLoadTest` now covers.
+
 **A peak that was no surge.** With everything on four cores, `bench host-death --scale 0.1` then reported 3.40. Second by second, that was the start of the flood, 9 s before the kill: a burst with no
 fault, which is rightly not paced. The benchmark leaves out two seconds for it, and on so few cores it took longer. From the kill on, no second had over 1.5. The benchmark now prints that figure too, and its target is unchanged.
 A second run just missed, at 1.50, so the budget's ceiling went from 1.47 to 1.45.
+
+**A burst learnt as normal.** A third run gave 2.07, for 14 s after the kill. Its flood had taken three seconds to reach the provider, which is enough to move a shard's median. Simulated, such a burst
+raised the pace to 3.8 times the true normal rate. Now the rate is not measured in the first 10 s for which a service keeps calls waiting. The test is `PacingTest.aBurstThatASlowServiceHasNotAnsweredIsNotLearntAsNormal`.

@@ -18,6 +18,7 @@ Retries that are too late move to the undos' queue. While steps need most of the
 **What is left.** In a simulation of the benchmark, other checkouts that missed fell from 686 to 97, but the backlog's own only from 1,075 to 843 of 3,451. That burst is accepted
 in its first second, before the provider can be known to be slow, and lands on a third of the shards. By calculation each of those then has about 1,000 calls to make, and 700 turns before the deadline.
 The cluster as a whole has room, so lending one shard's budget to another would close the gap. That needs a protocol between shards, and was not tried.
+`PacingTest.aBurstOnOneShardMeetsItsDeadlinesThoughTheServiceSlowsDownUnderIt` is expected to fail.
 
 ## What failed
 

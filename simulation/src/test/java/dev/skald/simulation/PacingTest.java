@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a service and its callers see on bad days. One shard has its share of the benchmarks. */
 @ParameterizedClass
@@ -160,6 +161,30 @@ class PacingTest {
     // A few find their first attempt still in progress three times, and wait among failing calls.
     assertThat(market.missedDeadlines()).as("%s", market).isLessThan(60);
     assertThat(market.peak(crash)).isLessThanOrEqualTo(rate * 2);
+  }
+
+  @Test
+  @ExpectedToFail("A shard can't use the room that other shards leave under the service's pace")
+  void aBurstOnOneShardMeetsItsDeadlinesThoughTheServiceSlowsDownUnderIt() {
+    Market market = new Market(seed, 1, 6, DEADLINE, 0, 0);
+    market.rate = 120;
+    market.run(10);
+    crashWithBacklog(market, 7500);
+    market.drain();
+
+    assertThat(market.missedDeadlines()).as("%s", market).isLessThan(60);
+  }
+
+  /** It comes slowly enough to fill the window only after three seconds. */
+  @Test
+  void aBurstThatASlowServiceHasNotAnsweredIsNotLearntAsNormal() {
+    Market market = new Market(seed, 1, 1, DEADLINE, 0, 0);
+    market.rate = 50;
+    market.run(15);
+    long crash = crashWithBacklog(market, 1000);
+    market.run(15);
+
+    assertThat(market.peak(crash)).as("%s", market).isLessThanOrEqualTo(2 * 50);
   }
 
   @Test

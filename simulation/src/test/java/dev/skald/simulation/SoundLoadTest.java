@@ -37,6 +37,13 @@ class SoundLoadTest {
     return market.now();
   }
 
+  private static void hangDebits(Market market) {
+    for (int i = 0; i < 300; i++) {
+      market.startAll("debit", Card.GOOD, 1);
+      market.run(0.015);
+    }
+  }
+
   /** No saga that came from that time on was refused or kept waiting, and none ever was late. */
   private static void assertServedFrom(Market market, long from) {
     long to = market.run(1);
@@ -52,13 +59,22 @@ class SoundLoadTest {
   void hangingRetriesOfOneActionGetNoOtherActionsSagasRefused(int rate) {
     Market market = warm(1, 1, rate);
     long from = market.now();
-    for (int i = 0; i < 300; i++) {
-      market.startAll("debit", Card.GOOD, 1);
-      market.run(0.015);
-    }
+    hangDebits(market);
     market.run(90);
 
     assertServedFrom(market, from);
+  }
+
+  /** Only a new call of its own action would open the window that those calls closed. */
+  @Test
+  void anActionThatFailedLongAgoGetsNoBurstUnderALimitRefused() {
+    Market market = new Market(seed, 1, 1, Duration.ofSeconds(30), 200, 0);
+    hangDebits(market);
+    market.run(90);
+    market.flood(0, 600, 1);
+    market.drain();
+
+    assertThat(market.flood).allMatch(visit -> visit.accepted && !visit.missedDeadline);
   }
 
   @Test

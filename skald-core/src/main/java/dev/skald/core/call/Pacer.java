@@ -52,6 +52,7 @@ final class Pacer {
   private long heldUpAt = Long.MIN_VALUE;
   private long refusedAt = Long.MIN_VALUE;
   private long blockedAt = Long.MIN_VALUE;
+  private long blockedSince;
   private long pacedAt = Long.MIN_VALUE;
 
   /**
@@ -131,6 +132,7 @@ final class Pacer {
 
   /** A call could not be made, because the service is failing or slow. It is not counted. */
   void blocked(long now) {
+    blockedSince = blockedAt > now - 1000 ? blockedSince : now;
     blockedAt = now;
     recovery.heldUp(now - 1000, 0, now);
   }
@@ -181,7 +183,9 @@ final class Pacer {
           now,
           backlogMillis > 1000 || refusedAt > now - 1000,
           blockedAt > now - 1000 && pacedAt <= now - 1000);
-      if (!recovery.afterOutage()) {
+      // Calls that the service is not answering don't show what it normally takes.
+      boolean justBlocked = blockedAt > now - 1000 && blockedSince > now - Recovery.MILLIS;
+      if (!recovery.afterOutage() && !justBlocked) {
         demand.measure(now, recovery.active() || backlogMillis > HOLD_UP_MILLIS);
       }
     }

@@ -1,6 +1,7 @@
 package dev.skald.core.call;
 
 import dev.skald.core.state.Key;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -37,6 +38,7 @@ final class ServiceAdmission {
   private final ServiceQueue calls;
   private final double declaredRate;
   private double expectedRate;
+  private double measuredRate;
   private long secondEnd;
 
   /** The whole deadline of the oldest held-back step, taken as typical of the rest. */
@@ -54,7 +56,7 @@ final class ServiceAdmission {
   ServiceAdmission(ServiceQueue calls, double declaredRate, double pace, long now) {
     this.calls = calls;
     this.declaredRate = declaredRate;
-    expectedRate = Math.max(pace, declaredRate);
+    expectedRate = measuredRate = Math.max(pace, declaredRate);
     secondEnd = now + 1000;
   }
 
@@ -62,13 +64,17 @@ final class ServiceAdmission {
     drained += firstAttempt || answered ? 1 : 0;
   }
 
-  /** While the service is {@code congested}, an empty queue does not show that it keeps up. */
-  void advance(long now, double pace, boolean congested, ToLongFunction<Call> millisLeft) {
+  /** {@code congested} says whether a call waits because its own action is failing or slow. */
+  void advance(long now, double pace, Predicate<Call> congested, ToLongFunction<Call> millisLeft) {
     boolean newSecond = now >= secondEnd;
     Key oldest = calls.firstDue(CallQueue.HELD_STEPS);
     if (oldest == null) {
       heldDeadlineMillis = Long.MAX_VALUE;
     } else if (newSecond || heldDeadlineMillis == Long.MAX_VALUE) {
+      // Deadlines may have emptied the queue, which does not show that the service keeps up again.
+      if (heldDeadlineMillis == Long.MAX_VALUE && congested.test(calls.get(oldest))) {
+        expectedRate = Math.min(expectedRate, measuredRate);
+      }
       heldDeadlineMillis = millisLeft.applyAsLong(calls.get(oldest));
       heldDeadlineMillis +=
           Math.min(
@@ -76,9 +82,10 @@ final class ServiceAdmission {
               Long.MAX_VALUE - Math.max(0, heldDeadlineMillis));
     }
     if (newSecond) {
-      double hoped =
-          hasBacklog() || congested ? DECAY * expectedRate : Math.max(pace, declaredRate);
-      expectedRate = Math.max(LEAST_RATE, Math.max(drained, hoped));
+      double least = Math.max(LEAST_RATE, drained);
+      measuredRate = Math.max(least, DECAY * measuredRate);
+      expectedRate =
+          Math.max(least, hasBacklog() ? DECAY * expectedRate : Math.max(pace, declaredRate));
       drained = 0;
       secondEnd = now + 1000;
     }

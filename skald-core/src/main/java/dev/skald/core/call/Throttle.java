@@ -178,12 +178,7 @@ final class Throttle {
   }
 
   private boolean congested(long now) {
-    for (Window window : actionWindows.values()) {
-      if (window.closed() || window.congested(now)) {
-        return true;
-      }
-    }
-    return false;
+    return actionWindows.values().stream().anyMatch(window -> window.troubled(now));
   }
 
   /** Begins a round of choices. */
@@ -191,7 +186,7 @@ final class Throttle {
     long now = context.loop.millis();
     pacer.advance(now, backlogMillis(), calls.size(CallQueue.NEW));
     ToLongFunction<Call> millisLeft = step -> listener.deadline(step) - context.passed();
-    admission.advance(now, pacer.pace(), congested(now), millisLeft);
+    admission.advance(now, pacer.pace(), step -> windowOf(step).troubled(now), millisLeft);
     admission.setRetryLeft(reviewRetries(now, millisLeft), now);
   }
 

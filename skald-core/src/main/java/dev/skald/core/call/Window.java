@@ -77,6 +77,10 @@ final class Window {
     return !closed() && room(now) > 0;
   }
 
+  boolean troubled(long now) {
+    return closed() || congested(now);
+  }
+
   boolean closed() {
     return limit < 1;
   }
