@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class LargeAnswersTest {
   private static final String TEXT = "x".repeat(200_000);
+  private static final AtomicInteger EXPORTS = new AtomicInteger();
 
   public record Doc(boolean cleared) {
     @Exposed
@@ -44,6 +46,15 @@ class LargeAnswersTest {
       @Override
       public Reply<Doc, String> apply(Doc doc, Turn<Doc> turn) {
         return turn.reply(new Doc(true), doc.cleared ? "" : TEXT);
+      }
+    }
+
+    @Exposed
+    public record Export() implements Command<Doc, String> {
+      @Override
+      public Reply<Doc, String> apply(Doc doc, Turn<Doc> turn) {
+        EXPORTS.incrementAndGet();
+        return turn.reply(doc, TEXT);
       }
     }
 
@@ -135,6 +146,41 @@ class LargeAnswersTest {
 
     Request read = Request.call("doc", objectOf(sound), "read", Bytes.EMPTY, "");
     assertThat(five.ask(five.node(0), read).body()).hasSize(2);
+  }
+
+  @Test
+  void batchesThatComeTogetherAndWaitForOneShardHoldBoundedAnswers() {
+    Cluster three =
+        new Cluster(cluster.app(), new Layout(3, 1, 3, cluster.layout().settings()), 1, null);
+    three.time().runUntil(three::healthy, 60_000);
+    List<Request> batch =
+        IntStream.range(0, 12)
+            .<Request>mapToObj(i -> Request.call("doc", "d" + i, "export", Bytes.EMPTY, ""))
+            .toList();
+    List<List<Response>> answered = new ArrayList<>();
+    AtomicInteger mostHeld = new AtomicInteger();
+    AtomicInteger delivered = new AtomicInteger();
+    EXPORTS.set(0);
+
+    three.node(2).crash();
+    for (int i = 0; i < 200; i++) {
+      three
+          .node(0)
+          .submit(
+              batch,
+              answers -> {
+                mostHeld.accumulateAndGet(EXPORTS.get() - delivered.get(), Math::max);
+                delivered.addAndGet(
+                    (int) answers.stream().filter(each -> each.code().succeeded()).count());
+                answered.add(
+                    answers.stream().map(each -> new Response(each.code(), Bytes.EMPTY)).toList());
+              });
+    }
+    three.time().runUntil(() -> answered.size() == 200, 60_000);
+
+    assertThat(answered).hasSize(200);
+    assertThat(delivered).hasPositiveValue().hasValue(EXPORTS.get());
+    assertThat(mostHeld.get() * (long) TEXT.length()).isLessThan(24 << 20);
   }
 
   private static String objectOf(Request call) {

@@ -148,11 +148,10 @@ public final class Gateway {
     if (groups.isEmpty()) {
       done.accept(Arrays.asList(responses));
     }
-    Pacer pacer = new Pacer();
+    Pacer pacer = new Pacer(heldAnswers);
     for (RequestGroup group : groups) {
       if (heldAnswers.mayExceedLimit(group.requests)) {
-        Pacer.Ticket ticket = pacer.newTicket();
-        ticket.await(() -> admitIfRoom(group.pacedBy(ticket)));
+        admitPaced(group, pacer);
       } else {
         admit(group, now);
       }
@@ -168,13 +167,15 @@ public final class Gateway {
   }
 
   /** A group that finds no room for its answers is refused before it has run. */
-  private void admitIfRoom(RequestGroup group) {
-    if (heldAnswers.full()) {
-      Response refusal = Response.problem(ResultCode.BUSY, HeldAnswers.NO_ROOM);
-      group.done.accept(Collections.nCopies(group.requests.size(), refusal));
-    } else {
-      admit(group, loop.millis());
-    }
+  private void admitPaced(RequestGroup group, Pacer pacer) {
+    Pacer.Ticket ticket = pacer.newTicket(group);
+    RequestGroup paced = group.pacedBy(ticket, heldAnswers);
+    ticket.await(
+        () -> admit(paced, loop.millis()),
+        () -> {
+          Response refusal = Response.problem(ResultCode.BUSY, HeldAnswers.NO_ROOM);
+          paced.done.accept(Collections.nCopies(paced.requests.size(), refusal));
+        });
   }
 
   private @Nullable Response faultIn(Request request) {
@@ -335,18 +336,12 @@ public final class Gateway {
       if (timedOut(group, now)) {
         giveUp(group, destination);
       } else if (group.ticket != null) {
-        group.ticket.await(() -> resendIfRoom(group));
+        group.ticket.await(
+            () -> resend(group, loop.millis()),
+            () -> fail(group, ResultCode.BUSY, HeldAnswers.NO_ROOM));
       } else {
         resend(group, now);
       }
-    }
-  }
-
-  private void resendIfRoom(RequestGroup group) {
-    if (heldAnswers.full()) {
-      fail(group, ResultCode.BUSY, HeldAnswers.NO_ROOM);
-    } else {
-      resend(group, loop.millis());
     }
   }
 
@@ -399,6 +394,7 @@ public final class Gateway {
       nextSweep = now + SWEEP_MILLIS;
       sweep(now);
     }
+    heldAnswers.reservations.tick(now);
     for (Destination destination : destinations.values()) {
       if (!destination.held.isEmpty() && !destination.inquiring) {
         inquire(destination);

@@ -11,15 +11,17 @@ import dev.skald.core.request.ResultCode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the answers that one loop holds while their client's other shards are still to answer.
  *
  * <p>An answer that doesn't fit is dropped only if a repeat can make up for it. The others are kept
- * beyond the limit, so the gateway asks for few of them at a time, and for none while it is {@link
- * #full}.
+ * beyond the limit, so the gateway asks for few of them at a time, only as far as it has {@link
+ * #reservations}, and for none while it is {@link #full}.
  */
 final class HeldAnswers {
   /** An answer this short takes no more than its request did. */
@@ -29,14 +31,23 @@ final class HeldAnswers {
   private static final Response NOT_READ = Response.problem(ResultCode.BUSY, NO_ROOM);
   private static final Response MAY_HAVE_WRITTEN = Response.problem(ResultCode.UNKNOWN, NO_ROOM);
 
+  /** The expected size of a handler's answers falls by one part in this many with a smaller one. */
+  private static final int DECAY = 64;
+
+  final Reservations reservations;
   private final Catalog catalog;
   private final long limit;
+
+  /** The largest recent answer of each handler. Null stands for those that this build lacks. */
+  private final IdentityHashMap<@Nullable Handler, Integer> largest = new IdentityHashMap<>();
+
   private long bytes;
 
   HeldAnswers(Catalog catalog, Settings settings) {
     this.catalog = catalog;
     // The checkpoint size stands in for a replica's share of the node's memory.
     limit = Math.clamp(2L * settings.checkpointBytes(), 8 << 20, 64 << 20);
+    reservations = new Reservations(limit);
   }
 
   boolean full() {
@@ -47,6 +58,34 @@ final class HeldAnswers {
   boolean mayExceedLimit(List<Request> requests) {
     return toKeep(requests).stream()
         .anyMatch(i -> kindOf((Request.Call) requests.get(i)) != Handler.Kind.EVENT);
+  }
+
+  /**
+   * What one shard's answers will probably take. A handler that has yet to answer may give the most
+   * that any can. A shard limits its answers itself, so a batch on its own need never wait.
+   */
+  long expectedBytes(List<Request> requests) {
+    long expected = 0;
+    for (Request request : requests) {
+      if (request instanceof Request.Call call && kindOf(call) != Handler.Kind.EVENT) {
+        expected += largest.getOrDefault(handlerOf(call), Request.MAX_BODY);
+      }
+    }
+    return Math.min(expected, limit / Pacer.PLACES);
+  }
+
+  void learn(List<Request> requests, List<Response> answers) {
+    for (int i = 0; i < requests.size(); i++) {
+      Response answer = answers.get(i);
+      if (requests.get(i) instanceof Request.Call call
+          && answer.code() != ResultCode.BUSY
+          && answer.code() != ResultCode.UNKNOWN) {
+        largest.merge(
+            handlerOf(call),
+            answer.body().length,
+            (old, size) -> Math.max(size, old - old / DECAY));
+      }
+    }
   }
 
   /**
@@ -121,8 +160,12 @@ final class HeldAnswers {
 
   /** What this build doesn't know may, at its leader, both write and give a result. */
   private Handler.Kind kindOf(Request.Call call) {
-    ObjectModel model = catalog.object(call.address().type());
-    Handler handler = model == null ? null : model.handler(call.handler());
+    Handler handler = handlerOf(call);
     return handler == null ? Handler.Kind.COMMAND : handler.kind();
+  }
+
+  private @Nullable Handler handlerOf(Request.Call call) {
+    ObjectModel model = catalog.object(call.address().type());
+    return model == null ? null : model.handler(call.handler());
   }
 }

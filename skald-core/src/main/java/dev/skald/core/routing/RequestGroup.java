@@ -105,9 +105,13 @@ final class RequestGroup {
   }
 
   /** The same group, before it is sent, which leaves its place once it has been answered. */
-  RequestGroup pacedBy(Pacer.Ticket place) {
-    RequestGroup paced =
-        new RequestGroup(range, requests, submittedAt, done.andThen(answers -> place.leave()));
+  RequestGroup pacedBy(Pacer.Ticket place, HeldAnswers held) {
+    Consumer<List<Response>> leave =
+        answers -> {
+          held.learn(requests, answers);
+          place.leave();
+        };
+    RequestGroup paced = new RequestGroup(range, requests, submittedAt, done.andThen(leave));
     paced.ticket = place;
     return paced;
   }
