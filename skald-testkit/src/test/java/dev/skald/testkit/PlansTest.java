@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -50,6 +51,18 @@ class PlansTest {
 
       @Override
       public Wallet undo(Wallet wallet, String coupon, Turn<Wallet> turn) {
+        return wallet;
+      }
+    }
+
+    record Report(Optional<Void> debit) implements StepWithResult<Wallet, Boolean> {
+      @Override
+      public Reply<Wallet, Boolean> apply(Wallet wallet, Turn<Wallet> turn) {
+        return turn.reply(wallet, debit.isPresent());
+      }
+
+      @Override
+      public Wallet undo(Wallet wallet, Boolean debited, Turn<Wallet> turn) {
         return wallet;
       }
     }
@@ -145,6 +158,23 @@ class PlansTest {
             });
 
     assertThat(run.result(String.class)).isEqualTo("ran");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aLaterMessageCanCarryWhetherAConditionalStepRan(int times) {
+    SagaRun<Boolean> run =
+        run(
+            times,
+            plan -> {
+              var debited =
+                  plan.stepIf(
+                      "debit", (n, done) -> n > 0, (n, done) -> new Wallet.Debit().to("ada"));
+              return plan.step(
+                  "report", (n, done) -> new Wallet.Report(done.get(debited)).to("ada"));
+            });
+
+    assertThat(run.result(Boolean.class)).isEqualTo(times > 0);
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.skald.core.deploy.Agreement;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
+import dev.skald.core.json.NoResult;
 import dev.skald.core.json.UnreadableException;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.Address;

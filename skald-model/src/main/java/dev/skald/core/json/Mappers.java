@@ -62,6 +62,7 @@ final class Mappers {
           .annotationIntrospector(new LosslessAnnotations())
           .addHandler(new SkippedFields.Collector())
           .addModule(records(false))
+          .addModule(NoResult.Storage.module())
           .addModule(new SimpleModule("classes").setSerializerModifier(new WholeClasses()))
           .build();
 
