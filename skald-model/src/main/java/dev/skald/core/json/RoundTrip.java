@@ -7,10 +7,9 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -43,11 +42,24 @@ final class RoundTrip {
     }
   }
 
-  /** Instances of the application's classes already compared, since those may form a cycle. */
-  private @Nullable Set<Object> entered;
+  /** Two instances, by their identity. */
+  private record Pair(Object value, Object back) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Pair pair && pair.value == value && pair.back == back;
+    }
 
-  /** The same instances, in the order in which they were entered. */
-  private final List<Object> trail = new ArrayList<>();
+    @Override
+    public int hashCode() {
+      return 31 * System.identityHashCode(value) + System.identityHashCode(back);
+    }
+  }
+
+  /** Instances of the application's classes already compared, since those may form a cycle. */
+  private @Nullable Set<Pair> entered;
+
+  /** The same pairs, in the order in which they were entered. */
+  private final List<Pair> trail = new ArrayList<>();
 
   /** Whether a number must keep its class, and a sorted map or set must go on sorting. */
   private final boolean exact;
@@ -324,12 +336,13 @@ final class RoundTrip {
       return compareEachField(value, back);
     }
     if (entered == null) {
-      entered = Collections.newSetFromMap(new IdentityHashMap<>());
+      entered = new HashSet<>();
     }
-    if (!entered.add(value)) {
+    Pair pair = new Pair(value, back);
+    if (!entered.add(pair)) {
       return null;
     }
-    trail.add(value);
+    trail.add(pair);
     return compareEachField(value, back);
   }
 
