@@ -7,6 +7,7 @@ import dev.skald.api.Http;
 import dev.skald.core.context.Failure;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.NotSentException;
+import dev.skald.core.port.OutgoingHeaders;
 import dev.skald.core.wire.Bytes;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -69,20 +70,13 @@ final class OutboundRequest {
     return isAscii(target) ? target : URI.create("/." + target).toASCIIString().substring(2);
   }
 
-  /** Values are sent as UTF-8. Errors don't quote them, since they may be credentials. */
   boolean isHead() {
     return method.equals(HttpMethod.HEAD);
   }
 
+  /** Values are sent as UTF-8. */
   private void addHeader(String name, String value) {
-    if (HttpHeaderNames.HOST.contentEqualsIgnoreCase(name)
-        || HttpHeaderNames.CONTENT_LENGTH.contentEqualsIgnoreCase(name)
-        || HttpHeaderNames.TRANSFER_ENCODING.contentEqualsIgnoreCase(name)) {
-      throw new IllegalArgumentException("The header " + name + " is set by Skald");
-    }
-    if (!isAscii(name)) {
-      throw new IllegalArgumentException("A header's name has a forbidden character");
-    }
+    OutgoingHeaders.check(name, value);
     headers.add(name, isAscii(value) ? value : new String(value.getBytes(UTF_8), ISO_8859_1));
   }
 

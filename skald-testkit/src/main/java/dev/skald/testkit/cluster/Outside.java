@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Http;
 import dev.skald.core.port.NotSentException;
+import dev.skald.core.port.OutgoingHeaders;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.util.HashMap;
@@ -42,6 +43,13 @@ public final class Outside {
 
   CompletionStage<Http.Response> send(Http.Request request) {
     CompletableFuture<Http.Response> answer = new CompletableFuture<>();
+    try {
+      request.headers().forEach(OutgoingHeaders::check);
+    } catch (IllegalArgumentException forbidden) {
+      String why = "the request was not sent: " + forbidden;
+      travel(0, () -> answer.completeExceptionally(new NotSentException(why, forbidden)));
+      return answer;
+    }
     String host = String.valueOf(request.uri().getHost());
     Server server = servers.get(host.toLowerCase(Locale.ROOT));
     if (server == null || mishap()) {
