@@ -64,3 +64,6 @@ A second run just missed, at 1.50, so the budget's ceiling went from 1.47 to 1.4
 
 **A burst learnt as normal.** A third run gave 2.07, for 14 s after the kill. Its flood had taken three seconds to reach the provider, which is enough to move a shard's median. Simulated, such a burst
 raised the pace to 3.8 times the true normal rate. Now the rate is not measured in the first 10 s for which a service keeps calls waiting. The test is `PacingTest.aBurstThatASlowServiceHasNotAnsweredIsNotLearntAsNormal`.
+
+**Not shown on starved cores.** Two more runs, with that fix, gave 2.84 and 2.71 behind charges. Their four cores were shared with other work, and they accepted 5,687 and 7,725 of the flood, against 3,340 to 4,117 before.
+They were not traced. The guess is that the flood trickled in for so long that it passed for normal demand. A simulation of the benchmark on the same code gave 1.44.
