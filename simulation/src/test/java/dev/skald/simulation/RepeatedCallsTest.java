@@ -738,6 +738,120 @@ class RepeatedCallsTest {
     assertThat(open).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', -charge, 200", "-1, -2, 200", "'', -charge, 503", "-1, -2, 503"})
+  void aRequestThatADeployDropsIsNotSentInPlaceOfTheCharge(
+      String first, String second, int toRegistration) {
+    pass(5); // The cluster agrees on its format.
+    bank.run =
+        (unused, attempt) ->
+            post(attempt, "/customers", first).thenCompose(id -> post(attempt, "/charges", second));
+    answers(toRegistration, 503);
+    sell(false);
+    pass(0.05);
+    deploy((unused, attempt) -> post(attempt, "/charges", first));
+
+    assertThat(seen).isEmpty();
+    assertThat(stalled().toString()).contains("another method or path");
+  }
+
+  @Test
+  void aDeployThatRenumbersAChargeToAFetchedAddressDoesNotRepeatIt() {
+    pass(5); // The cluster agrees on its format.
+    bank.run = (unused, attempt) -> post(attempt, "/sessions/a/charges", "-1");
+    loseTheFirstAnswer();
+    deploy(
+        (unused, attempt) ->
+            post(attempt, "/customers", "-1")
+                .thenCompose(id -> post(attempt, "/sessions/b/charges", "-2")));
+
+    assertThat(keys()).noneMatch(key -> key.endsWith("-2"));
+    assertThat(stalled()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anActionsOnlyRequestIsRepeatedThoughADeployMovesIt(boolean declarative) {
+    pass(5); // The cluster agrees on its format.
+    answers(503);
+    sell(declarative);
+    pass(0.05);
+    bank.request = attempt -> Http.post(CHARGES.resolve("/v2"), 5);
+    deploy(bank.run);
+
+    assertThat(seen).extracting(FakeRequest::path).containsExactly("/charges");
+    assertThat(stalled()).isEmpty();
+  }
+
+  /** Runs another build against a bank that is well, and forgets what was sent before. */
+  private void deploy(BiFunction<Bank, Attempt, CompletionStage<String>> run) {
+    bank.run = run;
+    answers(200);
+    seen.clear();
+    restartOn(shop().service(Service.of("bank", Bank.class, bank)));
+    pass(5);
+  }
+
+  @Test
+  void aCallIsNotAppliedByTheAnswerToAnItemWhoseNumberAnotherHasTaken() {
+    List<String> open = new ArrayList<>(List.of("hat", "scarf"));
+    bank.run =
+        (unused, attempt) -> {
+          CompletionStage<?> all = attempt.fetch(Http.get(CHARGES));
+          for (String item : open) {
+            String number = "-" + open.indexOf(item);
+            all = all.thenCompose(done -> refund(attempt, number, item));
+          }
+          open.remove("hat");
+          return all.thenApply(done -> "done");
+        };
+    answers(200, 200, 503, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(stalled().toString()).contains("may have been meant for");
+  }
+
+  @Test
+  void anActionMayChooseItsNextRequestByAnAnswer() {
+    bank.run =
+        (unused, attempt) ->
+            post(attempt, "/charges", "-charge")
+                .exceptionallyCompose(
+                    failure ->
+                        post(attempt, "/alerts", "-alert")
+                            .thenCompose(told -> CompletableFuture.failedStage(failure)))
+                .thenCompose(id -> post(attempt, "/receipts", "-receipt"));
+    answers(503, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(seen)
+        .extracting(FakeRequest::path)
+        .containsExactly("/charges", "/alerts", "/charges", "/receipts");
+  }
+
+  @Test
+  void aRequestMayBeSkippedWhateverItsKeyIsMadeFrom() {
+    Http.Request register =
+        Http.post(CHARGES.resolve("/customers"), "ada").header("Idempotency-Key", "customer-ada");
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenCompose(
+                    found ->
+                        posts().isEmpty()
+                            ? attempt.http(register, Bank::read)
+                            : CompletableFuture.completedStage(""))
+                .thenCompose(known -> post(attempt, "/charges", "-charge"));
+    answers(200, 503, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(posts()).extracting(FakeRequest::path).containsExactly("/customers", "/charges");
+  }
+
   private static CompletionStage<String> refund(Attempt attempt, String suffix, Object body) {
     return attempt.http(
         Http.post(REFUNDS, body).header("Idempotency-Key", attempt.idempotencyKey() + suffix),
@@ -1173,6 +1287,31 @@ class RepeatedCallsTest {
     assertThat(stalled().findValuesAsString("what")).singleElement().asString().startsWith("call");
     assertThat(seen).hasSize(1);
     assertThat(heard()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c", "another"})
+  void aLateHandlerDoesNotHideBlockingCodeThatOutlastsItsTimeOut(String lateClerk) {
+    List<Integer> statuses = new ArrayList<>();
+    Map<String, ?> finding = Map.of("applied", false);
+    bank.run =
+        (unused, attempt) ->
+            attempt.blocking(
+                () -> {
+                  // The cluster goes on while this does not return.
+                  pass(15);
+                  byte[] none = Json.write(Map.of());
+                  cluster.ask(
+                      cluster.node(0), Request.call("clerk", lateClerk, "dawdle", none, ""));
+                  pass(15);
+                  statuses.add(resolve("clerk", "c", finding).status());
+                  return "done";
+                });
+    tell(1, false);
+    pass(60);
+
+    assertThat(statuses).containsExactly(409);
+    assertThat(resolve("clerk", "c", finding).status()).isEqualTo(200);
   }
 
   @Test

@@ -8,6 +8,8 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.ByteBuffer;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
@@ -33,17 +35,36 @@ final class CodeDigest {
 
   /** It is never 0. Code that can't be read from the class path gets a name that no other has. */
   static long of(App app) {
-    ClassLoader system = ClassLoader.getSystemClassLoader();
-    boolean onClassPath =
-        app.services().stream()
-            .allMatch(each -> system.getUnnamedModule().equals(each.type().getModule()));
-    if (app.services().isEmpty() || !onClassPath) {
-      return unique();
-    }
-    return of(
+    List<Path> classPath =
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
             .map(Path::of)
-            .toList());
+            .toList();
+    boolean readable =
+        app.services().stream()
+            .map(each -> each.type().getModule())
+            .allMatch(each -> !each.isNamed() && loadsOnlyFrom(each.getClassLoader(), classPath));
+    return readable && !app.services().isEmpty() ? of(classPath) : unique();
+  }
+
+  /**
+   * Spring Boot's launcher has a loader for the folders and jars inside a jar of the class path.
+   */
+  static boolean loadsOnlyFrom(ClassLoader loader, List<Path> classPath) {
+    return ClassLoader.getSystemClassLoader().equals(loader)
+        || (loader instanceof URLClassLoader nested
+            && nested.getURLs().length > 0
+            && Stream.of(nested.getURLs())
+                .allMatch(url -> classPath.stream().anyMatch(jar -> isInside(url, jar)))
+            && loadsOnlyFrom(nested.getParent(), classPath));
+  }
+
+  private static boolean isInside(URL url, Path jar) {
+    try {
+      return url.toString()
+          .startsWith("jar:nested:" + jar.toRealPath().toUri().getRawPath() + "/!");
+    } catch (IOException missing) {
+      return false;
+    }
   }
 
   static long of(List<Path> classPath) {
@@ -84,7 +105,7 @@ final class CodeDigest {
   private static List<Path> addJar(Path path, Map<String, Long> checksums) throws IOException {
     try (JarFile jar = new JarFile(path.toFile(), false)) {
       jar.stream()
-          .filter(entry -> isCode(entry.getName()))
+          .filter(entry -> isCode(entry.getName()) || entry.getName().endsWith(".jar"))
           .forEach(entry -> checksums.putIfAbsent(entry.getName(), entry.getCrc()));
       Manifest manifest = jar.getManifest();
       String more =

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.api.App;
 import dev.skald.api.Service;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,6 +59,34 @@ class CodeDigestTest {
     App app = App.named("shop").service(Service.of("bank", Bank.class, new Bank()));
 
     assertThat(CodeDigest.of(app)).isEqualTo(CodeDigest.of(app));
+  }
+
+  @Test
+  void aJarInsideAJarCounts() throws IOException {
+    assertThat(CodeDigest.of(List.of(jar("a.jar", "BOOT-INF/lib/keys.jar", "one", ""))))
+        .isNotEqualTo(CodeDigest.of(List.of(jar("b.jar", "BOOT-INF/lib/keys.jar", "two", ""))));
+  }
+
+  @Test
+  @SuppressWarnings("deprecation") // Nothing else gives a jar: URL a handler, as Spring Boot does.
+  void aLoaderOfWhatIsInsideAJarLoadsFromTheClassPath() throws IOException {
+    List<Path> classPath = List.of(jar("app.jar", "Main.class", "main", "").toRealPath());
+    String path = classPath.getFirst().toUri().getRawPath();
+    URLStreamHandler unused =
+        new URLStreamHandler() {
+          @Override
+          protected URLConnection openConnection(URL url) throws IOException {
+            throw new IOException("nothing is loaded");
+          }
+        };
+    URL classes = new URL("jar", null, -1, "nested:" + path + "/!BOOT-INF/classes/!/", unused);
+    URL outside = dir.resolve("plugin.jar").toUri().toURL();
+
+    try (URLClassLoader boot = new URLClassLoader(new URL[] {classes});
+        URLClassLoader wider = new URLClassLoader(new URL[] {classes, outside})) {
+      assertThat(CodeDigest.loadsOnlyFrom(boot, classPath)).isTrue();
+      assertThat(CodeDigest.loadsOnlyFrom(wider, classPath)).isFalse();
+    }
   }
 
   private Path jar(String name, String file, String content, String classPath) throws IOException {

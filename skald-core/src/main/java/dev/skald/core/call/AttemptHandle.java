@@ -77,6 +77,8 @@ final class AttemptHandle implements Attempt {
       returnedLastChange = stage == lastChange;
       if (changes == 0) {
         requests.lookedUp(); // It may be waiting for a client of its own.
+      } else if (changes == 1 && returnedLastChange) {
+        requests.returnedItsOnlyRequest();
       }
     }
     finishedOne();
@@ -253,6 +255,7 @@ final class AttemptHandle implements Attempt {
           flight.continueInTurn(
               () -> {
                 try {
+                  requests.answered();
                   return cause != null
                       ? watched.completeExceptionally(cause)
                       : watched.complete(converter.convert(answer));

@@ -323,8 +323,19 @@ final class InFlightCall {
 
   /** Whether anything that the attempt began is known to be going on, even after its end. */
   boolean hasOpenWork() {
-    // A stage that an abandoned thread asked for never completes.
-    return open.anyThread() || (open.anyStage() && loop.millis() <= deadline);
+    return open.any(loop.millis(), deadline);
+  }
+
+  /** Lets nothing more begin, and has the node remember what is still going on. */
+  private void close() {
+    attempt.close();
+    if (hasOpenWork()) {
+      // These are all that is kept, since blocking code may never return.
+      OpenWork work = open;
+      Loop clock = loop;
+      long until = deadline;
+      env.lingering().add(call.idempotencyKey(), () -> work.any(clock.millis(), until));
+    }
   }
 
   /** Its leader has started over, so whatever waited for the dropped batch is done again. */
@@ -342,7 +353,7 @@ final class InFlightCall {
   /** Its leader has ended, so nothing more of it may begin. */
   void orphan() {
     orphaned = true;
-    attempt.close();
+    close();
     ended |= deadline == Long.MAX_VALUE;
   }
 
@@ -428,7 +439,7 @@ final class InFlightCall {
   private void end(@Nullable Object result, @Nullable Throwable thrown) {
     if (!ended) {
       ended = true;
-      attempt.close();
+      close();
       share.close(!attempt.sentNothing());
       value = result;
       error = thrown;

@@ -48,8 +48,14 @@ final class Requests {
    * A changing request as the action asked for it.
    *
    * @param unkeyed whether it has no key of its own
+   * @param afterAnswer whether the action had heard what became of an earlier one
    */
-  record Asked(Http.Request request, SavedRequest fresh, boolean unkeyed, Place place) {}
+  record Asked(
+      Http.Request request,
+      SavedRequest fresh,
+      boolean unkeyed,
+      Place place,
+      boolean afterAnswer) {}
 
   private final String callKey;
   private final int number;
@@ -74,6 +80,14 @@ final class Requests {
   /** Whether the action has had a way to learn what earlier attempts have done. */
   private boolean lookedUp;
 
+  private boolean answered;
+
+  /** Whether the action has made one request and returned its stage, so that none follows it. */
+  private boolean single;
+
+  /** Whether the request is an {@code HttpAction}'s. */
+  private boolean declarative;
+
   Requests(Call call, List<SavedRequest> saved, long build) {
     this.build = build;
     number = call.history().attempts();
@@ -95,6 +109,15 @@ final class Requests {
     lookedUp = true;
   }
 
+  /** The action is about to hear what became of a request, and may choose its next by that. */
+  synchronized void answered() {
+    answered = true;
+  }
+
+  synchronized void returnedItsOnlyRequest() {
+    single = true;
+  }
+
   /** The request has had a 2xx answer, and the action has accepted that. */
   synchronized void finished(Asked asked) {
     finished.add(asked.fresh.key());
@@ -105,8 +128,26 @@ final class Requests {
     return saved;
   }
 
+  /** Why the attempt, which has ended, settles nothing whatever the action gave, or null. */
   synchronized @Nullable String objection() {
-    return objection;
+    if (objection != null) {
+      return objection;
+    }
+    List<SavedRequest> leftOut =
+        saved.stream().filter(each -> !given.containsKey(each.key())).toList();
+    for (SavedRequest sent : leftOut.isEmpty() ? List.<SavedRequest>of() : saved) {
+      SavedRequest asked = given.get(sent.key());
+      if (asked == null || sent.sameAs(asked)) {
+        continue;
+      }
+      for (SavedRequest old : leftOut) {
+        if (sent.sameTarget(asked) ? old.sameAs(asked) : old.sameTarget(asked)) {
+          return "The request under %s was repeated, but that key may have been meant for the one that was saved under %s. Give each request the same key in every attempt and build, or resolve the call"
+              .formatted(sent.key(), old.key());
+        }
+      }
+    }
+    return null;
   }
 
   /** {@code requests}, with what this attempt has shown of them. */
@@ -116,13 +157,20 @@ final class Requests {
 
   private SavedRequest.Notes notesOf(SavedRequest request) {
     SavedRequest.Notes old = request.notes();
-    if (isBare(request)) {
-      return keyShared ? new SavedRequest.Notes(true, 0, false) : old;
+    if (isBare(request) && keyShared) {
+      return new SavedRequest.Notes(true, 0, false);
     }
     SavedRequest again = given.get(request.key());
-    return again == null || !again.sameTarget(request)
-        ? old
+    if (again == null || old.keyShared() || !(again.sameTarget(request) || isOurs(request))) {
+      return old;
+    }
+    return declarative || (single && isBare(request))
+        ? SavedRequest.Notes.NONE
         : new SavedRequest.Notes(false, build, old.finished() || finished.contains(request.key()));
+  }
+
+  private boolean isOurs(SavedRequest request) {
+    return request.notes().build() == build;
   }
 
   static boolean changesNothing(Http.Request request) {
@@ -141,23 +189,28 @@ final class Requests {
   }
 
   Http.Request repeatable(Asked asked) {
-    return traced(rebuild(asked.request, match(asked.fresh, asked.unkeyed, asked.place)));
+    return traced(rebuild(asked.request, match(asked)));
   }
 
   Asked ask(Http.Request request, Place place) {
     String ownKey = header(request, KEY);
-    return new Asked(
-        request, describe(request, ownKey == null ? callKey : ownKey), ownKey == null, place);
+    SavedRequest fresh = describe(request, ownKey == null ? callKey : ownKey);
+    synchronized (this) {
+      return new Asked(request, fresh, ownKey == null, place, answered);
+    }
   }
 
   /** Whether it has a new key, and may be sent only after a saved request has been asked for. */
   synchronized boolean isEarly(Asked asked) {
     return objection == null
         && find(saved, asked.fresh.key()) == null
-        && whyNotNew(asked.fresh, asked.place) != null;
+        && whyNotNew(asked.fresh, lookedUp) != null;
   }
 
-  private synchronized SavedRequest match(SavedRequest fresh, boolean unkeyed, Place place) {
+  private synchronized SavedRequest match(Asked asked) {
+    SavedRequest fresh = asked.fresh;
+    Place place = asked.place;
+    declarative |= place == Place.ONLY;
     SavedRequest earlier = find(saved, fresh.key());
     if (earlier == null
         && place == Place.ONLY
@@ -167,11 +220,12 @@ final class Requests {
     }
     SavedRequest sibling = given.get(fresh.key());
     if (sibling != null
-        && (unkeyed || !(sibling.sameAs(fresh) || (earlier != null && earlier.sameAs(fresh))))) {
+        && (asked.unkeyed
+            || !(sibling.sameAs(fresh) || (earlier != null && earlier.sameAs(fresh))))) {
       keyShared |= isBare(fresh);
       objection = OWN_KEYS;
     } else if (objection == null && earlier == null) {
-      objection = whyNotNew(fresh, place);
+      objection = whyNotNew(fresh, lookedUp || asked.afterAnswer);
     } else if (objection == null && earlier != null) {
       objection = whyNotRepeat(fresh, earlier, place);
     }
@@ -187,20 +241,24 @@ final class Requests {
     return earlier == null ? fresh : earlier.digested() ? earlier.with(fresh.body()) : earlier;
   }
 
-  /** Why a request with a new key may be a saved one all the same, or null. */
-  private @Nullable String whyNotNew(SavedRequest fresh, Place place) {
+  /**
+   * Why a request with a new key may be a saved one all the same, or null.
+   *
+   * @param informed whether the action can have learnt that a saved request is not needed
+   */
+  private @Nullable String whyNotNew(SavedRequest fresh, boolean informed) {
     boolean sameTargetLeftOut = false;
     SavedRequest unfinished = null;
     for (SavedRequest old : saved) {
       SavedRequest again = given.get(old.key());
       if (again != null) {
         // A key that has moved to another path may have left its request to the new key.
-        if (!old.sameTarget(again) && (isBare(old) || old.sameTarget(fresh))) {
+        if (!old.sameTarget(again) && (!isOurs(old) || old.sameTarget(fresh))) {
           return newKey(old.key(), "whose key it has used for another method or path");
         }
         continue;
       }
-      String why = whyNotLeftOut(old, fresh, place);
+      String why = whyNotLeftOut(old, fresh, informed);
       if (why != null) {
         return newKey(old.key(), why);
       }
@@ -216,19 +274,17 @@ final class Requests {
    * An action may look up what is done, and leave that out. Only the code that gave a request its
    * key can be taken to mean another request by another key.
    */
-  private @Nullable String whyNotLeftOut(SavedRequest old, SavedRequest fresh, Place place) {
-    if (isBare(old) || !old.key().contains(callKey)) {
-      return "which has no key of its own that is made from the call's";
-    } else if (old.notes().build() != build) {
-      return "which another build may have sent";
-    } else if (place == Place.ONLY || !lookedUp) {
+  private @Nullable String whyNotLeftOut(SavedRequest old, SavedRequest fresh, boolean informed) {
+    if (!informed) {
       return "and has looked nothing up";
+    } else if (!isOurs(old)) {
+      return "which another build may have sent";
     }
     return old.sameAs(fresh) ? "which has the same method, path and body" : null;
   }
 
   private static String newKey(String savedKey, String why) {
-    return "A request has a new Idempotency-Key, and could be applied twice, since this attempt has not asked for the saved one under %s, %s. Ask for the same requests in every attempt and build, under keys made from attempt.idempotencyKey(), or resolve the call"
+    return "A request has a new Idempotency-Key, and could be applied twice, since this attempt has not asked for the saved one under %s, %s. Ask for the same requests in every attempt and build, each under the same key, or resolve the call"
         .formatted(savedKey, why);
   }
 
@@ -241,13 +297,26 @@ final class Requests {
     } else if (earlier.notes().keyShared()) {
       return OWN_KEYS;
     }
-    // The call's own key names no request in particular.
-    boolean mayBeAnother = place == Place.LATER || (place == Place.ONLY && saved.size() > 1);
-    return isBare(fresh) && mayBeAnother && !earlier.sameTarget(fresh)
+    if (earlier.sameTarget(fresh) || mayMove(earlier, place)) {
+      return null;
+    }
+    return isBare(fresh) && place == Place.LATER
         ? "An earlier attempt used the call's key for another method or path. Give a request whose"
             + " address varies, or that is one of several, its own Idempotency-Key header, such as"
             + " attempt.idempotencyKey() + \"-upload\""
-        : null;
+        : "Another build may have used the key %s for another method or path, and so for another request. Go back to that build, or resolve the call"
+            .formatted(earlier.key());
+  }
+
+  /** Whether its key still names that request, though it comes with another method or path. */
+  private boolean mayMove(SavedRequest earlier, Place place) {
+    // The call's own key names no request in particular, so only its place can.
+    if (isBare(earlier) && place == Place.LATER) {
+      return false;
+    }
+    // Another build may have given a key to another request, unless the action makes just one.
+    boolean wasAlone = saved.size() == 1 && earlier.notes().build() == 0;
+    return isOurs(earlier) || (wasAlone && (isBare(earlier) || place == Place.ONLY));
   }
 
   private boolean isBare(SavedRequest request) {

@@ -67,9 +67,6 @@ final class Resolutions {
   /** By the row of the attempt. An entry stays until that ends, even if nobody waits any more. */
   private final Map<Key, List<Waiter>> waiting = new LinkedHashMap<>();
 
-  /** Attempts that have ended before their requests, which may therefore still leave. */
-  private final List<InFlightCall> lingering = new ArrayList<>();
-
   Resolutions(Context context, KeyAges ages, Outcomes outcomes) {
     this.context = context;
     this.ages = ages;
@@ -136,10 +133,7 @@ final class Resolutions {
 
   /** Whether a request that outlives its attempt could yet make the finding false. */
   private boolean mayBeOvertaken(Call call, Resolution resolution) {
-    String key = call.idempotencyKey();
-    return !resolution.applied
-        && lingering.stream()
-            .anyMatch(each -> each.hasOpenWork() && each.call().idempotencyKey().equals(key));
+    return !resolution.applied && context.env.lingering().isOpen(call.idempotencyKey());
   }
 
   /**
@@ -181,9 +175,6 @@ final class Resolutions {
 
   /** Records how an attempt has ended, and then the resolutions that waited for it. */
   void ended(InFlightCall flight, Ending ending, Calls.Listener listener) {
-    if (!(ending instanceof Ending.Applied) && flight.hasOpenWork()) {
-      lingering.add(flight);
-    }
     List<Waiter> waiters = waiting.isEmpty() ? null : waiting.remove(flight.row);
     outcomes.ended(flight, ending, waiters == null ? 0 : REST_MILLIS, listener);
     if (waiters == null) {
@@ -227,7 +218,7 @@ final class Resolutions {
 
   /** Turns away the resolutions that have waited as long as their requests may. */
   void tick(long now) {
-    lingering.removeIf(flight -> !flight.hasOpenWork());
+    context.env.lingering().forgetEnded();
     for (List<Waiter> waiters : waiting.values()) {
       while (!waiters.isEmpty() && waiters.getFirst().until <= now) {
         String why =

@@ -24,7 +24,8 @@ public record SavedRequest(
    * What attempts have shown of a request. They are stored from format 3.
    *
    * @param keyShared whether the action has been seen to ask for another request under its key
-   * @param build the last that asked for it under a key of its own, or 0
+   * @param build the last that asked for it, or 0 if that is unknown, or if it is an {@code
+   *     HttpAction}'s or is all that its action does under the call's key
    * @param finished whether it has had a 2xx answer that the action accepted
    */
   public record Notes(boolean keyShared, long build, boolean finished) {

@@ -27,7 +27,36 @@ public record Environment(
     SlowCode slowCode,
     Observer observer,
     long run,
-    long build) {
+    long build,
+    LingeringWork lingering) {
+
+  /** For a node that has just started. */
+  public Environment(
+      int node,
+      ClusterMap clusterMap,
+      Catalog catalog,
+      Settings settings,
+      Growth growth,
+      Leaders leaders,
+      RejoinPacer rejoinPacer,
+      SlowCode slowCode,
+      Observer observer,
+      long run,
+      long build) {
+    this(
+        node,
+        clusterMap,
+        catalog,
+        settings,
+        growth,
+        leaders,
+        rejoinPacer,
+        slowCode,
+        observer,
+        run,
+        build,
+        new LingeringWork());
+  }
 
   /** For a leader that runs outside any cluster. */
   public Environment(
