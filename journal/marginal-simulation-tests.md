@@ -63,3 +63,9 @@ So A now uses that log, and its limit was lowered from 120 to 105. `-Dmarket.see
 `OverloadTest.aShardWhoseLoopIsFullFinishesWhatItAcceptsInFewCommits` wants a full loop to accept 90% of its capacity, and failed with 19,763 sagas in 10 s against 20,000. On five seeds whose handlers
 are equally slow, the shard accepted 19,643 to 19,891, but the capacity came out at 2,222 to 2,778 a second. It was taken from 100 sagas, less the provider's 50 ms, in which the loop was working too.
 Measured with 1,500 sagas and a provider that answers at once, it is 1,926 to 2,024. The limits are unchanged. Timing the last call, not the last answer, still left out the sagas' final turns.
+
+## A fifth: the fault missed
+
+`BadDisksTest.damageInALogIsReportedAndRepairedFromPeers` flips 20 bits in a log's files and wants the damage reported. After an unrelated change, seed 2 reported none. That looked like undetected damage,
+so we printed each flip and what recovery needed. It needed only segments 34 and 35, and every flip had landed in older, free or unused files. The test now flips another 20 if the first go unreported, up to five times.
+`LogRecoveryTest` is the one that checks single flips against a model.

@@ -21,11 +21,16 @@ class BadDisksTest {
         stage -> {
           stage.append("t", 1, 30);
           Node victim = stage.leader(0);
-          victim.crash();
-          for (int flips = 0; flips < 20; flips++) {
-            victim.disk().damageLog();
+          // Most of the log's files hold nothing that is needed, so a round of flips can miss.
+          for (int round = 0;
+              round < 5 && stage.trace.stream().noneMatch(BadDisksTest::reportsDamage);
+              round++) {
+            victim.crash();
+            for (int flips = 0; flips < 20; flips++) {
+              victim.disk().damageLog();
+            }
+            victim.start();
           }
-          victim.start();
           assertRepaired(stage, victim, 30);
         });
   }
