@@ -9,7 +9,6 @@ Such calls also start in doubt for a retention after a release.
 
 **Cost.** Eight bytes in a callback that has to be stored, and a hash for each such call.
 
-**What is left.** A step's key holds its place among the saga's branches, so a repeat that skips or adds an earlier branch gives its handler's actions new keys. The callbacks of a saga's start,
-of a signal and of a call that gave up still draw theirs by chance. No change was tried for those.
+**What is left.** A step's key holds its place among the saga's branches, so a repeat that skips or adds an earlier branch gives its handler's actions new keys. Other callbacks were [mended later](restore-rekeys-other-callbacks.md).
 
 **Test.** `RestoreTest.callsOfStepsUndosAndCallbacks*`, which failed before.

@@ -18,6 +18,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Resolving a call whose action has stopped waiting for a request that is still open. */
@@ -66,16 +68,20 @@ class EndedAttemptTest {
 
   private final List<CompletableFuture<String>> stages = new ArrayList<>();
   private final List<Attempt> attempts = new ArrayList<>();
-  private final Cluster cluster =
-      new Cluster(
-          App.named("shop")
-              .object("order", new Order())
-              .service(Service.of("bank", Bank.class, new Bank(stages, attempts))),
-          new Layout(1, 1, 1, Settings.DEFAULT),
-          1,
-          null,
-          null);
+  private Cluster cluster = clusterOf(1);
+  private Node asked = cluster.node(0);
   private String key = "";
+
+  private Cluster clusterOf(int nodes) {
+    return new Cluster(
+        App.named("shop")
+            .object("order", new Order())
+            .service(Service.of("bank", Bank.class, new Bank(stages, attempts))),
+        new Layout(nodes, 1, 1, Settings.DEFAULT),
+        1,
+        null,
+        null);
+  }
 
   @BeforeEach
   void beginARetryOfAListedCall() {
@@ -139,6 +145,28 @@ class EndedAttemptTest {
   }
 
   @Test
+  @ExpectedToFail("A new leader waits only for the time-out, and can't see another node's threads")
+  void norWhileItDoesSoOnAnEarlierLeader() {
+    cluster = clusterOf(3);
+    asked = cluster.node(0);
+    beginARetryOfAListedCall();
+    Node leader = cluster.node(cluster.leaders().get(0).leader());
+    asked = cluster.node((leader.index() + 1) % 3);
+    List<ResultCode> answers = new ArrayList<>();
+    attempts
+        .getLast()
+        .blocking(
+            () -> {
+              leader.pause();
+              cluster.time().runFor(30_000);
+              return answers.add(resolve(false));
+            });
+    cluster.time().runFor(1000);
+
+    assertThat(answers).containsExactly(ResultCode.CONFLICT);
+  }
+
+  @Test
   void itIsTakenAsAppliedAtOnce() {
     giveUp();
     cluster.time().runFor(1000);
@@ -161,6 +189,6 @@ class EndedAttemptTest {
   }
 
   private Response ask(Request request) {
-    return cluster.ask(cluster.node(0), request);
+    return cluster.ask(asked, request);
   }
 }

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.App;
+import dev.skald.api.Command;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Refusal;
+import dev.skald.api.Reply;
+import dev.skald.api.Saga;
 import dev.skald.api.Turn;
 import dev.skald.core.deploy.UpgradeCheck;
 import dev.skald.core.frame.Frames;
@@ -21,6 +24,7 @@ import dev.skald.testkit.cluster.Network;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The check before an upgrade counts messages that no handler has taken yet. */
 class MessagesAcrossBuildsTest {
@@ -96,5 +100,60 @@ class MessagesAcrossBuildsTest {
     assertThat(sim.refusedMessages()).hasSize(1);
 
     assertThatThrownBy(() -> sim.upgrade(AFTER)).hasMessageContaining("handler till.credit");
+  }
+
+  record Scales() {
+    record Weight(long grams) {}
+
+    record Weigh() implements Command<Scales, Weight> {
+      @Override
+      public Reply<Scales, Weight> apply(Scales scales, Turn<Scales> turn) {
+        return turn.reply(scales, new Weight(1000));
+      }
+    }
+
+    static final Saga<Boolean, Weight> SHIP =
+        Saga.of(
+            "ship",
+            Boolean.class,
+            plan -> {
+              plan.pointOfNoReturn();
+              var weight = plan.finish("weigh", (in, done) -> new Weigh().to("s"));
+              plan.finish("pay", (in, done) -> new Till.Credit(500).to("t"));
+              return weight;
+            });
+  }
+
+  record NextScales() {
+    record Weight(long kilos) {}
+
+    record Weigh() implements Command<NextScales, Weight> {
+      @Override
+      public Reply<NextScales, Weight> apply(NextScales scales, Turn<NextScales> turn) {
+        return turn.reply(scales, new Weight(1));
+      }
+    }
+
+    static final Saga<Boolean, Weight> SHIP =
+        Saga.of(
+            "ship",
+            Boolean.class,
+            plan -> {
+              plan.pointOfNoReturn();
+              var weight = plan.finish("weigh", (in, done) -> new Weigh().to("s"));
+              plan.finish("pay", (in, done) -> new Till.Credit(500).to("t"));
+              return weight;
+            });
+  }
+
+  @Test
+  @ExpectedToFail("Commands' results are not compared, since most only go to clients")
+  void aBuildThatCouldNotReadACommandsResultInARunningSagaIsRefused() {
+    Sim sim = Sim.of(BEFORE.object("scales", new Scales()).saga(Scales.SHIP));
+    sim.start(Scales.SHIP, "s", true);
+    sim.advance(Duration.ofSeconds(1));
+    App renaming = BEFORE.object("scales", new NextScales()).saga(NextScales.SHIP);
+
+    assertThatThrownBy(() -> sim.upgrade(renaming)).hasMessageContaining("scales.weigh");
   }
 }

@@ -20,6 +20,7 @@ import dev.skald.api.Service;
 import dev.skald.api.Step;
 import dev.skald.api.StepWithResult;
 import dev.skald.api.Turn;
+import dev.skald.api.Work;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -41,6 +42,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -94,6 +96,35 @@ class RestoreTest {
           plan ->
               plan.each("items", in -> List.copyOf(in.items()), Till.Scan::new).map(List::size));
 
+  /** As {@link #VISIT}, but its call comes from a step's handler. */
+  private static final Saga<Boolean, Void> CALL_BY =
+      Saga.of(
+          "callBy",
+          Boolean.class,
+          plan -> {
+            var number = plan.step("count", (input, done) -> new Door.Count().to("side"));
+            plan.stepIf(
+                "greet",
+                (input, done) -> done.get(number) == 0,
+                (input, done) -> new Door.Count().to("hall"));
+            return plan.step("knock", (input, done) -> new Door.Knock().to("back"));
+          });
+
+  private static final Saga<Basket, Integer> COUNT_AND_SCAN =
+      Saga.of(
+          "countAndScan",
+          Basket.class,
+          plan -> {
+            var number = plan.step("count", (in, done) -> new Door.Count().to("side"));
+            return plan.all(
+                    "items",
+                    (in, done) ->
+                        in.items().stream()
+                            .<Work<String>>map(item -> new Till.Scan(item + done.get(number)))
+                            .toList())
+                .map(List::size);
+          });
+
   /** It answers with its troubles in turn, and then applies every call. */
   record Till(List<String> keys, Queue<Exception> troubles) {
     record Pay() implements ExternalStep<Till, String> {
@@ -125,6 +156,25 @@ class RestoreTest {
       @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
         return till.note(attempt);
+      }
+    }
+
+    record RingOnce() implements Action<Till, String> {
+      @Override
+      public CompletionStage<String> run(Till till, Attempt attempt) {
+        return CompletableFuture.failedStage(new IOException("no answer"));
+      }
+
+      @Override
+      public Retry retry(Retry usual) {
+        return usual.withMaxAttempts(1);
+      }
+    }
+
+    record Weigh(String item) implements Action<Till, String> {
+      @Override
+      public CompletionStage<String> run(Till till, Attempt attempt) {
+        return new Scan(item).run(till, attempt);
       }
     }
 
@@ -199,6 +249,61 @@ class RestoreTest {
         turn.call(new Till.Ring());
         return door;
       }
+
+      @Override
+      public Door unknown(Door door, String reason, Turn<Door> turn) {
+        turn.call(new Till.Ring());
+        return door;
+      }
+    }
+
+    record Heard() implements Callback<Door, Void> {
+      @Override
+      public Door apply(Door door, Outcome<Void> outcome, Turn<Door> turn) {
+        turn.call(new Till.Ring());
+        return door;
+      }
+    }
+
+    /** Each of its five callbacks makes a call. */
+    @Exposed
+    record Order() implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.start(BUY, "ordered", true, new Rung());
+        turn.start(BUY, "ordered", true, new Rung());
+        turn.signal(BUY, "ordered", "go", true, new Heard());
+        turn.signal(BUY, "ordered", "go", true, new Heard());
+        turn.cancel(BUY, "absent", new Heard());
+        return door;
+      }
+    }
+
+    @Exposed
+    record Visit() implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.start(VISIT, "visitor", true, new Rung());
+        return door;
+      }
+    }
+
+    @Exposed
+    record Try() implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.call(new Till.RingOnce(), new Rung());
+        return door;
+      }
+    }
+
+    @Exposed
+    record Deliver(Set<String> items) implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        items.forEach(item -> turn.call(new Till.Weigh(item)));
+        return door;
+      }
     }
 
     record Count() implements StepWithResult<Door, Integer> {
@@ -226,6 +331,8 @@ class RestoreTest {
             .saga(LINGER)
             .saga(VISIT)
             .saga(SCAN)
+            .saga(CALL_BY)
+            .saga(COUNT_AND_SCAN)
             .saga(
                 Saga.of(
                     "knock",
@@ -319,6 +426,93 @@ class RestoreTest {
 
     assertThat(before).hasSize(6).doesNotHaveDuplicates();
     assertThat(keys).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  @Test
+  void soDoThoseFromTheCallbacksOfStartsSignalsAndCancels() throws IOException {
+    assertRepeatKeepsKeys(6, () -> tell("order", "k"));
+  }
+
+  @Test
+  void andFromASagasCallbackThoughItsStarterHadNoKey() throws IOException {
+    assertRepeatKeepsKeys(2, () -> tell("visit", ""));
+  }
+
+  @Test
+  void andFromTheCallbackOfACallEachTimeThatItGivesUp() throws IOException {
+    assertRepeatKeepsKeys(
+        3,
+        () -> {
+          tell("try", "k");
+          ask(Request.retry("door", "front"));
+          String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
+          pass(Duration.ofMinutes(1));
+          byte[] repeat = Json.write(Map.of("applied", false, "repeat", true));
+          ask(Request.resolve("door", "front", call, repeat));
+        });
+  }
+
+  @Test
+  void callbacksOfARequestThatIsReusedAfterItsRetentionGetNewKeys() {
+    for (int day = 0; day < 2; day++) {
+      tell("order", "k");
+      pass(RETENTION.plusMinutes(1));
+    }
+    assertThat(keys).hasSize(12).doesNotHaveDuplicates();
+  }
+
+  private void tell(String handler, String key) {
+    ask(Request.call("door", "front", handler, Json.write(Map.of()), key));
+  }
+
+  private void assertRepeatKeepsKeys(int calls, Runnable request) throws IOException {
+    Snapshot backup = backUp();
+    request.run();
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    request.run();
+
+    assertThat(before).hasSize(calls).doesNotHaveDuplicates();
+    assertThat(keys).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  @Test
+  @ExpectedToFail("A step's key holds its place among all of its saga's work")
+  void aStepsCallsKeepTheirKeysThoughTheRepeatHasOtherWorkBeforeIt() throws IOException {
+    Snapshot backup = backUp();
+    ask(Request.start("callBy", "first", Json.write(true), 0));
+    keys.clear();
+    ask(Request.start("callBy", "second", Json.write(true), 0));
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    ask(Request.start("callBy", "second", Json.write(true), 0));
+
+    assertThat(before).hasSize(2);
+    assertThat(keys).as("the repeat's keys").containsExactlyElementsOf(before);
+  }
+
+  @Test
+  @ExpectedToFail("A handler's calls of one action are numbered as it makes them")
+  void aHandlersCallsKeepTheirKeysThoughTheRepeatsSetIsInAnotherOrder() throws IOException {
+    assertEachItemKeepsItsKey(body -> Request.call("door", "front", "deliver", body, "k"));
+  }
+
+  @Test
+  @ExpectedToFail("Calls that may hold an earlier result are numbered as they were planned")
+  void soDoThoseOfAStepThatUsesAnEarlierResult() throws IOException {
+    assertEachItemKeepsItsKey(body -> Request.start("countAndScan", "s", body, 5000));
+  }
+
+  private void assertEachItemKeepsItsKey(Function<byte[], Request> request) throws IOException {
+    Snapshot backup = backUp();
+    Set<String> charged = new HashSet<>();
+    for (List<String> items : List.of(List.of("a", "b"), List.of("b", "a"))) {
+      ask(request.apply(Json.write(Map.of("items", items))));
+      charged.addAll(keys);
+      restoreAndRelease(backup, Duration.ofMinutes(1));
+    }
+
+    assertThat(charged).hasSize(2);
   }
 
   record Basket(Set<String> items) {}
@@ -645,15 +839,7 @@ class RestoreTest {
 
   @Test
   void eachItemOfASetKeepsItsKeyThoughTheRepeatHasThemInAnotherOrder() throws IOException {
-    Snapshot backup = backUp();
-    Set<String> charged = new HashSet<>();
-    for (List<String> items : List.of(List.of("a", "b"), List.of("b", "a"))) {
-      ask(Request.start("scan", "s", Json.write(Map.of("items", items)), 5000));
-      charged.addAll(keys);
-      restoreAndRelease(backup, Duration.ofMinutes(1));
-    }
-
-    assertThat(charged).hasSize(2);
+    assertEachItemKeepsItsKey(body -> Request.start("scan", "s", body, 5000));
   }
 
   private void assertARepeatKeepsItsKey(Snapshot backup) {

@@ -139,6 +139,12 @@ public final class Nonces {
         new Output(64).i64(nonce).string(step).string(service).string(action).varint(earlier));
   }
 
+  /** The cause of the callback that tells of one occasion in the life of a saga or a call. */
+  public static long forCallback(long nonce, String occasion) {
+    byte[] parts = new Output(32).i64(nonce).string(occasion).toBytes();
+    return Bytes.getLong(Sha256.newDigest().digest(parts), 0);
+  }
+
   /**
    * The nonce of the request that is remembered under {@code row}. It stays the same until it is
    * {@linkplain #spend spent}.

@@ -59,6 +59,8 @@ public final class Calls implements CallIntake {
 
     /** When the saga whose step this is will drop it. */
     long deadline(Call step);
+
+    long startOfSaga(Call call);
   }
 
   /**
@@ -198,7 +200,7 @@ public final class Calls implements CallIntake {
         Throttle.Choice choice =
             context.hasRoom() && bodiesOf(throttle).hasRoom() ? throttle.next() : null;
         if (choice != null) {
-          mark(choice, listener);
+          mark(doubtedIfRestored(choice, listener), listener);
           any = true;
         }
       }
@@ -271,6 +273,29 @@ public final class Calls implements CallIntake {
     flights.add(flight);
     context.counters.add(Counters.Count.ATTEMPTS, 1);
     context.afterCommit(flight::launch);
+  }
+
+  /**
+   * Release 0.2.0 put a restored cluster's call in doubt only as it first came to make it. This
+   * does so for one that it never came to.
+   */
+  private Throttle.Choice doubtedIfRestored(Throttle.Choice choice, Listener listener) {
+    Restoration restoration = context.restoration();
+    Call call = choice.call();
+    History history = call.history();
+    boolean untried =
+        history.attempts() == 0 && history.newKeys() == 0 && choice.queue() != CallQueue.FAILING;
+    if (restoration.backupAt() == 0 || history.inDoubt() || !untried) {
+      return choice;
+    }
+    long beganAt =
+        call.purpose() == Call.Purpose.ACTION
+            ? choice.throttle().calls.due(choice.row())
+            : listener.startOfSaga(call);
+    Call doubted =
+        call.doubtedSince(restoration.covers(beganAt) ? restoration.doubtedSince(beganAt) : 0);
+    return new Throttle.Choice(
+        choice.throttle(), choice.queue(), choice.row(), doubted, choice.window());
   }
 
   private InFlightCall.Home homeOf(ServiceQueue calls) {

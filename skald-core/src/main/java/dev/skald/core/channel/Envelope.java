@@ -87,7 +87,7 @@ public sealed interface Envelope {
   /**
    * An event, or a callback whose {@code outcome} is a result or, if {@code refused}, a reason.
    *
-   * @param cause the nonce of the outside call that it settles, or 0
+   * @param cause what the keys of a callback's calls are made from, or 0 if they come by chance
    */
   record Event(
       Address from,

@@ -7,30 +7,44 @@ import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import org.jspecify.annotations.Nullable;
 
-/** The callback that an object asked for: a message of its own, still to be given an outcome. */
-public record ReplyTo(Address object, String handler, byte[] body) {
+/**
+ * The callback that an object asked for: a message of its own, still to be given an outcome.
+ *
+ * @param cause its event's {@link Envelope.Event#cause}. It is 0 before format 3.
+ */
+public record ReplyTo(Address object, String handler, byte[] body, long cause) {
+  private static final int WITH_CAUSE = 2;
+
   /** Starts the reason for an unknown outcome. A refusal's is UTF-8, which never has this byte. */
   private static final int UNKNOWN = 0xFF;
 
   public static @Nullable ReplyTo read(Input in) {
-    return in.bool() ? new ReplyTo(Address.read(in), in.string(), in.bytes()) : null;
+    int kind = in.u8();
+    return kind == 0
+        ? null
+        : new ReplyTo(Address.read(in), in.string(), in.bytes(), kind == WITH_CAUSE ? in.i64() : 0);
   }
 
   public static void write(@Nullable ReplyTo replyTo, Output out) {
-    out.bool(replyTo != null);
-    if (replyTo != null) {
-      replyTo.object.writeTo(out).string(replyTo.handler).bytes(replyTo.body);
+    if (replyTo == null) {
+      out.u8(0);
+      return;
+    }
+    out.u8(replyTo.cause == 0 ? 1 : WITH_CAUSE);
+    replyTo.object.writeTo(out).string(replyTo.handler).bytes(replyTo.body);
+    if (replyTo.cause != 0) {
+      out.i64(replyTo.cause);
     }
   }
 
   public Envelope.Event done(Address from, byte[] result) {
-    return new Envelope.Event(from, object, handler, body, false, result);
+    return new Envelope.Event(from, object, handler, body, false, result, cause);
   }
 
   public Envelope.Event unknown(Address from, String reason) {
     byte[] text = reason.getBytes(UTF_8);
     byte[] marked = new Output(1 + text.length).u8(UNKNOWN).raw(text).toBytes();
-    return new Envelope.Event(from, object, handler, body, true, marked);
+    return new Envelope.Event(from, object, handler, body, true, marked, cause);
   }
 
   /** The reason in an event that {@link #unknown} made, or null for any other. */
@@ -42,6 +56,6 @@ public record ReplyTo(Address object, String handler, byte[] body) {
   }
 
   public Envelope.Event refused(Address from, String reason) {
-    return new Envelope.Event(from, object, handler, body, true, reason.getBytes(UTF_8));
+    return new Envelope.Event(from, object, handler, body, true, reason.getBytes(UTF_8), cause);
   }
 }

@@ -1,5 +1,6 @@
 package dev.skald.core.leader;
 
+import dev.skald.core.backup.Nonces;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.Calls;
 import dev.skald.core.model.Address;
@@ -43,8 +44,12 @@ final class CallOwners implements Calls.Listener {
   @Override
   public void gaveUp(String service, Call call, String reason) {
     if (call.replyTo() != null) {
-      // It has no cause, since a call may give up more than once.
-      objects.deliver(call.replyTo().unknown(new Address("service", service), reason));
+      // An operator may have it tried again, so it can give up more than once.
+      String occasion = "gave up " + call.history().newKeys() + " " + call.history().attempts();
+      objects.deliver(
+          call.replyTo()
+              .unknown(new Address("service", service), reason)
+              .causedBy(Nonces.forCallback(call.key().nonce(), occasion)));
     }
   }
 
@@ -56,6 +61,11 @@ final class CallOwners implements Calls.Listener {
   @Override
   public long deadline(Call step) {
     return sagas.deadline(step.owner());
+  }
+
+  @Override
+  public long startOfSaga(Call call) {
+    return sagas.startOf(call.owner());
   }
 
   @Override

@@ -36,9 +36,10 @@ import dev.skald.core.request.Request;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -74,7 +75,7 @@ final class BufferedTurn implements Turn<Object> {
   private LongSupplier requestContents = () -> 0;
   private long causeNonce;
   private String cause = "";
-  private @Nullable Map<ActionModel, Integer> callCounts;
+  private @Nullable Map<List<String>, Integer> callCounts;
 
   /** What a newer build had added to the state, and to the entries that this turn has read. */
   private final UnknownFields unknown = new UnknownFields();
@@ -208,7 +209,7 @@ final class BufferedTurn implements Turn<Object> {
 
   @Override
   public <R> void call(Action<?, R> action, Callback<Object, R> callback) {
-    invoke(action, replyTo(callback));
+    invoke(action, replyTo(callback, 0)); // The call itself will be its cause.
   }
 
   /**
@@ -229,24 +230,29 @@ final class BufferedTurn implements Turn<Object> {
     cause = name;
   }
 
-  private long nextNonce(ActionModel action) {
-    if (request == null && causeNonce == 0) {
+  /** Whether it can be known again when it runs once more after a restore. */
+  private boolean isNamed() {
+    return request != null || causeNonce != 0;
+  }
+
+  /** For its next use of that service's action, or its next message of that kind to that saga. */
+  private long nextNonce(String receiver, String what) {
+    if (!isNamed()) {
       return context.loop.random().nextLong();
     } else if (request != null && !context.namesCalls()) {
       return context.nonce(request, requestContents.getAsLong() + effects.size());
     }
-    callCounts = callCounts == null ? new IdentityHashMap<>(2) : callCounts;
-    int earlier = callCounts.merge(action, 1, Integer::sum) - 1;
+    callCounts = callCounts == null ? new HashMap<>(2) : callCounts;
+    int earlier = callCounts.merge(List.of(receiver, what), 1, Integer::sum) - 1;
     long nonce = request == null ? causeNonce : context.nonce(request, requestContents.getAsLong());
-    return context.nonces.forCall(nonce, cause, action.service(), action.name(), earlier);
+    return context.nonces.forCall(nonce, cause, receiver, what, earlier);
   }
 
   private void invoke(Action<?, ?> action, @Nullable ReplyTo replyTo) {
     ActionModel model = catalog.actionOf(action);
     requireStaying(Parts.action(model.service(), model.name()));
-    StepKey key = new StepKey(useShard(() -> nextNonce(model)), 0);
-    long doubtedSince =
-        useShard(() -> context.doubtedSince(now, request != null || causeNonce != 0));
+    StepKey key = new StepKey(useShard(() -> nextNonce(model.service(), model.name())), 0);
+    long doubtedSince = useShard(() -> context.doubtedSince(now, isNamed()));
     add(
         new Effect.Invoke(
             model.service(),
@@ -269,7 +275,7 @@ final class BufferedTurn implements Turn<Object> {
 
   @Override
   public <I, O> void start(Saga<I, O> saga, String id, I input, Callback<Object, O> callback) {
-    startSaga(saga, id, input, replyTo(callback));
+    startSaga(saga, id, input, replyFrom(saga, id, "start", callback));
   }
 
   private void startSaga(Saga<?, ?> saga, String id, Object input, @Nullable ReplyTo replyTo) {
@@ -298,7 +304,7 @@ final class BufferedTurn implements Turn<Object> {
   @Override
   public void signal(
       Saga<?, ?> saga, String id, String name, Object value, Callback<Object, Void> callback) {
-    signalSaga(saga, id, name, value, replyTo(callback));
+    signalSaga(saga, id, name, value, replyFrom(saga, id, "signal " + name, callback));
   }
 
   private void signalSaga(
@@ -319,7 +325,7 @@ final class BufferedTurn implements Turn<Object> {
 
   @Override
   public void cancel(Saga<?, ?> saga, String id, Callback<Object, Void> callback) {
-    cancelSaga(saga, id, replyTo(callback));
+    cancelSaga(saga, id, replyFrom(saga, id, "cancel", callback));
   }
 
   private void cancelSaga(Saga<?, ?> saga, String id, @Nullable ReplyTo replyTo) {
@@ -439,9 +445,18 @@ final class BufferedTurn implements Turn<Object> {
     }
   }
 
-  private ReplyTo replyTo(Callback<Object, ?> callback) {
+  private ReplyTo replyFrom(Saga<?, ?> saga, String id, String what, Callback<Object, ?> callback) {
+    String to = address(saga.name(), "A saga's id", id).toString();
+    return replyTo(
+        callback,
+        isNamed()
+            ? useShard(() -> context.rows.format() >= Format.V3 ? nextNonce(to, what) : 0L)
+            : 0);
+  }
+
+  private ReplyTo replyTo(Callback<Object, ?> callback, long cause) {
     Handler handler = ownHandler(callback);
-    return new ReplyTo(object.address, handler.name(), encode(handler.codec(), callback));
+    return new ReplyTo(object.address, handler.name(), encode(handler.codec(), callback), cause);
   }
 
   private Handler ownHandler(Message<?> message) {

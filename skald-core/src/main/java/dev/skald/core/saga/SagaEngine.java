@@ -362,6 +362,10 @@ public final class SagaEngine {
     return running(address).deadline();
   }
 
+  public long startOf(Address address) {
+    return running(address).startedAt;
+  }
+
   /** Lists a running saga as stalled, if this build can't take it forward. */
   public void listIfPlanIsMissing(Address address) {
     SagaRow saga = running(address);

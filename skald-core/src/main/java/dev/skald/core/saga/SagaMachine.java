@@ -2,6 +2,7 @@ package dev.skald.core.saga;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.core.backup.Nonces;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Envelope;
@@ -492,10 +493,15 @@ final class SagaMachine {
     journal.ended(saga);
     ReplyTo replyTo = saga.hasCallback ? store.origin(saga).replyTo() : null;
     if (replyTo != null) {
-      outbox.post(
+      Envelope.Event outcome =
           completed
               ? replyTo.done(saga.address, saga.result.length > 0 ? saga.result : Json.write(null))
-              : replyTo.refused(saga.address, saga.reason));
+              : replyTo.refused(saga.address, saga.reason);
+      // The saga names it, since whoever started it may not be known again after a restore.
+      outbox.post(
+          context.rows.format() >= Format.V3
+              ? outcome.causedBy(Nonces.forCallback(saga.nonce, "ended"))
+              : outcome);
     }
     deferred.sendAgain(saga);
     store.retire(saga);

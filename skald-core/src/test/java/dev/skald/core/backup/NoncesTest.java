@@ -9,6 +9,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A secret of format 2, whose restore release 0.2.0 has had a hand in. */
 class NoncesTest {
@@ -44,5 +45,25 @@ class NoncesTest {
 
     assertThat(next.isForgotten(expiry)).isTrue();
     assertThat(next.nonce(REQUEST, 1)).isNotEqualTo(first);
+  }
+
+  @Test
+  @ExpectedToFail("A secret of format 2 is replaced by chance, so no earlier backup has the next")
+  void aRepeatGetsItsNonceThoughTheOldClusterHadReplacedTheSecret() {
+    // The same seed gives it the same secret, as a backup would.
+    LoneShard copy = new LoneShard(Topology.even(1, 1).shardOf(0));
+    BatchContext restored = new BatchContext(copy.replica());
+    assertThat(restored.nonce(REQUEST, 1)).isEqualTo(first);
+    BatchContext later = nextLeaderAfter(Duration.ofHours(13));
+    later.nonces.beforeCut(later.passed());
+    long lost = later.nonce(REQUEST, 2);
+
+    Restoration.begin(restored.rows, restored.now(), 1);
+    Nonces.inherit(restored.rows);
+    copy.commit(restored);
+    BatchContext next = new BatchContext(copy.replica());
+    copy.beginRound(next, Duration.ofHours(14).toMillis());
+
+    assertThat(next.nonce(REQUEST, 2)).as("the repeat's nonce").isEqualTo(lost);
   }
 }

@@ -38,7 +38,7 @@ class EnvelopeTest {
                 to,
                 new SagaModel.Terms(2, (int) nonce, 30_000, true),
                 body,
-                new ReplyTo(from, "paid", body)),
+                new ReplyTo(from, "paid", body, 7)),
             new Envelope.Congested(from.hash(), to))) {
       byte[] bytes = encode(envelope);
       assertThat(Envelope.read(new Input(bytes)))

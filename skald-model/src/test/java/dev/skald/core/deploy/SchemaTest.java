@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which builds may follow which, by the data that those have written. */
 class SchemaTest {
@@ -131,6 +132,32 @@ class SchemaTest {
 
     assertThat(migrating.commandResultsMigratedBeyond(of(app))).containsExactly("SchemaTest.Pay");
     assertThat(migrating.commandResultsMigratedBeyond(migrating)).isEmpty();
+  }
+
+  /** All that release 0.2.0 recorded of a build with that state. */
+  private static Schema inFormat2(Object state) {
+    Schema history = Schema.empty();
+    history.states().put("wallet", of(state).states().get("wallet"));
+    return history;
+  }
+
+  @Test
+  @ExpectedToFail("Release 0.2.0 recorded only the names of a state's own fields")
+  void aNestedRenameIsRefusedInTheFirstBuildAfterTheLastRelease() {
+    record Postcode(String postcode) {}
+    record Renamed(long balance, List<Postcode> addresses) {}
+
+    assertThat(inFormat2(WALLET).unreadableBy(of(new Renamed(0, List.of())))).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Release 0.2.0 recorded only the names of a state's own fields")
+  void aStateLacksANestedFieldThatOnlyABuildOnTheLastReleaseHad() {
+    record Street(String zip, Optional<String> street) {}
+    record Added(long balance, List<Street> addresses) {}
+    Schema history = inFormat2(new Added(0, List.of())).union(of(WALLET));
+
+    assertThat(history.statesWithEveryField(of(WALLET))).isEmpty();
   }
 
   record Pay(long cents) {}

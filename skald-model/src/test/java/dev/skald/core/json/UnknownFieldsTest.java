@@ -10,7 +10,9 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.skald.api.App;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.ObjectModel;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
@@ -257,6 +260,57 @@ class UnknownFieldsTest {
       return;
     }
     assertThat(written).isEqualTo("{'tier':'GOLD','visits':1}");
+  }
+
+  /** The turn must wait for the newer build, or leave the value as it was. */
+  private static <T> void assertKept(Class<T> type, String stored) {
+    String written;
+    try {
+      written = turn(type, stored, same -> same);
+    } catch (UnreadableException waits) {
+      return;
+    }
+    assertThat(written).isEqualTo(stored);
+  }
+
+  sealed interface Tender {}
+
+  record Coins(long cents) implements Tender {}
+
+  @Test
+  @ExpectedToFail("Only the defaultImpl of a class is hidden from Jackson")
+  void norDoesTheDefaultImplOfAField() {
+    record Order(
+        @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, defaultImpl = Coins.class)
+            @JsonSubTypes(@JsonSubTypes.Type(Coins.class))
+            Tender payment) {}
+    String known = "{'payment':{'@type':'Coins','cents':1}}";
+
+    assertThat(turn(Order.class, known, same -> same)).isEqualTo(known);
+    assertKept(Order.class, "{'payment':{'@type':'Voucher','cents':1}}");
+  }
+
+  @Test
+  @ExpectedToFail("A field with a spelling of its own does not show how the fallback is stored")
+  void norAnEnumsFallbackInAFieldWithItsOwnFormat() {
+    record Member(@JsonFormat(shape = JsonFormat.Shape.STRING) Tier tier) {}
+
+    assertKept(Member.class, "{'tier':'GOLD'}");
+  }
+
+  record Grade(@JsonValue String name) {
+    @JsonCreator
+    static Grade of(String name) {
+      return new Grade(name.equals("basic") ? name : "other");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Only an enum's creator is tried for a fallback")
+  void norTheFallbackOfATypeThatIsNoEnum() {
+    record Member(Grade grade) {}
+
+    assertKept(Member.class, "{'grade':'gold'}");
   }
 
   @Test

@@ -1,0 +1,129 @@
+package dev.skald.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Saga;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import dev.skald.core.model.Address;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import java.time.LocalDate;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A saga's start is repeated in other JSON after the saga has ended and been purged. */
+class LateRepeatsTest {
+  public record Order(Set<String> tags) {}
+
+  public record Renamed(Set<String> tags) {}
+
+  public record Migrated(Set<String> labels) {}
+
+  public record Dated(Set<String> tags, List<LocalDate> days) {}
+
+  public static final class Ordinary {
+    public Set<String> tags = Set.of();
+  }
+
+  private static final String FIRST = "{'tags':['a','b']}";
+  private static final String TURNED = "{'tags':['b','a']}";
+
+  private static <I> Saga<I, Void> plan(int version, Class<I> input) {
+    return Saga.of(
+        "order", version, input, plan -> plan.step("mark", (in, done) -> new Book.Mark().to("b")));
+  }
+
+  record Book() {
+    record Mark() implements Step<Book> {
+      @Override
+      public Book apply(Book book, Turn<Book> turn) {
+        return book;
+      }
+
+      @Override
+      public Book undo(Book book, Turn<Book> turn) {
+        return book;
+      }
+    }
+  }
+
+  private static App taking(Class<?> input) {
+    return App.named("shop").object("book", new Book()).saga(plan(1, input));
+  }
+
+  /** The repeat's status, once {@code next} has replaced the build that took the first. */
+  private static int repeat(App build, String first, App next, String again) {
+    Cluster cluster = new Cluster(build, new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
+    Node node = cluster.node(0);
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.time().runFor(3000);
+    assertThat(cluster.ask(node, start(first)).body()).asString(UTF_8).contains("completed");
+    Request purge = new Request.Purge(new Address("order", "o"), "");
+    assertThat(cluster.ask(node, purge).body()).asString(UTF_8).contains("purged");
+    node.crash();
+    node.install(next);
+    node.start();
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    return cluster.ask(node, start(again)).status();
+  }
+
+  private static Request start(String body) {
+    return Request.start("order", "o", body.replace('\'', '"').getBytes(UTF_8), 5000);
+  }
+
+  @Test
+  void itIsKnownByItsValue() {
+    assertThat(repeat(taking(Order.class), FIRST, taking(Order.class), TURNED)).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("The hash of a value holds the name of its class")
+  void thoughItsClassHasBeenRenamed() {
+    assertThat(repeat(taking(Order.class), FIRST, taking(Renamed.class), TURNED)).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("A hash can't be migrated")
+  void thoughItHasBeenMigrated() {
+    App next =
+        taking(Migrated.class)
+            .migration(Migrated.class, Order.class, old -> new Migrated(old.tags));
+
+    assertThat(repeat(taking(Order.class), FIRST, next, "{'labels':['a','b']}")).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("An ended saga does not know its version, so the newest plan reads its repeat")
+  void thoughANewerPlanTakesAnotherInput() {
+    App next = taking(Order.class).saga(plan(2, Migrated.class));
+
+    assertThat(repeat(taking(Order.class), FIRST, next, TURNED)).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("A class that is no record is hashed as JSON, where a set has an order")
+  void thoughItsSetIsInAnOrdinaryClass() {
+    App app = taking(Ordinary.class);
+
+    assertThat(repeat(app, FIRST, app, TURNED)).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("A value with over 1,000 parts that must be written as JSON gets no hash")
+  void thoughItHasVeryManyDates() {
+    String days = ",'days':" + Collections.nCopies(1001, "'2030-01-01'") + "}";
+    App app = taking(Dated.class);
+
+    assertThat(repeat(app, FIRST.replace("}", days), app, TURNED.replace("}", days)))
+        .isEqualTo(200);
+  }
+}
