@@ -9,6 +9,10 @@ Such calls also start in doubt for a retention after a release.
 
 **Cost.** Eight bytes in a callback that has to be stored, and a hash for each such call.
 
-**What is left.** A step's key holds its place among the saga's branches, so a repeat that skips or adds an earlier branch gives its handler's actions new keys. Other callbacks were [mended later](restore-rekeys-other-callbacks.md).
+**Later.** A step's key holds its place among all the saga's branches, so a repeat that skipped an earlier branch, or had its set of objects in another order, gave the handler's actions new keys.
+From format 3 a step and its undo carry the step's number in the plan, and how many earlier pieces of that step went to the same object. That is usually one byte. Other callbacks were [mended too](restore-rekeys-other-callbacks.md).
 
-**Test.** `RestoreTest.callsOfStepsUndosAndCallbacks*`, which failed before.
+**What is left.** A repeat on another version of the plan may number its steps otherwise. The step's name would not change, but an undo is sent without the plan. A handler's calls of one action are numbered as it makes them,
+and so are those of a step that uses an earlier result, so a set in another order swaps their keys (`RestoreTest.aHandlersCalls*` and `soDoThoseOfAStep*`, which are expected to fail).
+
+**Test.** `RestoreTest.callsOfStepsUndosAndCallbacks*`, which failed before. So did `aStepsCallsKeepTheirKeys*`, before the later change.

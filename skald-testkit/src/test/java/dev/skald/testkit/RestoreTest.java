@@ -110,6 +110,18 @@ class RestoreTest {
             return plan.step("knock", (input, done) -> new Door.Knock().to("back"));
           });
 
+  private static final Saga<Basket, Boolean> ROUND =
+      Saga.of(
+          "round",
+          Basket.class,
+          plan -> {
+            plan.each(
+                "doors",
+                in -> in.items().stream().flatMap(door -> Stream.of(door, door)).toList(),
+                door -> new Door.Knock().to(door));
+            return plan.awaitSignal("go", Boolean.class, Duration.ofMinutes(1));
+          });
+
   private static final Saga<Basket, Integer> COUNT_AND_SCAN =
       Saga.of(
           "countAndScan",
@@ -332,6 +344,7 @@ class RestoreTest {
             .saga(VISIT)
             .saga(SCAN)
             .saga(CALL_BY)
+            .saga(ROUND)
             .saga(COUNT_AND_SCAN)
             .saga(
                 Saga.of(
@@ -477,7 +490,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail("A step's key holds its place among all of its saga's work")
   void aStepsCallsKeepTheirKeysThoughTheRepeatHasOtherWorkBeforeIt() throws IOException {
     Snapshot backup = backUp();
     ask(Request.start("callBy", "first", Json.write(true), 0));
@@ -489,6 +501,18 @@ class RestoreTest {
 
     assertThat(before).hasSize(2);
     assertThat(keys).as("the repeat's keys").containsExactlyElementsOf(before);
+  }
+
+  @Test
+  void andThoughItsStepReachesASetOfObjectsInAnotherOrderAndIsUndone() throws IOException {
+    Queue<List<String>> orders = new ArrayDeque<>(List.of(List.of("a", "b"), List.of("b", "a")));
+    // Each door has two knocks, each with a callback and an undo.
+    assertRepeatKeepsKeys(
+        12,
+        () -> {
+          ask(Request.start("round", "r", Json.write(Map.of("items", orders.remove())), 0));
+          pass(Duration.ofMinutes(10));
+        });
   }
 
   @Test

@@ -27,15 +27,18 @@ public sealed interface Envelope {
       case 0 ->
           new Event(
               Address.read(in), Address.read(in), in.name(), in.bytes(), in.bool(), in.bytes());
-      case 1 ->
+      case 1, 11 -> // The second is from format 3.
           new Step(
               Address.read(in),
               Address.read(in),
               StepKey.read(in),
               in.name(),
               in.bytes(),
-              in.bool());
-      case 2 -> new Undo(Address.read(in), Address.read(in), StepKey.read(in));
+              in.bool(),
+              kind == 1 ? 0 : in.varlong());
+      case 2, 12 -> // The second is from format 3.
+          new Undo(
+              Address.read(in), Address.read(in), StepKey.read(in), kind == 2 ? 0 : in.varlong());
       case 3 -> new FreeKey(in.i32(), StepKey.read(in));
       case 4 ->
           new StepReply(
@@ -125,8 +128,20 @@ public sealed interface Envelope {
     }
   }
 
-  /** A saga's forward step, which is {@code undoable} unless it is past the point of no return. */
-  record Step(Address saga, Address to, StepKey key, String handler, byte[] body, boolean undoable)
+  /**
+   * A saga's forward step, which is {@code undoable} unless it is past the point of no return.
+   *
+   * @param place tells it from its saga's other steps at that object, whatever other work the saga
+   *     has. If it is 0, the keys of its handler's calls are made from {@code key} alone.
+   */
+  record Step(
+      Address saga,
+      Address to,
+      StepKey key,
+      String handler,
+      byte[] body,
+      boolean undoable,
+      long place)
       implements ForHandler {
     @Override
     public Address from() {
@@ -140,12 +155,16 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      key.writeTo(to.writeTo(saga.writeTo(out.u8(1)))).string(handler).bytes(body).bool(undoable);
+      out.u8(place == 0 ? 1 : 11);
+      key.writeTo(to.writeTo(saga.writeTo(out))).string(handler).bytes(body).bool(undoable);
+      if (place != 0) {
+        out.varint(place);
+      }
     }
   }
 
   /** Undoes a step if it was applied, and fences it if it has not arrived. */
-  record Undo(Address saga, Address to, StepKey key) implements Envelope {
+  record Undo(Address saga, Address to, StepKey key, long place) implements Envelope {
     @Override
     public int destination() {
       return to.hash();
@@ -158,7 +177,10 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      key.writeTo(to.writeTo(saga.writeTo(out.u8(2))));
+      key.writeTo(to.writeTo(saga.writeTo(out.u8(place == 0 ? 2 : 12))));
+      if (place != 0) {
+        out.varint(place);
+      }
     }
   }
 

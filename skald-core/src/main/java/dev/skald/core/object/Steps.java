@@ -154,7 +154,9 @@ final class Steps {
         (state, turn) -> {
           Object message = handler.codec().fromStore(step.body());
           turn.storeResult();
-          turn.causedBy(step.key().nonce(), "step " + step.key().branch() + " " + step.handler());
+          turn.causedBy(
+              step.key().nonce(),
+              "step " + nameOf(step.to(), step.key(), step.place(), step.handler()));
           return switch (handler.kind()) {
             case STEP -> ((Step<Object>) message).apply(state, turn);
             case STEP_WITH_RESULT -> ((StepWithResult<Object, Object>) message).apply(state, turn);
@@ -174,7 +176,7 @@ final class Steps {
     } else if (taken.object() != null) {
       ObjectRow object = ObjectRow.load(context.rows, undo.to());
       try {
-        Turns.Done done = reverse(object, undo.key(), taken);
+        Turns.Done done = reverse(object, undo, taken);
         if (done.turn().deletes() && !spareOtherSteps(undo, done.turn())) {
           putOff(undo, key, taken);
           return;
@@ -214,7 +216,8 @@ final class Steps {
   }
 
   @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
-  private Turns.Done reverse(ObjectRow object, StepKey key, Taken taken) throws Refusal, Failure {
+  private Turns.Done reverse(ObjectRow object, Envelope.Undo undo, Taken taken)
+      throws Refusal, Failure {
     Handler handler = turns.handler(object.address, taken.handler());
     return turns.runUnguarded(
         object,
@@ -222,7 +225,9 @@ final class Steps {
         taken.body(),
         (state, turn) -> {
           Object message = handler.codec().fromStore(taken.body());
-          turn.causedBy(key.nonce(), "undo " + key.branch() + " " + taken.handler());
+          turn.causedBy(
+              undo.key().nonce(),
+              "undo " + nameOf(undo.to(), undo.key(), undo.place(), taken.handler()));
           return handler.kind() == Handler.Kind.STEP
               ? ((Step<Object>) message).undo(state, turn)
               : ((StepWithResult<Object, Object>) message)
@@ -276,5 +281,10 @@ final class Steps {
       byte[] detail) {
     return new Entry(
         saga.toString(), handler, Integer.toString(key.branch()), body, verdict, detail);
+  }
+
+  /** Unique within its saga. A key holds only its object's hash, which another object may share. */
+  private static String nameOf(Address object, StepKey key, long place, String handler) {
+    return (place == 0 ? key.branch() : place + " at " + object) + " " + handler;
   }
 }

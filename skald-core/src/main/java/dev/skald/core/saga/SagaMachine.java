@@ -243,7 +243,13 @@ final class SagaMachine {
     SagaStore.Detail step = store.detail(saga, index);
     outbox.post(
         new Envelope.Step(
-            saga.address, branch.target, saga.keyOf(index), step.name(), step.body(), undoable));
+            saga.address,
+            branch.target,
+            saga.keyOf(index),
+            step.name(),
+            step.body(),
+            undoable,
+            saga.placeOf(index)));
     branch.state = Branch.State.PENDING;
   }
 
@@ -356,10 +362,11 @@ final class SagaMachine {
     CallPlaces places = new CallPlaces(pieces);
     saga.stages++;
     saga.phaseAt = context.now();
-    for (Planner.Piece piece : pieces) {
+    int first = saga.branches.size();
+    pieces.forEach(piece -> saga.branches.add(piece.branch()));
+    for (int index = first; index < saga.branches.size(); index++) {
+      Planner.Piece piece = pieces.get(index - first);
       Branch branch = piece.branch();
-      int index = saga.branches.size();
-      saga.branches.add(branch);
       admission.launched(model, branch);
       saga.messageBytes += Planner.size(saga, piece);
       switch (branch.kind) {
@@ -371,7 +378,8 @@ final class SagaMachine {
                   saga.keyOf(index),
                   piece.name(),
                   piece.body(),
-                  !finishing));
+                  !finishing,
+                  saga.placeOf(index)));
           if (finishing) {
             store.putDetail(
                 saga, index, new SagaStore.Detail(piece.name(), piece.body(), Bytes.EMPTY));
@@ -474,7 +482,8 @@ final class SagaMachine {
   private void sendUndo(SagaRow saga, int index) {
     Branch branch = saga.branches.get(index);
     branch.state = Branch.State.UNDOING;
-    outbox.post(new Envelope.Undo(saga.address, branch.target, saga.keyOf(index)));
+    outbox.post(
+        new Envelope.Undo(saga.address, branch.target, saga.keyOf(index), saga.placeOf(index)));
   }
 
   /** Frees the keys of the steps that have been sent, from that stage on. */

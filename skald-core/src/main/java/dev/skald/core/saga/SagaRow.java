@@ -1,5 +1,6 @@
 package dev.skald.core.saga;
 
+import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.journal.Head;
 import dev.skald.core.model.Address;
@@ -10,7 +11,9 @@ import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A saga's progress. Once it has ended, only its outcome is stored, until that expires. */
@@ -176,6 +179,23 @@ final class SagaRow implements Row {
 
   StepKey keyOf(int branch) {
     return new StepKey(nonce, branch);
+  }
+
+  /** See {@link Envelope.Step#place}. All the branches of its step must have been added. */
+  long placeOf(int index) {
+    if (!namesCalls) {
+      return 0;
+    }
+    Branch branch = branches.get(index);
+    if (branch.earlier < 0) {
+      Map<Address, Integer> counts = new HashMap<>(2);
+      for (Branch other : branches) {
+        if (other.step == branch.step) {
+          other.earlier = counts.merge(other.target, 1, Integer::sum) - 1;
+        }
+      }
+    }
+    return ((long) branch.earlier << 32) + branch.step + 1;
   }
 
   /** Whether its time-outs wait for a signal that has come, but could not yet be taken. */

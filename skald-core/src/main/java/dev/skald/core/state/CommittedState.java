@@ -99,6 +99,10 @@ public final class CommittedState {
     return last.time();
   }
 
+  int format() {
+    return last.format();
+  }
+
   long batches() {
     return last.number();
   }

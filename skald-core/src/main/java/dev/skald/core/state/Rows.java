@@ -78,9 +78,12 @@ public final class Rows {
     batch = committedBatch + 1;
   }
 
-  /** The format version that the cluster has agreed to write. It never goes down. */
+  /**
+   * The format version that the cluster has agreed to write. It never goes down: a node may have
+   * lost the agreement with its disk, but the shard's last batch shows what had been agreed.
+   */
   public int format() {
-    return format.getAsInt();
+    return Math.max(format.getAsInt(), committed.format());
   }
 
   /** The open batch's number. */
@@ -321,8 +324,7 @@ public final class Rows {
     open = spare;
     weight = 0;
     heaviest = 0;
-    return BatchFormat.pack(
-        new BatchFormat.Header(format.getAsInt(), batch++, time), out, rowBuffer);
+    return BatchFormat.pack(new BatchFormat.Header(format(), batch++, time), out, rowBuffer);
   }
 
   private void write(Slot slot, Output out) {

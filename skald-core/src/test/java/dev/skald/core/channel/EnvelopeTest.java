@@ -28,8 +28,10 @@ class EnvelopeTest {
     for (Envelope envelope :
         List.of(
             new Envelope.Event(from, to, "track", body, true, body),
-            new Envelope.Step(from, to, key, "debit", body, true),
-            new Envelope.Undo(from, to, key),
+            new Envelope.Step(from, to, key, "debit", body, true, 0),
+            new Envelope.Step(from, to, key, "debit", body, true, 1L << 32),
+            new Envelope.Undo(from, to, key, 0),
+            new Envelope.Undo(from, to, key, 1L << 32),
             new Envelope.Waiting(to.hash(), key),
             new Envelope.FreeKey(to.hash(), key),
             new Envelope.StepReply(to, key, Envelope.StepReply.Kind.APPLIED, "debit", body),

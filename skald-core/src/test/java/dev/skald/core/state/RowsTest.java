@@ -32,6 +32,17 @@ class RowsTest {
     return batch;
   }
 
+  @Test
+  void aLeaderThatHasNotHeardOfTheAgreementKeepsToTheShardsFormat() {
+    Rows earlier = new Rows(state, () -> Format.V3);
+    assertThat(rows.format()).isEqualTo(Format.oldestWritten());
+    state.apply(new Position(1, 1), earlier.seal(0));
+
+    state.apply(new Position(2, 2), new Rows(state, Format::oldestWritten).seal(0));
+
+    assertThat(new Rows(state, Format::oldestWritten).format()).isEqualTo(Format.V3);
+  }
+
   /** Half of these stay decoded after their commit. */
   private record Value(byte[] bytes) implements Row {
     @Override

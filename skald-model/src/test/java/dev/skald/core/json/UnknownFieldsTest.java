@@ -273,7 +273,7 @@ class UnknownFieldsTest {
     assertThat(written).isEqualTo(stored);
   }
 
-  sealed interface Tender {}
+  interface Tender {}
 
   record Coins(long cents) implements Tender {}
 
@@ -281,8 +281,8 @@ class UnknownFieldsTest {
   @ExpectedToFail("Only the defaultImpl of a class is hidden from Jackson")
   void norDoesTheDefaultImplOfAField() {
     record Order(
-        @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, defaultImpl = Coins.class)
-            @JsonSubTypes(@JsonSubTypes.Type(Coins.class))
+        @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, defaultImpl = Coins.class)
+            @JsonSubTypes(@JsonSubTypes.Type(value = Coins.class, name = "Coins"))
             Tender payment) {}
     String known = "{'payment':{'@type':'Coins','cents':1}}";
 
