@@ -103,44 +103,44 @@ class MessagesAcrossBuildsTest {
   }
 
   record Scales() {
-    record Weight(long grams) {}
+    record Grams(long grams) {}
 
-    record Weigh() implements Command<Scales, Weight> {
+    record Weigh() implements Command<Scales, Grams> {
       @Override
-      public Reply<Scales, Weight> apply(Scales scales, Turn<Scales> turn) {
-        return turn.reply(scales, new Weight(1000));
+      public Reply<Scales, Grams> apply(Scales scales, Turn<Scales> turn) {
+        return turn.reply(scales, new Grams(1000));
       }
     }
 
-    static final Saga<Boolean, Weight> SHIP =
+    static final Saga<Boolean, Grams> SHIP =
         Saga.of(
             "ship",
             Boolean.class,
             plan -> {
               plan.pointOfNoReturn();
-              var weight = plan.finish("weigh", (in, done) -> new Weigh().to("s"));
+              var weight = plan.finish("weigh", (in, done) -> new Scales.Weigh().to("s"));
               plan.finish("pay", (in, done) -> new Till.Credit(500).to("t"));
               return weight;
             });
   }
 
   record NextScales() {
-    record Weight(long kilos) {}
+    record Kilos(long kilos) {}
 
-    record Weigh() implements Command<NextScales, Weight> {
+    record Weigh() implements Command<NextScales, Kilos> {
       @Override
-      public Reply<NextScales, Weight> apply(NextScales scales, Turn<NextScales> turn) {
-        return turn.reply(scales, new Weight(1));
+      public Reply<NextScales, Kilos> apply(NextScales scales, Turn<NextScales> turn) {
+        return turn.reply(scales, new Kilos(1));
       }
     }
 
-    static final Saga<Boolean, Weight> SHIP =
+    static final Saga<Boolean, Kilos> SHIP =
         Saga.of(
             "ship",
             Boolean.class,
             plan -> {
               plan.pointOfNoReturn();
-              var weight = plan.finish("weigh", (in, done) -> new Weigh().to("s"));
+              var weight = plan.finish("weigh", (in, done) -> new NextScales.Weigh().to("s"));
               plan.finish("pay", (in, done) -> new Till.Credit(500).to("t"));
               return weight;
             });

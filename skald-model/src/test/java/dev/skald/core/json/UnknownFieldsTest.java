@@ -277,17 +277,19 @@ class UnknownFieldsTest {
 
   record Coins(long cents) implements Tender {}
 
+  static final class Sale {
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, defaultImpl = Coins.class)
+    @JsonSubTypes(@JsonSubTypes.Type(value = Coins.class, name = "Coins"))
+    public Tender payment = new Coins(0);
+  }
+
   @Test
   @ExpectedToFail("Only the defaultImpl of a class is hidden from Jackson")
   void norDoesTheDefaultImplOfAField() {
-    record Order(
-        @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, defaultImpl = Coins.class)
-            @JsonSubTypes(@JsonSubTypes.Type(value = Coins.class, name = "Coins"))
-            Tender payment) {}
     String known = "{'payment':{'@type':'Coins','cents':1}}";
 
-    assertThat(turn(Order.class, known, same -> same)).isEqualTo(known);
-    assertKept(Order.class, "{'payment':{'@type':'Voucher','cents':1}}");
+    assertThat(turn(Sale.class, known, same -> same)).isEqualTo(known);
+    assertKept(Sale.class, "{'payment':{'@type':'Voucher','cents':1}}");
   }
 
   @Test
