@@ -32,9 +32,12 @@ import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a plan's functions to learn a saga's next work, or its result. It changes nothing. */
@@ -386,6 +389,7 @@ final class Planner {
   private final class Done implements Progress {
     private final SagaRow saga;
     private final SagaModel model;
+    private final Map<Integer, StepResults> read = new ConcurrentHashMap<>();
     private boolean asked;
 
     Done(SagaRow saga, SagaModel model) {
@@ -423,38 +427,45 @@ final class Planner {
         throw new IllegalStateException(
             "The result of " + entry.name() + " is used before that step has run");
       }
-      Object ifVoid = entry.kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : null;
-      List<@Nullable Object> values = new ArrayList<>();
-      for (int i = 0; i < saga.branches.size(); i++) {
-        if (saga.branches.get(i).step == step) {
-          values.add(branchValue(i, ifVoid));
-        }
-      }
+      StepResults earlier = read.get(step);
+      List<@Nullable Object> values = earlier != null ? earlier.again() : readResults(step);
       return switch (entry.kind()) {
         case ONE, SIGNAL -> values.getFirst();
         case OPTIONAL, CONDITIONAL_SIGNAL, OPTIONAL_SIGNAL ->
             values.isEmpty() ? Optional.empty() : Optional.ofNullable(values.getFirst());
-        case EACH -> Collections.unmodifiableList(values);
+        case EACH -> values;
       };
     }
 
-    private @Nullable Object branchValue(int index, @Nullable Object ifVoid) {
+    private List<@Nullable Object> readResults(int step) {
+      Object ifVoid = model.step(step).kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : null;
+      StepResults results = new StepResults();
+      List<@Nullable Object> values = new ArrayList<>();
+      for (int i = 0; i < saga.branches.size(); i++) {
+        if (saga.branches.get(i).step == step) {
+          values.add(results.add(decoderOf(i, ifVoid)));
+        }
+      }
+      read.put(step, results);
+      return Collections.unmodifiableList(values);
+    }
+
+    private Supplier<@Nullable Object> decoderOf(int index, @Nullable Object ifVoid) {
       Branch branch = saga.branches.get(index);
       if (branch.isWait()) {
         if (saga.signal(model.step(branch.step).name()) == null) {
-          return null; // Its time ran out.
+          return () -> null; // Its time ran out.
         }
-        return model
-            .signalCodec(branch.step)
-            .fromStore(context.user.useShard(() -> store.signal(saga, branch.step)));
+        byte[] signal = context.user.useShard(() -> store.signal(saga, branch.step));
+        return () -> model.signalCodec(branch.step).fromStore(signal);
       }
       SagaStore.Detail detail =
           branch.hasDetail ? context.user.useShard(() -> store.detail(saga, index)) : null;
       if (detail == null || detail.result().length == 0) {
-        return ifVoid;
+        return () -> ifVoid;
       }
       Codec<Object> codec = resultCodec(branch, detail.name());
-      return codec.type().hasRawClass(Void.class) ? ifVoid : codec.fromStore(detail.result());
+      return () -> codec.type().hasRawClass(Void.class) ? ifVoid : codec.fromStore(detail.result());
     }
 
     private Codec<Object> resultCodec(Branch branch, String name) {

@@ -312,7 +312,9 @@ class SecureCallsTest {
   void anHttp2AnswerBeyondTheBudgetFailsAlone() throws Exception {
     URI uri = serveHttp2(100);
 
-    var answers = IntStream.range(0, 2).mapToObj(i -> post(uri.resolve("/large"))).toList();
+    // From the loop, so that both are asked for before the connection is open.
+    URI large = uri.resolve("/large");
+    var answers = loops.first().submit(() -> List.of(post(large), post(large))).get();
 
     var outcomes =
         answers.stream()

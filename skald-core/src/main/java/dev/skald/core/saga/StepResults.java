@@ -1,0 +1,50 @@
+package dev.skald.core.saga;
+
+import dev.skald.core.json.Codec;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.RandomAccess;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step's results, for a plan's function that may ask for them once for each piece of its own
+ * work. Decoding them all each time would take quadratic time and memory.
+ */
+final class StepResults {
+  /** Each gives a value that no earlier caller can have changed. */
+  private final List<Supplier<@Nullable Object>> sources = new ArrayList<>();
+
+  /** Decodes a result at once, and returns it. */
+  @Nullable Object add(Supplier<@Nullable Object> decoder) {
+    Object value = decoder.get();
+    sources.add(value == null || Codec.isImmutable(value) ? () -> value : decoder);
+    return value;
+  }
+
+  /** The same results again. One that could be changed is decoded afresh, if it is looked at. */
+  List<@Nullable Object> again() {
+    return Collections.unmodifiableList(new Copies());
+  }
+
+  private final class Copies extends AbstractList<@Nullable Object> implements RandomAccess {
+    private final Map<Integer, @Nullable Object> seen = new HashMap<>();
+
+    @Override
+    public synchronized @Nullable Object get(int index) {
+      if (!seen.containsKey(index)) {
+        seen.put(index, sources.get(index).get());
+      }
+      return seen.get(index);
+    }
+
+    @Override
+    public int size() {
+      return sources.size();
+    }
+  }
+}
