@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every occurrence of a recurring schedule fires once, unless an outage has merged it. */
 class SchedulesTest {
@@ -214,6 +215,44 @@ class SchedulesTest {
     stopped.start();
 
     assertThat(ticksAt(start + 60_500)).isEqualTo(60);
+  }
+
+  /** Leaves the leader with one follower, whose clock is slow. Returns the node that is down. */
+  private Node leaveASlowFollower(long start) {
+    int leader = leader().index();
+    Node stopped = cluster.node((leader + 1) % 3);
+    cluster.node((leader + 2) % 3).setClockError(-60_000);
+    runUntil(start + 5000);
+    stopped.crash();
+    return stopped;
+  }
+
+  @Test
+  @ExpectedToFail("Of two live clocks, only the slower one's time has certainly passed")
+  void norDoesItMakeThemLate() {
+    long start = every(Duration.ofSeconds(1), Duration.ZERO);
+    leaveASlowFollower(start);
+    runUntil(start + 30_500);
+
+    Response meter = cluster.ask(leader(), Request.read("meter", "m"));
+    assertThat(meter.status()).isEqualTo(200);
+    assertThat(Json.tree(meter.body()).at("/state/ticks").asInt()).isGreaterThan(25);
+  }
+
+  @Test
+  @ExpectedToFail("A new leader knows only the last batch's time, which the slow clock held back")
+  void norDoesItLoseAnyIfTheLeaderChangesAsThatNodeReturns() {
+    long start = every(Duration.ofSeconds(1), Duration.ZERO);
+    Node leader = leader();
+    Node stopped = leaveASlowFollower(start);
+    cluster.time().runFor(20_000);
+
+    leader.crash();
+    leader.start();
+    stopped.start();
+
+    // The change itself may take over two seconds, which is an outage.
+    assertThat(ticksAt(start + 60_500)).isBetween(55, 60);
   }
 
   @Test

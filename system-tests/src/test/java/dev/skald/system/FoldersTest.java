@@ -20,6 +20,7 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a command makes is durable and usable, and it harms nothing that it did not make. */
@@ -306,6 +307,22 @@ class FoldersTest {
                 .err())
         .contains("can't read the backup's format");
     Cli.succeed("restore", "--from", backups, "--dir", restored, "--classpath", code, "--force");
+  }
+
+  @Test
+  @ExpectedToFail("Only a running leader counts the code that stored work needs")
+  void aRestoreRefusesCodeThatLacksARunningSagasPlan() throws Exception {
+    Path backups = temp.resolve("backups");
+    try (RealCluster cluster = bank(BankBuild.original())) {
+      String wire = "{'from':'ann','iban':'x','amount':1}";
+      assertThat(cluster.insist("PUT", "/v1/sagas/wire/w", wire).status()).isEqualTo(202);
+      Cli.succeed("backup", "--dir", cluster.dir(), "--to", backups);
+    }
+    Path code = BankBuild.original().withNewPlan().withoutOldPlan().compileIn(temp);
+
+    Cli restore = restore(backups, temp.resolve("restored"), "--classpath=" + code);
+
+    assertThat(restore.out() + restore.err()).contains("plan 1 of wire");
   }
 
   @Test

@@ -140,6 +140,17 @@ class ShardClockTest {
   }
 
   @Test
+  @ExpectedToFail("Two clocks within a second are taken to agree, and the later is followed")
+  void norIsAStepOfUnderASecond() {
+    talk(0, 1);
+    errors[1] = 800;
+    talk(0, 1);
+
+    ShardClock.Estimate estimate = clocks[0].estimate(0);
+    assertThat(estimate.certain() ? estimate.now() - time : 0).isLessThan(10);
+  }
+
+  @Test
   void aClockThatWasFastBeforeItsLeaderBeganLeavesTheTimeInDoubtUntilAThirdIsHeard() {
     errors[1] = DAY;
     talk(0, 1);

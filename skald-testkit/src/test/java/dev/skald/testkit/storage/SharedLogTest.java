@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedLogTest {
   private static final int RETAINED = 16 << 10;
@@ -103,6 +104,25 @@ class SharedLogTest {
       start(true);
       assertThat(read(idle, 2)).extracting(Log.Entry::index).containsExactly(2L, 3L, 4L);
     }
+  }
+
+  @Test
+  @ExpectedToFail("Entries are relocated in one frame, which holds 32 MiB")
+  void evenIfItLacksVeryMany() throws IOException {
+    idle.trim(1, 1);
+    idle.setStoreStuck(true);
+    for (int index = 2; index <= 35; index++) {
+      idle.append(new Log.Entry(index, 1, 1, new byte[1 << 20]), index - 1);
+      time.settle();
+    }
+    for (int i = 0; i < 110; i++) {
+      busy.append(new Log.Entry(busy.lastIndex() + 1, 1, 1, new byte[1 << 20]), 0);
+      time.settle();
+      busy.trim(busy.lastIndex(), Long.MAX_VALUE);
+    }
+    time.settle();
+
+    assertThat(bytesOnDisk()).isLessThan(140 << 20);
   }
 
   @Test
