@@ -779,28 +779,50 @@ class RestoreTest {
     assertARepeatKeepsItsKey(nightly);
   }
 
-  @Test
-  void aRepeatKeepsItsKeyThoughTheNextBackupWasOverdue() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRepeatIsHeldIfItsIdMayHaveBeenUsedTwiceSinceTheBackup(boolean beforeTheRelease)
+      throws IOException {
     Snapshot backup = backUp();
+    buy("lost");
     pass(RETENTION.plusHours(1));
-    assertARepeatKeepsItsKey(backup);
+    buy("lost");
+    restore(backup, Duration.ofMinutes(1));
+    if (beforeTheRelease) {
+      buy("lost");
+    }
+    ask(new Request.ReleaseCalls(0));
+    pass(beforeTheRelease ? Duration.ofMinutes(3) : RETENTION.minusHours(1));
+    buy("lost");
+
+    assertThat(keys).isEmpty();
+    assertThat(stalled()).contains("under another key");
+
+    pass(RETENTION);
+    buy("new");
+    assertThat(status("buy", "new")).isEqualTo("completed");
   }
 
   @Test
-  void aBackupHasTheKeysOfPurchasesThatFollowedLaterBackups() throws IOException {
-    Snapshot first = backUp();
-    for (int night = 0; night < 3; night++) {
-      pass(RETENTION);
-      backUp();
-    }
-    assertARepeatKeepsItsKey(first);
+  void aRepeatThatCameWithinARetentionOfTheBackupKeepsItsKeyHoweverLateTheRelease()
+      throws IOException {
+    Snapshot backup = backUp();
+    press();
+    List<String> before = List.copyOf(keys);
+    restore(backup, Duration.ofHours(1));
+    press();
+    pass(RETENTION);
+    ask(new Request.ReleaseCalls(0));
+
+    assertThat(stalled()).contains(before).doesNotContain("under another key");
   }
 
   @Test
   void aRepeatOfAnIdsSecondUseGetsTheKeysOfThatUse() throws IOException {
     buy("lost");
+    pass(Duration.ofHours(2));
     Snapshot backup = backUp();
-    pass(RETENTION.plusHours(1));
+    pass(RETENTION.minusHours(1));
     assertARepeatKeepsItsKey(backup);
   }
 
@@ -819,8 +841,9 @@ class RestoreTest {
   @Test
   void aBackupOfARestoredClusterHasTheKeysOfItsNextEra() throws IOException {
     restoreAndRelease(backUp(), Duration.ZERO);
+    pass(RETENTION.multipliedBy(2).minusHours(1));
     Snapshot backup = backUp();
-    pass(RETENTION.multipliedBy(2).plusHours(1));
+    pass(Duration.ofHours(2));
     assertARepeatKeepsItsKey(backup);
   }
 
@@ -828,8 +851,9 @@ class RestoreTest {
   @ValueSource(ints = {23, 25})
   void aCallIsHeldIfItsFirstMayHaveComeInEitherOfTwoEras(int hours) throws IOException {
     restoreAndRelease(backUp(), Duration.ZERO);
+    pass(Duration.ofHours(12));
     Snapshot backup = backUp();
-    pass(Duration.ofHours(hours));
+    pass(Duration.ofHours(hours - 12));
     buy("lost");
     press();
     restoreAndRelease(backup, Duration.ofHours(2));

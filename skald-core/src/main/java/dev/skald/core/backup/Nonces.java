@@ -90,11 +90,14 @@ public final class Nonces {
   }
 
   /** The cluster that was backed up has stopped, so its clients have a retention left to repeat. */
-  public void release(long passed, long now) {
+  public void release(long backupAt, long passed, long now) {
     if (secret != null) {
+      long millis = retention.getAsLong();
       Secret last =
-          secret instanceof Lasting lasting ? lasting.at(passed, retention.getAsLong()) : secret;
-      save(last.released(now, retention.getAsLong()));
+          secret instanceof Lasting lasting
+              ? lasting.at(passed, millis).lost(backupAt, now, millis)
+              : secret;
+      save(last.released(now, millis));
     }
   }
 
@@ -111,12 +114,12 @@ public final class Nonces {
 
   /**
    * Whether a request that got its nonce then may repeat one that the cluster that was backed up
-   * gave another. It may if an era began in the time that was lost.
+   * gave another. It may if an era began in the time that was lost, or if that time was long enough
+   * for its id to be used twice.
    */
-  public boolean isUnsure(long givenAt) {
+  public boolean isUnsure(long givenAt, long backupAt) {
     return secret instanceof Lasting lasting
-        && lasting.unsureFrom() <= givenAt
-        && givenAt < lasting.unsureUntil();
+        && lasting.lost(backupAt, givenAt, retention.getAsLong()).isUnsure(givenAt);
   }
 
   /**

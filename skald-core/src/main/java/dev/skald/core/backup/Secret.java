@@ -84,9 +84,9 @@ sealed interface Secret extends Row {
    * @param until its end
    * @param usesExpireAt the expiry of the era's counts of uses
    * @param held whether it came with a restore whose calls are still held
-   * @param unsureFrom the start of an era that began between a backup and the release of its calls,
-   *     or 0
-   * @param unsureUntil until then a request may repeat one from either side of that start
+   * @param unsureFrom since when a request may repeat one whose era or count a restore has lost, or
+   *     0
+   * @param unsureUntil the end of that time
    */
   record Lasting(
       long value,
@@ -127,6 +127,24 @@ sealed interface Secret extends Row {
           held,
           held ? start : unsureFrom,
           held ? start + retention : unsureUntil);
+    }
+
+    /**
+     * If it is held, takes it that the old cluster may have run until {@code now}. A retention
+     * after the backup, that cluster may have forgotten a request that the backup lacks, and
+     * counted its id again. Nothing tells a repeat of that second use from one of the first.
+     */
+    Lasting lost(long backupAt, long now, long retention) {
+      long reusable = backupAt + retention;
+      if (!held || now < reusable) {
+        return this;
+      }
+      long start = unsureUntil < reusable ? reusable : Math.min(unsureFrom, reusable);
+      return new Lasting(value, from, until, usesExpireAt, true, start, now + retention);
+    }
+
+    boolean isUnsure(long givenAt) {
+      return unsureFrom <= givenAt && givenAt < unsureUntil;
     }
 
     @Override

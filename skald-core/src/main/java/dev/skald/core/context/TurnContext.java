@@ -54,7 +54,7 @@ public sealed class TurnContext extends BatchContext permits Context {
   /** Lets outside calls go on, if they have been held since a restore. */
   public void releaseCalls() {
     restoration = restoration.release(rows, now());
-    nonces.release(passed(), now());
+    nonces.release(restoration.backupAt(), passed(), now());
   }
 
   /**
@@ -65,7 +65,7 @@ public sealed class TurnContext extends BatchContext permits Context {
    * @param fromSecret whether its key comes from {@link #nonce}, and not from chance
    */
   public long doubtedSince(long beganAt, boolean fromSecret) {
-    if (fromSecret && nonces.isUnsure(beganAt)) {
+    if (fromSecret && nonces.isUnsure(beganAt, restoration.backupAt())) {
       return Restoration.UNDER_ANOTHER_KEY;
     }
     if (restoration.covers(beganAt)) {
