@@ -56,6 +56,7 @@ final class Interventions {
 
   SagaRow signal(Request.Signal request) throws Failure {
     SagaRow saga = openToClients(request.address());
+    undoIfOverdue(saga);
     RequestBody body = RequestBody.fromClient(context, saga.address, "", request.body());
     signal(
         saga,
@@ -90,6 +91,7 @@ final class Interventions {
   }
 
   void signal(Envelope.Signal message) {
+    undoIfOverdue(store.load(message.saga()));
     if (!queueBehindOthers(message.saga(), message)) {
       take(message);
     }
@@ -98,6 +100,16 @@ final class Interventions {
   void cancel(Envelope.Cancel message) {
     if (!queueBehindOthers(message.saga(), message)) {
       take(message);
+    }
+  }
+
+  /** Its timer may be behind many others, and a signal that it took now would start doomed work. */
+  private void undoIfOverdue(@Nullable SagaRow saga) {
+    if (saga != null
+        && saga.status == SagaRow.Status.RUNNING
+        && !saga.isHeld()
+        && saga.deadline() <= context.passed()) {
+      machine.wake(saga, false);
     }
   }
 
