@@ -9,6 +9,8 @@
 **Second fix.** An enum's own `@JsonCreator` or deserializer could do the same. We had thought that this can't be told from a deliberate conversion, such as of a constant's former name. It can: the fallback is what the code gives for
 nonsense. If a stored text is not how its constant is written, and nonsense gives that same constant, the value is not read (`OwnFallbacks`). That holds for maps' keys too.
 
+That claim went too far: see [former names](former-enum-name-unreadable-after-upgrade.md) and [numbers](numeric-fallback-erases-newer-constant.md).
+
 **What is left.** A `defaultImpl` on a field, a fallback in a type that is not an enum, and an enum's field that has its own `@JsonSerialize` or `@JsonFormat`.
 
 **Test.** `UnknownFieldsTest.aFallbackDoesNotEraseANewerBuildsTagOrConstant`.

@@ -9,6 +9,8 @@ was left out. The newer build then takes the field for an added one. By reading,
 
 **Fix.** The directory knows which it is, from its history of builds' fields. It lists in the agreement each shape of a state that has all of them. A state that was read without a seal gets one only from a build that is on that list.
 
+Records that have no shape needed [a second list](rollback-revives-field-of-annotated-record.md).
+
 **Cost.** If a field is removed without a migration, states from 0.2.0 stay unsealed, and are read as that release read them. 0.2.0 recorded only a state's own fields, so one inside a nested record is known only if its build has also run on this release.
 
 **Test.** `UnknownFieldsTest.aFieldThatAnEarlierFormatOmittedIsStillNullAfterAnOlderBuildsTurn`, and `SchemaTest.aStateHasEveryFieldOnlyIfNoBuildHasHadMore`.

@@ -13,6 +13,6 @@ map into a new `TreeMap` in every turn, which is right and common. And a second 
 The refusals of sorted maps and sets are gone, except where no mark survives, as behind a type's own deserializer, or before a type's tag. Jackson buffers those fields, and our attempt to find their marks by path failed, since a buffer's paths are wrong. A value is written plainly first, and marked only if the round trip needs it. A generator does not know
 declared types, so it marks all that it can, and a read then shows which marks to keep. Clients' bodies are stored as they came, so a mark is heeded only where it changes no value and no order.
 
-**Cost.** A value that needs a mark is written twice and read three times when it is stored. A node on 0.2.0 drops the marks of what it rewrites, and an older build those inside fields that it lacks.
+**Cost.** A value that needs a mark is written twice and read three times when it is stored. A node on 0.2.0 drops the marks of what it rewrites.
 
 **Test.** `StoredValuesTest.aCollectionThatIsThereToSortMustComeBackSorting`, `aTreeMapThatAHandlerPutsInAMapFieldGoesOnSorting` and `onlyWhatWasSortedGoesOnSorting`.

@@ -45,6 +45,35 @@ class ShiftedTimesTest {
     assertThat(run.await()).isEqualTo(Status.COMPLETED);
   }
 
+  private static Saga<Boolean, ?> confirmedOrder(Duration pay, Duration review) {
+    return Saga.of(
+        "order",
+        Boolean.class,
+        plan -> {
+          plan.deadline(SHORT);
+          plan.awaitSignal("confirmed", Boolean.class, SHORT);
+          plan.awaitSignal("paid", Boolean.class, pay);
+          plan.awaitSignalOrContinue("review", (large, done) -> large, Boolean.class, review);
+          return plan.awaitSignal("packed", Boolean.class, SHORT);
+        });
+  }
+
+  @Test
+  void aRollbackTakesOffNoTimeThatTheOtherBuildsWaitHasUsed() {
+    Saga<Boolean, ?> first = confirmedOrder(SHORT, LONG);
+    Sim shop = Sim.of(App.named("shop").saga(first));
+    SagaRun<?> run = shop.start(first, "o", false);
+    shop.upgrade(App.named("shop").saga(confirmedOrder(Duration.ofMinutes(20), SHORT)));
+    run.signal("confirmed", true);
+    shop.advance(Duration.ofMinutes(1));
+    shop.upgrade(App.named("shop").saga(first));
+    assertThat(run.signal("paid", true)).isTrue();
+    shop.advance(Duration.ofSeconds(2));
+    run.signal("packed", true);
+
+    assertThat(run.await()).isEqualTo(Status.COMPLETED);
+  }
+
   @Test
   void aWaitThatHasGainedTimeIsNotCutShort() {
     SagaRun<?> run = payAfterUpgrade(true);

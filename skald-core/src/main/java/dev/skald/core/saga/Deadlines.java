@@ -37,9 +37,13 @@ final class Deadlines {
 
   /** {@code followedPlan} is what {@link #followsPlan} said before that stage. */
   static void stageBegun(SagaRow saga, SagaModel model, boolean followedPlan, long now) {
+    if (!followedPlan) {
+      // This stage may use time that was added for another, even if its own plan comes back.
+      saga.timeOuts = 0;
+    }
     boolean waits = saga.awaitedStep() >= 0;
     // Without the hash only the sum is known to agree, so it must be left all that it now needs.
-    boolean exact = followedPlan && saga.timeOuts != 0;
+    boolean exact = saga.timeOuts != 0;
     long skipped = followedPlan ? skippedMillis(saga, model, saga.stages - 1) : 0;
     if (skipped > 0) {
       saga.terms = saga.terms.sooner(Duration.ofMillis(skipped));

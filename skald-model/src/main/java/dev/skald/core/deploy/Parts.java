@@ -35,11 +35,11 @@ public final class Parts {
    * No manifest has this. The directory lists it in its agreement if a state of that shape has
    * every field that any build has had.
    */
-  public static String everyField(String objectType, Set<String> shape) {
+  public static String everyField(String objectType, Set<String> shape, Set<String> omissible) {
     return "every field of "
         + objectType
         + " ("
-        + HexFormat.of().toHexDigits(shape.hashCode())
+        + HexFormat.of().toHexDigits(shape.hashCode() + omissible.hashCode())
         + ")";
   }
 

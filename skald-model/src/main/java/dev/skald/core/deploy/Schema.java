@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
 public record Schema(SortedMap<String, State> states, SortedMap<String, Integer> records) {
   private static final String SHAPE = "shape ";
   private static final String ALWAYS = "always ";
+  private static final String OMISSIBLE = "omissible ";
   private static final String NAMES = "names ";
   private static final String VALUE = "value ";
   private static final String COMMANDS = "results of commands";
@@ -56,6 +57,13 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
     states.put(type, new State(shapes.size() - 1, fields));
     for (int version = 0; version < shapes.size(); version++) {
       states.put(shapeKey(type, version), new State(0, shapes.get(version)));
+    }
+  }
+
+  /** Notes the nested fields that an earlier format may have omitted from a state's version. */
+  public void addOmissible(String type, int version, SortedSet<String> fields) {
+    if (!fields.isEmpty()) {
+      states.put(OMISSIBLE + shapeKey(type, version), new State(0, fields));
     }
   }
 
@@ -125,9 +133,11 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
           }
           String key = shapeKey(type, state.migrations);
           ShapeChange change = new ShapeChange(lines(key), build.lines(key));
+          Set<String> omissible = build.lines(OMISSIBLE + key);
           if (state.fields.containsAll(stored.fields)
+              && omissible.containsAll(lines(OMISSIBLE + key))
               && change.removed().stream().noneMatch(change::isField)) {
-            parts.add(Parts.everyField(type, build.lines(key)));
+            parts.add(Parts.everyField(type, build.lines(key), omissible));
           }
         });
     return parts;

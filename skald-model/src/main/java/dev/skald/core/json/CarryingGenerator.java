@@ -13,8 +13,12 @@ import tools.jackson.databind.util.TokenBuffer;
 final class CarryingGenerator extends JsonGeneratorDelegate {
   private final Lineage.Bequest bequest;
 
-  private CarryingGenerator(JsonGenerator json, Lineage.Bequest bequest) {
-    super(json, false);
+  /** Adds no marks, since those fields bring their own. */
+  private final JsonGenerator plain;
+
+  private CarryingGenerator(JsonGenerator plain, boolean marked, Lineage.Bequest bequest) {
+    super(marked ? new ClassMarks.Generator(plain) : plain, false);
+    this.plain = plain;
     this.bequest = bequest;
   }
 
@@ -22,9 +26,8 @@ final class CarryingGenerator extends JsonGeneratorDelegate {
   static byte[] write(
       ObjectWriter writer, @Nullable Object value, Lineage.Bequest bequest, boolean marked) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    JsonGenerator plain = writer.createGenerator(bytes);
     try (JsonGenerator json =
-        new CarryingGenerator(marked ? new ClassMarks.Generator(plain) : plain, bequest)) {
+        new CarryingGenerator(writer.createGenerator(bytes), marked, bequest)) {
       writer.writeValue(json, value);
     } catch (JacksonException e) {
       throw Problems.writing(e);
@@ -37,7 +40,7 @@ final class CarryingGenerator extends JsonGeneratorDelegate {
     Map<String, TokenBuffer> fields =
         bequest.heirs() == 0 ? null : bequest.fields().get(currentValue());
     if (fields != null) {
-      fields.forEach((name, value) -> value.serialize(delegate.writeName(name)));
+      fields.forEach((name, value) -> value.serialize(plain.writeName(name)));
     }
     return super.writeEndObject();
   }

@@ -1,6 +1,9 @@
 package dev.skald.core.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.skald.core.wire.Output;
+import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.BitSet;
@@ -10,8 +13,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.json.JsonReadContext;
 import tools.jackson.core.util.JsonGeneratorDelegate;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * Keeps what neither JSON nor a declared type says: that a {@code Map} or a {@code Set} is sorted,
@@ -50,6 +57,9 @@ final class ClassMarks {
 
   /** Where those marks begin that have made a difference. */
   private final BitSet used = new BitSet();
+
+  /** Whether a value was copied whose place in the JSON is not known. */
+  private boolean copiedBlind;
 
   ClassMarks(byte[] json) {
     this.json = json;
@@ -93,6 +103,33 @@ final class ClassMarks {
       used.set(end);
     }
     return sorts;
+  }
+
+  /**
+   * Reads a value that this build has no type for. The copy has its marks, if they can be found.
+   */
+  TokenBuffer copy(JsonParser parser, DeserializationContext context) {
+    JsonToken first = parser.currentToken();
+    int start = (int) parser.currentTokenLocation().getByteOffset();
+    TokenBuffer tokens = context.bufferAsCopyOfValue(parser);
+    if (!first.isNumeric() && !first.isStructStart()) {
+      return tokens;
+    }
+    int end = endOf(parser);
+    if (end < 0) {
+      copiedBlind = true;
+      return tokens;
+    }
+    end += tabsAt(end) == 0 ? 0 : tabsAt(end) + 1;
+    used.set(start, end);
+    TokenBuffer text = TokenBuffer.forGeneration();
+    text.writeRawValue(new String(json, start, end - start, UTF_8));
+    return text;
+  }
+
+  /** Call it after the read. Whether a mark is left that may belong in a {@link #copy}. */
+  boolean mayBeLost() {
+    return copiedBlind && pruned().length < json.length;
   }
 
   @SuppressWarnings("unchecked") // Keys of unlike classes throw.
@@ -154,14 +191,30 @@ final class ClassMarks {
     public JsonGenerator writeEndObject() {
       @Nullable Object ended = currentValue();
       super.writeEndObject();
-      return ended instanceof SortedMap<?, ?> ? mark(SORTED) : this;
+      return ended instanceof SortedMap<?, ?> || field() instanceof SortedMap<?, ?>
+          ? mark(SORTED)
+          : this;
     }
 
     @Override
     public JsonGenerator writeEndArray() {
       @Nullable Object ended = currentValue();
       super.writeEndArray();
-      return ended instanceof SortedSet<?> ? mark(SORTED) : this;
+      return ended instanceof SortedSet<?> || field() instanceof SortedSet<?> ? mark(SORTED) : this;
+    }
+
+    /** What is in the field that was just written, whose getter may have given a view or a copy. */
+    private @Nullable Object field() {
+      TokenStreamContext place = streamWriteContext();
+      Object owner = place.currentValue();
+      if (owner != null && place.inObject() && !Annotations.isJdk(owner.getClass())) {
+        for (Field field : Fields.stored(owner.getClass())) {
+          if (field.getName().equals(place.currentName())) {
+            return Fields.get(field, owner);
+          }
+        }
+      }
+      return null;
     }
 
     @Override

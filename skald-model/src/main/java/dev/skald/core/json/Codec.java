@@ -13,10 +13,12 @@ import tools.jackson.databind.json.JsonMapper;
  * writes as null. Every failure to read or write is a {@link BadJsonException}.
  */
 public final class Codec<T> {
-  /** How values are stored. All but the first have a {@link Seal}, unless they predate it. */
+  /** How values are stored. All but the first two have a {@link Seal}, unless they predate it. */
   private enum Form {
     /** As clients see it, since journals show these bytes and fingerprints are taken of them. */
     MESSAGE,
+    /** As a message. One with a seal was returned while its handler was still a command. */
+    STEP_RESULT,
     /** With no seal, it is tagged if it has had migrations. */
     RECORD,
     /** With no seal, it was never tagged, so what looks like a tag is the application's own. */
@@ -25,7 +27,11 @@ public final class Codec<T> {
      * Its seal gives its version, since format 2 can't read it with a tag. With no seal, it may be
      * in any version.
      */
-    COMMAND_RESULT
+    COMMAND_RESULT;
+
+    boolean seals() {
+      return this != MESSAGE && this != STEP_RESULT;
+    }
   }
 
   private static final ClassValue<Codec<Object>> MIGRATED =
@@ -47,6 +53,10 @@ public final class Codec<T> {
   private final ObjectReader client;
   private final ObjectReader store;
   private final ObjectReader sealed;
+
+  /** Keeps the application's fallbacks: what an earlier format stored may rely on them. */
+  private final ObjectReader earlier;
+
   private final RootWriter writer;
 
   /** Made when it is first needed, as for most types it never is. */
@@ -71,9 +81,10 @@ public final class Codec<T> {
     this.migrations = migrations;
     this.migrated = migrated;
     client = Mappers.CLIENT.readerFor(type);
-    JsonMapper mapper = form == Form.MESSAGE ? Mappers.STORE : Mappers.STATE;
+    JsonMapper mapper = form.seals() ? Mappers.STATE : Mappers.STORE;
     store = withInitial(ReusedParser.readerFor(mapper, type));
     sealed = store.withAttribute(Seal.ATTRIBUTE, true);
+    earlier = form.seals() ? withInitial(ReusedParser.readerFor(Mappers.STORE, type)) : store;
     writer = new RootWriter(mapper, type);
     shown = isUntyped(type) ? null : new RootWriter(Mappers.STORE, type);
   }
@@ -95,6 +106,10 @@ public final class Codec<T> {
 
   public static Codec<Object> of(JavaType type) {
     return new Codec<>(type, null, Form.MESSAGE);
+  }
+
+  public static Codec<Object> ofStepResult(JavaType type) {
+    return new Codec<>(type, null, Form.STEP_RESULT);
   }
 
   /** For a command's result, which is stored if the command is a saga's step. */
@@ -194,14 +209,12 @@ public final class Codec<T> {
     if (form == Form.DOCUMENT && !Seal.isOn(stored)) {
       return stored;
     }
-    if (form != Form.COMMAND_RESULT) {
-      return migrations.current(stored);
+    if ((form == Form.COMMAND_RESULT || form == Form.STEP_RESULT) && Seal.isOn(stored)) {
+      return migrations.apply(Seal.versionOf(stored), stored);
     }
-    return Seal.isOn(stored)
-        ? migrations.apply(Seal.versionOf(stored), stored)
-        : Migrations.isTagged(stored)
-            ? migrations.current(stored)
-            : migrations.currentByShape(stored, this);
+    return form == Form.COMMAND_RESULT && !Migrations.isTagged(stored)
+        ? migrations.currentByShape(stored, this)
+        : migrations.current(stored);
   }
 
   private T read(byte[] json, SkippedFields skipped) {
@@ -220,11 +233,19 @@ public final class Codec<T> {
   private T parse(byte[] json, @Nullable SkippedFields skipped) {
     boolean isSealed = form != Form.MESSAGE && Seal.isOn(json);
     if (ClassMarks.anyIn(json)) {
-      ObjectReader reader = markedReader(new ClassMarks(json));
-      return Json.read(
-          skipping(isSealed ? reader.withAttribute(Seal.ATTRIBUTE, true) : reader, skipped), json);
+      ClassMarks marks = new ClassMarks(json);
+      ObjectReader reader = markedReader(marks);
+      T value =
+          Json.read(
+              skipping(isSealed ? reader.withAttribute(Seal.ATTRIBUTE, true) : reader, skipped),
+              json);
+      if (skipped != null && marks.mayBeLost()) {
+        skipped.lostMarks();
+      }
+      return value;
     }
-    return Json.readStored(skipping(isSealed ? sealed : store, skipped), json);
+    ObjectReader reader = isSealed ? sealed : Seal.isWithheld(json) ? store : earlier;
+    return Json.readStored(skipping(reader, skipped), json);
   }
 
   private static ObjectReader skipping(ObjectReader reader, @Nullable SkippedFields skipped) {
@@ -234,7 +255,7 @@ public final class Codec<T> {
   private ObjectReader markedReader(ClassMarks marks) {
     ObjectReader reader = marked;
     if (reader == null) {
-      JsonMapper mapper = form == Form.MESSAGE ? Mappers.MARKED_STORE : Mappers.MARKED_STATE;
+      JsonMapper mapper = form.seals() ? Mappers.MARKED_STATE : Mappers.MARKED_STORE;
       reader = withInitial(mapper.readerFor(type));
       marked = reader;
     }
@@ -290,7 +311,7 @@ public final class Codec<T> {
     Lineage.Bequest bequest = place.replace(value);
     byte[] stored =
         bequest.heirs() == 0 ? plain : carrying(value, bequest, ClassMarks.anyIn(plain));
-    return form == Form.DOCUMENT && place.mayLackOmittedFields() ? Seal.remove(stored) : stored;
+    return form == Form.DOCUMENT && place.mayLackOmittedFields() ? Seal.withhold(stored) : stored;
   }
 
   /**
@@ -316,7 +337,7 @@ public final class Codec<T> {
       return Seal.add(Migrations.NONE.tagged(json), migrations.count());
     }
     byte[] tagged = migrations.tagged(json);
-    return form == Form.MESSAGE ? tagged : Seal.add(tagged);
+    return form.seals() ? Seal.add(tagged) : tagged;
   }
 
   private T readBack(byte[] stored) {

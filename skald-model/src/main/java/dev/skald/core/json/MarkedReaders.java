@@ -1,13 +1,17 @@
 package dev.skald.core.json;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -15,6 +19,7 @@ import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JacksonModule;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
@@ -28,11 +33,16 @@ final class MarkedReaders extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
 
   /** Stands for a declared {@code Map}, which Jackson would not tell from a LinkedHashMap. */
-  static final class AnyMap<K, V> extends LinkedHashMap<K, V> {
+  static class AnyMap<K, V> extends LinkedHashMap<K, V> {
     private static final long serialVersionUID = 1;
   }
 
-  /** Stands for a declared {@code Set}. */
+  /** Stands for a declared {@code SequencedMap}, which an EnumMap is not. */
+  static final class AnySequencedMap<K, V> extends AnyMap<K, V> {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** Stands for a declared {@code Set} or {@code SequencedSet}. */
   static final class AnySet<E> extends LinkedHashSet<E> {
     private static final long serialVersionUID = 1;
   }
@@ -41,6 +51,8 @@ final class MarkedReaders extends ValueDeserializerModifier {
     return new SimpleModule("marks")
         .addAbstractTypeMapping(Map.class, AnyMap.class)
         .addAbstractTypeMapping(Set.class, AnySet.class)
+        .addAbstractTypeMapping(SequencedMap.class, AnySequencedMap.class)
+        .addAbstractTypeMapping(SequencedSet.class, AnySet.class)
         .setDeserializerModifier(new MarkedReaders());
   }
 
@@ -50,7 +62,10 @@ final class MarkedReaders extends ValueDeserializerModifier {
       MapType type,
       BeanDescription.Supplier bean,
       ValueDeserializer<?> standard) {
-    return type.hasRawClass(AnyMap.class) ? new Reader(standard) : standard;
+    JavaType key = type.getKeyType();
+    Class<?> enumKey =
+        type.hasRawClass(AnyMap.class) && key.isEnumType() ? key.getRawClass() : null;
+    return type.isTypeOrSubTypeOf(AnyMap.class) ? new Reader(standard, enumKey) : standard;
   }
 
   @Override
@@ -59,23 +74,34 @@ final class MarkedReaders extends ValueDeserializerModifier {
       CollectionType type,
       BeanDescription.Supplier bean,
       ValueDeserializer<?> standard) {
-    return type.hasRawClass(AnySet.class) ? new Reader(standard) : standard;
+    return type.hasRawClass(AnySet.class) ? new Reader(standard, null) : standard;
   }
 
   @Override
   public ValueDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
-    return bean.getBeanClass().isAssignableFrom(Number.class) ? new Reader(standard) : standard;
+    return bean.getBeanClass().isAssignableFrom(Number.class)
+        ? new Reader(standard, null)
+        : standard;
   }
 
   private static final class Reader extends DelegatingDeserializer {
-    Reader(ValueDeserializer<?> standard) {
+    /** Set if Jackson would have read the declared type as an EnumMap. */
+    private final @Nullable Class<?> enumKey;
+
+    Reader(ValueDeserializer<?> standard, @Nullable Class<?> enumKey) {
       super(standard);
+      this.enumKey = enumKey;
     }
 
     @Override
     protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> standard) {
-      return new Reader(standard);
+      return new Reader(standard, enumKey);
+    }
+
+    @Override
+    public @Nullable Object getEmptyValue(DeserializationContext context) {
+      return withoutStandIn(super.getEmptyValue(context), keys -> false);
     }
 
     @Override
@@ -115,17 +141,27 @@ final class MarkedReaders extends ValueDeserializerModifier {
       return list;
     }
 
-    private static @Nullable Object asMarked(
+    private @Nullable Object asMarked(
         @Nullable Object value, JsonParser parser, DeserializationContext context) {
       ClassMarks marks = (ClassMarks) context.getAttribute(ClassMarks.class);
+      return value instanceof Number number
+          ? marks.number(parser, number)
+          : withoutStandIn(value, keys -> marks.sorts(parser, keys));
+    }
+
+    private @Nullable Object withoutStandIn(@Nullable Object value, Predicate<Set<?>> sorts) {
       return switch (value) {
-        case Number number -> marks.number(parser, number);
-        case AnyMap<?, ?> map ->
-            marks.sorts(parser, map.keySet()) ? new TreeMap<>(map) : new LinkedHashMap<>(map);
-        case AnySet<?> set ->
-            marks.sorts(parser, set) ? new TreeSet<>(set) : new LinkedHashSet<>(set);
+        case AnyMap<?, ?> map -> sorts.test(map.keySet()) ? new TreeMap<>(map) : unmarked(map);
+        case AnySet<?> set -> sorts.test(set) ? new TreeSet<>(set) : new LinkedHashSet<>(set);
         case null, default -> value;
       };
+    }
+
+    @SuppressWarnings({"unchecked", "rawtypes"}) // The keys were read as that enum.
+    private Map<?, ?> unmarked(Map<?, ?> read) {
+      Map map = enumKey == null ? new LinkedHashMap<>() : new EnumMap(enumKey);
+      map.putAll(read);
+      return map;
     }
   }
 }

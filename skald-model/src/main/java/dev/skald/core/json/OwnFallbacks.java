@@ -1,6 +1,8 @@
 package dev.skald.core.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -23,7 +25,11 @@ import tools.jackson.databind.util.TokenBuffer;
  */
 final class OwnFallbacks extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
-  private static final String NONSENSE = "no such constant";
+
+  /** A creator may fall back on one side of its numbers alone, and throw on the other. */
+  private static final List<String> NUMBERS = List.of("32767", "-32767");
+
+  private static final List<String> TEXTS = List.of("no such constant", "32767", "-32767");
 
   @Override
   public ValueDeserializer<?> modifyEnumDeserializer(
@@ -91,19 +97,21 @@ final class OwnFallbacks extends ValueDeserializerModifier {
       boolean numeric = parser.currentToken().isNumeric();
       String stored = parser.getString();
       Object constant = own.deserialize(parser, context);
-      if (!isSpelt(constant, stored) && isFallback(constant, numeric, context)) {
+      if (!isSpelt(constant, stored)
+          && (numeric ? NUMBERS : TEXTS)
+              .stream().anyMatch(text -> gives(constant, text, numeric, context))) {
         throw unknown(parser);
       }
       return constant;
     }
 
-    private boolean isFallback(
-        @Nullable Object constant, boolean numeric, DeserializationContext context) {
+    private boolean gives(
+        @Nullable Object constant, String text, boolean numeric, DeserializationContext context) {
       try (TokenBuffer nonsense = TokenBuffer.forGeneration()) {
         if (numeric) {
-          nonsense.writeNumber(Short.MIN_VALUE + 1);
+          nonsense.writeNumber(Integer.parseInt(text));
         } else {
-          nonsense.writeString(NONSENSE);
+          nonsense.writeString(text);
         }
         try (JsonParser parser = nonsense.asParserOnFirstToken(context)) {
           return Objects.equals(constant, own.deserialize(parser, context));
@@ -129,15 +137,22 @@ final class OwnFallbacks extends ValueDeserializerModifier {
     @Override
     public Object deserializeKey(String stored, DeserializationContext context) {
       Object constant = own.deserializeKey(stored, context);
-      if (!isSpelt(constant, stored) && isFallback(constant, context)) {
+      if (!isKey(constant, stored)
+          && TEXTS.stream().anyMatch(text -> gives(constant, text, context))) {
         throw unknown(context.getParser());
       }
       return constant;
     }
 
-    private boolean isFallback(@Nullable Object constant, DeserializationContext context) {
+    private static boolean isKey(@Nullable Object constant, String stored) {
+      return isSpelt(constant, stored)
+          || (constant != null && Mappers.STORE.valueToTree(Map.of(constant, 0)).has(stored));
+    }
+
+    private boolean gives(
+        @Nullable Object constant, String nonsense, DeserializationContext context) {
       try {
-        return Objects.equals(constant, own.deserializeKey(NONSENSE, context));
+        return Objects.equals(constant, own.deserializeKey(nonsense, context));
       } catch (RuntimeException hasNone) {
         return false;
       }

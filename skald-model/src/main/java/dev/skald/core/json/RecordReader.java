@@ -106,7 +106,7 @@ final class RecordReader extends StdDeserializer<Object> {
               .prependPath(type, name);
         }
         parser.nextToken();
-        unknown.put(name, context.bufferAsCopyOfValue(parser));
+        unknown.put(name, SkippedFields.copy(parser, context));
         continue;
       }
       try {

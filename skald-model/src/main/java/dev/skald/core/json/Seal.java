@@ -25,8 +25,15 @@ final class Seal {
     return sealed;
   }
 
-  static byte[] remove(byte[] sealed) {
-    return Arrays.copyOf(sealed, sealed.length - 1);
+  /** A line feed in its place says only that no earlier format wrote the value last. */
+  static byte[] withhold(byte[] sealed) {
+    byte[] stored = sealed.clone();
+    stored[stored.length - 1] = '\n';
+    return stored;
+  }
+
+  static boolean isWithheld(byte[] stored) {
+    return stored.length > 0 && stored[stored.length - 1] == '\n';
   }
 
   static int versionOf(byte[] sealed) {

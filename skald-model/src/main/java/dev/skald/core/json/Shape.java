@@ -68,7 +68,10 @@ public final class Shape {
     return of(type, MAX_LINES);
   }
 
-  /** Whatever comes after about {@code maxLines} is {@link Kind#ANY}. */
+  /**
+   * Whatever comes after about {@code maxLines}, or has too many constants to fit, is {@link
+   * Kind#ANY}.
+   */
   public static SortedSet<String> of(JavaType type, int maxLines) {
     Shape shape = new Shape(maxLines);
     shape.add(type, "");
@@ -86,7 +89,9 @@ public final class Shape {
       return;
     }
     Class<?> raw = type.getRawClass();
-    Kind kind = lines.size() > maxLines || enclosing.contains(raw) ? Kind.ANY : kindOf(type);
+    int constants = raw.isEnum() ? raw.getEnumConstants().length : 0;
+    Kind kind =
+        lines.size() + constants > maxLines || enclosing.contains(raw) ? Kind.ANY : kindOf(type);
     lines.add(kind + " " + path);
     switch (kind) {
       case LIST, MAP -> add(type.getContentType(), path(path, "*"));

@@ -22,9 +22,26 @@ final class SkippedFields {
   private final Map<Object, Map<String, TokenBuffer>> byRecord = new IdentityHashMap<>();
   private final Map<Object, String> firstMissing = new IdentityHashMap<>();
   private final List<Object> made = new ArrayList<>();
+  private boolean marksLost;
 
   static @Nullable SkippedFields of(DeserializationContext context) {
     return (SkippedFields) context.getAttribute(SkippedFields.class);
+  }
+
+  /** Reads the value of such a field, to be written back as it is. */
+  static TokenBuffer copy(JsonParser parser, DeserializationContext context) {
+    return context.getAttribute(ClassMarks.class) instanceof ClassMarks marks
+        ? marks.copy(parser, context)
+        : context.bufferAsCopyOfValue(parser);
+  }
+
+  /** Notes that the copies may lack {@link ClassMarks} that the stored fields have. */
+  void lostMarks() {
+    marksLost = true;
+  }
+
+  boolean hasLostMarks() {
+    return marksLost;
   }
 
   /** Tells of each record that the read makes, and of a field of it that was not stored, if any. */
@@ -77,7 +94,7 @@ final class SkippedFields {
       if (missing != null) {
         throw renamed(parser, owner.getClass(), missing, name);
       }
-      skipped.add(owner, name, context.bufferAsCopyOfValue(parser));
+      skipped.add(owner, name, copy(parser, context));
       return true;
     }
   }

@@ -47,6 +47,9 @@ public final class UnknownFields {
      */
     private final List<Object> lost = new ArrayList<>(0);
 
+    /** The value that was read, if its unknown fields can't be written back as they were. */
+    private @Nullable Object inexact;
+
     private Place(Object name) {
       this.name = name;
     }
@@ -89,6 +92,7 @@ public final class UnknownFields {
           }
         }
       }
+      inexact = skipped.hasLostMarks() ? value : null;
       places.put(name, this);
     }
 
@@ -97,6 +101,9 @@ public final class UnknownFields {
       Place before = places.get(name);
       if (before != null && !before.lost.isEmpty()) {
         throw Lineage.unsure(before.lost.getFirst(), "one was lost as the value was read");
+      }
+      if (before != null && before.inexact != null && value != null) {
+        throw Lineage.unsure(before.inexact, "a number or a sorted collection would change class");
       }
       return lineage == null
           ? Lineage.Bequest.NOTHING

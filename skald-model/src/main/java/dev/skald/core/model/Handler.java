@@ -88,6 +88,7 @@ public record Handler(
     return switch (kind) {
       case COMMAND -> versions.versionedIfStored(Codec.ofCommandResult(result));
       case QUERY -> Codec.of(result);
+      case STEP_WITH_RESULT -> versions.versioned(Codec.ofStepResult(result).storable());
       default -> versions.versioned(Codec.of(result).storable());
     };
   }

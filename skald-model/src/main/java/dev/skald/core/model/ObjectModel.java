@@ -10,6 +10,7 @@ import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
+import dev.skald.core.json.OmissibleFields;
 import dev.skald.core.json.RecordField;
 import dev.skald.core.json.Shape;
 import dev.skald.core.json.UnknownFields;
@@ -61,7 +62,8 @@ public final class ObjectModel {
     migrations =
         new Migrations(
             type.migrations().stream().<Migrations.Step<?>>map(ObjectModel::step).toList());
-    everyField = Parts.everyField(type.name(), Shape.of(codec.type()));
+    everyField =
+        Parts.everyField(type.name(), Shape.of(codec.type()), OmissibleFields.of(codec.type()));
   }
 
   private static <T extends Record> Migrations.Step<T> step(ObjectType.Migration<T> migration) {
@@ -125,6 +127,7 @@ public final class ObjectModel {
     }
     shapes.add(Shape.of(codec.type()));
     schema.addState(name(), fields, shapes);
+    schema.addOmissible(name(), migrations.count(), OmissibleFields.of(codec.type()));
   }
 
   /** Gives the bytes to store, with the fields that were left at {@code place}. */

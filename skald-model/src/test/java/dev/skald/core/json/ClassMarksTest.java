@@ -1,0 +1,125 @@
+package dev.skald.core.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** A mark keeps the class of its own value, through any build, and changes no other's. */
+class ClassMarksTest {
+  enum Priority {
+    HIGH,
+    LOW
+  }
+
+  private static <T> T roundTrip(Class<T> type, T value) {
+    Codec<T> codec = Codec.withoutDefaults(type);
+    return codec.fromStore(codec.toStore(value));
+  }
+
+  private static <T> byte[] rewrite(Class<T> type, byte[] stored) {
+    Codec<T> codec = Codec.withoutDefaults(type);
+    UnknownFields.Place place = new UnknownFields().at("state");
+    return codec.toStore(codec.fromStore(stored, place), place);
+  }
+
+  @Test
+  void otherFieldsAreReadAsTheyWouldBeWithNoMark() {
+    record Desk(Map<Priority, String> tickets, SequencedMap<Priority, String> seen, Object note) {}
+    record Longer(Object note, Map<String, String> added, Set<String> tags) {}
+    record Note(Object note) {}
+    Map<Priority, String> low = Map.of(Priority.LOW, "low");
+
+    Desk desk = roundTrip(Desk.class, new Desk(new EnumMap<>(low), new LinkedHashMap<>(low), 5L));
+    Longer longer =
+        Codec.withoutDefaults(Longer.class)
+            .fromStore(Codec.withoutDefaults(Note.class).toStore(new Note(5L)));
+
+    assertThat(desk.tickets).isInstanceOf(EnumMap.class).isEqualTo(low);
+    assertThat(desk.seen).isExactlyInstanceOf(LinkedHashMap.class);
+    assertThat(longer.added).isExactlyInstanceOf(LinkedHashMap.class);
+    assertThat(longer.tags).isExactlyInstanceOf(LinkedHashSet.class);
+  }
+
+  @Test
+  void aSequencedFieldGoesOnSorting() {
+    record Book(SequencedMap<Long, String> offers, SequencedSet<String> sellers) {}
+
+    Book book =
+        roundTrip(Book.class, new Book(new TreeMap<>(Map.of(5L, "a")), new TreeSet<>(Set.of("a"))));
+
+    assertThat(book.offers).isInstanceOf(TreeMap.class);
+    assertThat(book.sellers).isInstanceOf(TreeSet.class);
+  }
+
+  static final class Prices {
+    private Map<Long, String> offers = new TreeMap<>();
+    private Set<String> sellers = new TreeSet<>();
+
+    public Map<Long, String> getOffers() {
+      return Collections.unmodifiableMap(offers);
+    }
+
+    public Set<String> getSellers() {
+      return new LinkedHashSet<>(sellers);
+    }
+  }
+
+  @Test
+  void soDoesOneWhoseGetterGivesAViewOrACopy() {
+    Prices prices = new Prices();
+    prices.offers.putAll(Map.of(5L, "a", 1L, "b"));
+    prices.sellers.add("a");
+
+    Prices back = roundTrip(Prices.class, prices);
+
+    assertThat(back.offers).isInstanceOf(TreeMap.class).isEqualTo(prices.offers);
+    assertThat(back.sellers).isInstanceOf(TreeSet.class);
+  }
+
+  record Newer(Object own, Map<String, Object> sorted, Object number, Object plain, String text) {}
+
+  @Test
+  void anOlderBuildKeepsTheMarksOfFieldsThatItLacks() {
+    record Older(Object own) {}
+    Codec<Newer> newer = Codec.withoutDefaults(Newer.class);
+    for (Object own : List.of(1, 1L)) {
+      Map<String, Object> sorted = new TreeMap<>(Map.of("é\uD83D\uDE00", List.of(2L, 0.5)));
+      Newer value = new Newer(own, sorted, -7L, List.of(new BigDecimal("0.50"), 3), "a \t");
+      byte[] stored = newer.toStore(value);
+
+      byte[] rewritten = rewrite(Older.class, stored);
+
+      assertThat(new String(rewritten, UTF_8)).isEqualTo(new String(stored, UTF_8));
+      assertThat(newer.fromStore(rewritten)).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void itWaitsIfItCannotTellWhereTheyAre() {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Older(Object own) {}
+    record AddedFirst(Object added, Object own) {}
+    Codec<AddedFirst> newer = Codec.withoutDefaults(AddedFirst.class);
+    byte[] marked = newer.toStore(new AddedFirst(2L, 1L));
+
+    assertThat(newer.fromStore(rewrite(Older.class, newer.toStore(new AddedFirst(2, 1L)))))
+        .isEqualTo(new AddedFirst(2, 1L));
+    assertThat(Codec.withoutDefaults(Older.class).fromStore(marked)).isEqualTo(new Older(1L));
+    assertThatThrownBy(() -> rewrite(Older.class, marked)).isInstanceOf(UnreadableException.class);
+  }
+}
