@@ -2,7 +2,6 @@ package dev.skald.cli.local;
 
 import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.deploy.Manifest;
-import dev.skald.core.deploy.Schema;
 import dev.skald.core.deploy.UpgradeCheck;
 import dev.skald.node.config.NodeConfig;
 import java.io.IOException;
@@ -140,7 +139,8 @@ public final class UpgradeCommand extends FolderCommand {
         new Steadiness(before, plainHttp, timeoutOption.timeout()).await();
         // Once one node has kept the new code, it is what a backup must save.
         try (Trial unused = soFar.equals(before) ? Trial.begin(before) : null) {
-          replace(local, soFar, before.nodes().get(i), after.nodes().get(i));
+          boolean last = soFar.withNode(after.nodes().get(i)).nodes().equals(after.nodes());
+          replace(local, soFar, before.nodes().get(i), after.nodes().get(i), last);
         }
         soFar = soFar.withNode(after.nodes().get(i));
       }
@@ -149,7 +149,7 @@ public final class UpgradeCommand extends FolderCommand {
   }
 
   private void replace(
-      LocalCluster local, ClusterFile soFar, ClusterFile.Node old, ClusterFile.Node next)
+      LocalCluster local, ClusterFile soFar, ClusterFile.Node old, ClusterFile.Node next, boolean last)
       throws IOException, InterruptedException {
     // The file names new code before any of it runs. A backup saves that code, and if this command
     // is killed, the node must not restart on the old code over what the new has written.
@@ -168,7 +168,7 @@ public final class UpgradeCommand extends FolderCommand {
         throw e;
       }
       local.stop(List.of(next));
-      if (!lastWrite(next).equals(stopped) && !readsAllOf(next, old)) {
+      if (!lastWrite(next).equals(stopped) && !readsAllOf(next, old, last)) {
         say(
             next.name()
                 + " has run the new code and keeps it, since the old may not read what it has stored."
@@ -212,13 +212,12 @@ public final class UpgradeCommand extends FolderCommand {
   }
 
   /** Whether {@code reader}'s build is known to read whatever {@code writer}'s stores. */
-  private boolean readsAllOf(ClusterFile.Node writer, ClusterFile.Node reader)
+  private boolean readsAllOf(ClusterFile.Node writer, ClusterFile.Node reader, boolean last)
       throws InterruptedException {
     try {
       Path home = dir.toRealPath();
-      Schema written = Preflight.manifestOf(writer, home, timeoutOption.timeout()).schema();
-      Schema read = Preflight.manifestOf(reader, home, timeoutOption.timeout()).schema();
-      return Schema.empty().union(read).union(written).unreadableBy(read).isEmpty();
+      Manifest written = Preflight.manifestOf(writer, home, timeoutOption.timeout());
+      return Preflight.manifestOf(reader, home, timeoutOption.timeout()).readsAllOf(written, last);
     } catch (IOException doesNotStart) {
       return false;
     }

@@ -199,7 +199,7 @@ public final class Builds {
       Schema deployed = next.build().schema();
       if (next.forced() && !history.unreadableBy(deployed).isEmpty()) {
         // The operator is not asked about the same data again.
-        setHistory(Schema.empty().union(deployed));
+        setHistory(history.restartedFrom(deployed));
       }
       withdraw();
     } else if (next != null && next.lapsesAt() <= context.passed()) {

@@ -15,6 +15,14 @@ public record Manifest(int format, SortedSet<String> parts, Schema schema) {
     return Json.write(this);
   }
 
+  /**
+   * Whether this build reads all that {@code next} may have stored. If that has run {@code everywhere}, the cluster may have moved to its format.
+   */
+  public boolean readsAllOf(Manifest next, boolean everywhere) {
+    return (!everywhere || next.format <= format)
+        && Schema.empty().union(schema).union(next.schema).unreadableBy(schema).isEmpty();
+  }
+
   /** Equal for builds that differ in nothing that a manifest lists. */
   public long digest() {
     byte[] json = toJson();

@@ -120,6 +120,13 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
     return all;
   }
 
+  /** Begins anew from {@code build}, but still knows which fields a state may have omitted. */
+  public Schema restartedFrom(Schema build) {
+    Schema kept = new Schema(new TreeMap<>(states), new TreeMap<>());
+    kept.states.keySet().removeIf(key -> !key.startsWith(OMISSIBLE));
+    return kept.union(build);
+  }
+
   /**
    * The {@link Parts#everyField} of each of {@code build}'s states that lacks no field of these.
    */

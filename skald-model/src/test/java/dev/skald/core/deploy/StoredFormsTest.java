@@ -104,5 +104,17 @@ class StoredFormsTest {
     assertThat(history.statesWithEveryField(newer.manifest().schema()))
         .containsExactly(newer.objectOf(Newer.class).everyField())
         .doesNotContain(older.objectOf(Older.class).everyField());
+    Schema forced = older.manifest().schema();
+    assertThat(history.restartedFrom(forced).statesWithEveryField(forced)).isEmpty();
+  }
+
+  @Test
+  void anOlderFormatIsNoWayBackOnceEveryNodeHasRunTheNewer() {
+    Manifest next = new Catalog(App.named("shop").object("seller", new Quoting())).manifest();
+    Manifest old = new Manifest(next.format() - 1, next.parts(), next.schema());
+
+    assertThat(old.readsAllOf(next, false)).isTrue();
+    assertThat(old.readsAllOf(next, true)).isFalse();
+    assertThat(next.readsAllOf(next, true)).isTrue();
   }
 }
