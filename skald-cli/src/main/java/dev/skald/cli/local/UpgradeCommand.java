@@ -149,7 +149,11 @@ public final class UpgradeCommand extends FolderCommand {
   }
 
   private void replace(
-      LocalCluster local, ClusterFile soFar, ClusterFile.Node old, ClusterFile.Node next, boolean last)
+      LocalCluster local,
+      ClusterFile soFar,
+      ClusterFile.Node old,
+      ClusterFile.Node next,
+      boolean last)
       throws IOException, InterruptedException {
     // The file names new code before any of it runs. A backup saves that code, and if this command
     // is killed, the node must not restart on the old code over what the new has written.

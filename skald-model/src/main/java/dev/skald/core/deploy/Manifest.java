@@ -16,7 +16,8 @@ public record Manifest(int format, SortedSet<String> parts, Schema schema) {
   }
 
   /**
-   * Whether this build reads all that {@code next} may have stored. If that has run {@code everywhere}, the cluster may have moved to its format.
+   * Whether this build reads all that {@code next} may have stored. If that has run {@code
+   * everywhere}, the cluster may have moved to its format.
    */
   public boolean readsAllOf(Manifest next, boolean everywhere) {
     return (!everywhere || next.format <= format)

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mark keeps the class of its own value, through any build, and changes no other's. */
 class ClassMarksTest {
@@ -89,6 +90,15 @@ class ClassMarksTest {
 
     assertThat(back.offers).isInstanceOf(TreeMap.class).isEqualTo(prices.offers);
     assertThat(back.sellers).isInstanceOf(TreeSet.class);
+  }
+
+  record Box<T>(T content) {}
+
+  @Test
+  @ExpectedToFail("A generic record's class does not say enough to choose its marks")
+  void aGenericRecordThatAMigrationReturnsKeepsItsNumbersClasses() {
+    assertThat(Codec.of(Box.class).fromStore(Codec.migrated(new Box<>(5L))).content())
+        .isEqualTo(5L);
   }
 
   record Newer(Object own, Map<String, Object> sorted, Object number, Object plain, String text) {}

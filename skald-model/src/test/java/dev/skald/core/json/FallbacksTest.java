@@ -8,9 +8,15 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /** An application's fallback reads what 0.2.0 stored, but never a newer build's constant. */
 class FallbacksTest {
@@ -68,6 +74,24 @@ class FallbacksTest {
     Counts counts = new Counts(Map.of(Tier.BASIC, 1));
 
     assertThat(codec.fromStore(codec.toStore(counts))).isEqualTo(counts);
+  }
+
+  static final class AnyTier extends ValueDeserializer<Tier> {
+    @Override
+    public Tier deserialize(JsonParser parser, DeserializationContext context) {
+      return Tier.of(parser.getString());
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A field's deserializer of items or keys is not tried for a fallback")
+  void aDeserializerOfItemsTakesNoFallback() {
+    record Newer(List<String> tiers) {}
+    record Older(@JsonDeserialize(contentUsing = AnyTier.class) List<Tier> tiers) {}
+    byte[] stored = Codec.withoutDefaults(Newer.class).toStore(new Newer(List.of("PLATINUM")));
+
+    assertThatThrownBy(() -> Codec.withoutDefaults(Older.class).fromStore(stored))
+        .isInstanceOf(UnreadableException.class);
   }
 
   enum Level {
