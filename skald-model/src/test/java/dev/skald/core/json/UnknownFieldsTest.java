@@ -68,7 +68,7 @@ class UnknownFieldsTest {
   private static <T> String turn(Class<T> type, String stored, UnaryOperator<T> handler) {
     Codec<T> codec = Codec.withoutDefaults(type);
     UnknownFields unknown = new UnknownFields();
-    T value = codec.fromStore(json(stored), unknown.at("state"));
+    T value = codec.fromStore(Seal.add(json(stored)), unknown.at("state"));
     byte[] written = codec.toStore(handler.apply(value), unknown.at("state"));
     unknown.requireAllKept();
     return text(written);
