@@ -7,12 +7,14 @@ import dev.skald.api.App;
 import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
+import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Collections;
 import java.util.List;
@@ -20,7 +22,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A saga's start is repeated in other JSON after the saga has ended and been purged. */
+/** A saga's start is repeated in other JSON, or a signal comes, after the saga has ended. */
 class LateRepeatsTest {
   public record Order(Set<String> tags) {}
 
@@ -125,5 +127,32 @@ class LateRepeatsTest {
 
     assertThat(repeat(app, FIRST.replace("}", days), app, TURNED.replace("}", days)))
         .isEqualTo(200);
+  }
+
+  private static App awaiting(int version, String signal) {
+    return App.named("shop")
+        .saga(
+            Saga.of(
+                "order",
+                version,
+                Order.class,
+                plan -> plan.awaitSignalOrContinue(signal, Boolean.class, Duration.ofSeconds(1))));
+  }
+
+  @Test
+  @ExpectedToFail("An ended saga does not know its version, so the newest plan judges a signal")
+  void aLateSignalConflictsThoughTheNewestPlanHasDroppedIt() {
+    Cluster cluster =
+        new Cluster(awaiting(1, "go"), new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
+    Node node = cluster.node(0);
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    assertThat(cluster.ask(node, start(FIRST)).body()).asString(UTF_8).contains("completed");
+    node.crash();
+    node.install(awaiting(2, "other"));
+    node.start();
+    cluster.time().runUntil(cluster::healthy, 60_000);
+
+    Request late = Request.signal("order", "o", "go", Json.write(true));
+    assertThat(cluster.ask(node, late).status()).isEqualTo(409);
   }
 }
