@@ -129,6 +129,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An empty store could be taken for a snapshot](staged-empty-store-taken-for-snapshot.md)
 - [A nearly full disk deadlocked a store for good](full-disk-deadlocks-node.md)
 - [One waiting shard kept a node's whole log](waiting-shard-pins-log.md)
+- [An application that read its own data folder freed the folder's locks](own-copy-frees-locks.md)
+- [A store that could not be written kept its node's whole log](stuck-store-pins-log.md)
+- [A leader that had lost its disk went back to format 2](leader-falls-back-to-format-2.md)
 
 ### Outside calls
 
@@ -154,6 +157,12 @@ an entry says so if its bug is still open. The independent testers are models.
 - [One 503 stalled an action with several well-keyed requests](resumed-batch-of-requests-stalls.md)
 - [One 503 in a paged batch quarantined its saga](resumed-batch-quarantines-saga.md)
 - [One late handler makes other objects' calls give up as unknown](late-handler-drops-others-calls.md)
+- [A retry's requests were matched to saved ones by their words](requests-matched-by-resemblance.md)
+- [A request that a deploy had dropped was sent in place of the charge](dropped-request-replayed-as-charge.md)
+- [Actions that kept 0.2.0's rules stalled after one 503](ordinary-retries-now-stall.md)
+- [The roll from 0.2.0 stalls "register if new, then charge"](roll-stalls-register-then-charge.md)
+- [One late handler made `resolve --not-applied` forget blocking code that still ran](resolve-forgets-open-work.md)
+- [With a slow clock and a node down, a call was repeated before its `Retry-After`](slow-clock-retries-before-retry-after.md)
 
 ### Limits and pacing
 
@@ -168,6 +177,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The provider is swamped after a host dies](missing-calls.md), and a fix that was taken back
 - [Calls to services crowded out undos](calls-crowd-out-undos.md)
 - [A bystander was refused along with a flooded object](bystander-taken-for-heavy.md)
+- [Accepted sagas missed their deadlines in bulk after a host died](retries-miss-deadlines.md)
 
 ### Values
 
@@ -181,6 +191,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A collection of a primitive type took writes that it could not read](primitive-collection-unreadable.md)
 - [Some bodies that should have got 400 were changed and accepted](client-json-changed-not-refused.md)
 - [Half a character was changed, not refused](half-a-character-from-a-client.md)
+- [A number in a field of type `Object` came back as another class](number-changes-class.md)
+- [One marked number turned a value's `EnumMap`s into `LinkedHashMap`s](mark-unsorts-enum-map.md)
+- [Handlers that copied their map into a `TreeMap` got 500 after the upgrade](sorted-copy-refused-after-upgrade.md)
+- [A value with one instance in two places passed for another value](shared-instance-passes-for-another.md)
 
 ### Migrations and added fields
 
@@ -198,6 +212,13 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A fallback for unknown tags or constants let an older build erase them](fallback-erases-newer-tag.md)
 - [0.2.0 can't read a command's result that a newer node stored during the roll](command-result-stops-return-to-0.2.0.md)
 - [After a rollback, a null that 0.2.0 had omitted comes back as the initial value](rollback-revives-omitted-field.md)
+- [A command's stored result was migrated again once the command had become a step](command-made-step-migrates-twice.md)
+- [Upgrading Skald made objects unreadable that held the former name of an enum's fallback constant](former-enum-name-unreadable-after-upgrade.md)
+- [A record of the initial state passed for a new one](initial-record-takes-added-fields.md)
+- [An older build erased a newer constant if the enum's creator fell back only for higher numbers](numeric-fallback-erases-newer-constant.md)
+- [An older build's turn changed the classes of values in a field that it lacks](older-build-drops-class-marks.md)
+- [A rollback revived a null that 0.2.0 had omitted from a record with `@JsonFormat`](rollback-revives-field-of-annotated-record.md)
+- [An upgrade that was not forced could make the directory forget a migration](unforced-upgrade-forgets-migrations.md)
 
 ### Sagas and deploys
 
@@ -218,6 +239,18 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A conditional step that gave null broke its plan](conditional-null-result-breaks-plan.md)
 - [`upgrade` put a node that timed out back on the old code](upgrade-reverts-node-that-has-run.md)
 - [Every starting node logged that the cluster now writes the newest format](warm-up-announces-format.md)
+- [Passing a conditional step's `Optional<Void>` to a later step undid the saga](conditional-result-in-message-undoes-saga.md)
+- [A build that moved time from one wait to another undid running sagas](shifted-time-outs-undo-saga.md)
+- [Rolling back a change of time-outs undid sagas that had begun a wait under the other build](rollback-of-time-outs-undoes-saga.md)
+- [A saga past its deadline took a signal, and was then undone](overdue-saga-takes-signal.md)
+- [A handler's late signal to a long saga never got its callback](late-signal-loses-callback.md)
+- [`skald upgrade` compared only states](upgrade-accepts-unreadable-values.md)
+- [The upgrade check did not count messages on their way, or refused ones](upgrade-misses-messages.md)
+- [`skald upgrade` refused every build of an application whose many messages held a large enum](large-application-cannot-upgrade.md)
+- [A node that exited on a new build went back to the old one over migrated values](exited-node-reverts-over-migration.md)
+- [The last node of a roll could be put back on a release that can't read the agreed format](last-node-reverts-below-format.md)
+- [A directory on the new release refused every build on 0.2.0](return-to-0.2.0-refused.md)
+- [`skald upgrade` reported success for a cluster that it could not reach](unreachable-cluster-passes-upgrade.md)
 
 ### Schedules and time
 
@@ -230,6 +263,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A random cron range with a step left its range](cron-random-step-leaves-range.md)
 - [A client's wrong cron expression got 500](wrong-cron-gets-500.md)
 - [`turn.now()` followed a fast clock while a shard had two replicas](now-follows-a-fast-clock.md)
+- [A machine that had slept took old clock readings for fresh ones](old-readings-after-a-sleep.md)
+- [A slow clock and a restarted follower cost a schedule its occurrences](slow-clock-drops-occurrences.md)
+- [A new leader took a backlog of schedules for an outage](split-in-backlog-drops-occurrences.md)
 
 ### Backups
 
@@ -245,6 +281,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [With one node's folder gone, `backup` and `remove-node` refused](lost-node-folder-stops-backups.md)
 - [A nightly backup lacked the secret of the day's last hours](nightly-backup-lacks-secret.md)
 - [One backup by hand makes the next nightly one lack the secret of its day](manual-backup-costs-nightly-its-secret.md)
+- [A backup saved a build that `skald upgrade` then took back](backup-saves-build-on-trial.md)
+- [The first backup after an upgrade dropped a secret that 0.2.0 had restored](backup-after-upgrade-drops-restored-secret.md)
 
 ### Restores
 
@@ -258,6 +296,16 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A restored cluster refused new sagas for a deploy that was not its own](restore-keeps-upgrade-hold.md)
 - [`skald retry` dated a new action to an old backup](retry-strands-call-after-restore.md)
 - [A call too old to send still said that a release would send it](released-call-still-says-held.md)
+- [`restore` took a renamed backup for the latest](restore-takes-renamed-backup-as-latest.md)
+- [`skald restore --classpath` took any build](restore-takes-unreadable-build.md)
+- [After a restore, the actions of steps and callbacks went under new keys](restore-rekeys-step-and-callback-calls.md)
+- [After a restore, actions from the callbacks of sagas and of calls that gave up got new keys](restore-rekeys-other-callbacks.md)
+- [After a restore, a repeat got the key of an earlier lost use of its id](restore-miscounts-reused-id.md)
+- [After a restore, the items of a set swapped their keys](set-order-swaps-call-keys.md)
+- [An operator's repeat after a restore was taken for never sent](repeat-after-restore-reuses-its-key.md)
+- [Keys and sagas were never forgotten after 0.2.0 had released a restore](restored-secret-held-for-ever.md)
+- [An upgrade dropped the doubt of calls that a restored cluster had not tried](upgrade-drops-doubt-of-untried-calls.md)
+- [A restored cluster with empty volumes was told to found itself](found-after-restore.md)
 
 ### Repeats and order
 
@@ -275,6 +323,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A batch's write took effect behind a query that got 503](held-answer-reorders-batch.md)
 - [A repeat got 409 once its first body lay far back in the journal](repeat-conflicts-deep-in-journal.md)
 - [A repeat got 409 if its set's members had no `equals`](set-without-equals-repeat-conflicts.md)
+- [A node that missed a raised retention forgot keys early](missed-node-forgets-keys-early.md)
+- [A true repeat got 409 once the first body was gone](repeat-conflicts-once-first-body-is-gone.md)
+- [A batch ran though its answer was bound to be dropped](batch-runs-with-no-room-for-answer.md)
 
 ### The Java client
 
@@ -332,6 +383,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Calls with large bodies filled the heap](large-calls-fill-the-heap.md)
 - [A client that stopped reading halted its node](paused-stream-client-halts-node.md)
 - [HTTPS connections could take a node past its memory](https-connections-pass-memory.md)
+- [Services' answers halted a node](large-answers-halt-node.md)
+- [Batches that came together held their answers without bound](batches-together-fill-heap.md)
 
 ### Stalls
 
@@ -343,6 +396,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A wide saga took one reply for each commit](wide-saga-one-reply-a-commit.md)
 - [One stuck read stopped a shard's inbox](stuck-read-ahead.md)
 - [A channel might never catch up while frames were reordered](overtaking-parcels.md)
+- [Every 30 s, a node stood still while it indexed all that its followers held](follower-indexes-on-its-loop.md)
+- [Deleting an object read all its steps' keys in one turn](deletion-reads-every-step-key.md)
+- [Three shards with no leader held up the rest of a batch](leaderless-shards-hold-up-batch.md)
+- [A split's lower half stalls while the upper can't start](unstarted-half-stalls-parent.md)
 
 ### Handlers and quarantine
 
@@ -355,6 +412,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The first page after an import quarantined a bystander](page-after-import-quarantines.md)
 - [Taking entries a few at a time quarantined the object](paging-after-removes-quarantines.md)
 - [A resumed handler was paused again with no new hang](resumed-handler-paused-again.md)
+- [A handler's first hang holds up its loop](first-hang-holds-up-loop.md)
+- [A keyed call with a long list quarantined its object](keyed-large-body-quarantines.md)
+- [A plan that used a wide step's results piece by piece was quarantined](wide-results-read-for-each-piece.md)
 
 ### Membership and health
 
@@ -375,6 +435,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [`drain` counted nodes that could take nothing](drain-counts-unusable-nodes.md)
 - [A newcomer whose disk stalled while it installed a snapshot stopped every rebuild](stalled-install-blocks-rebuilds.md)
 - [A node whose store could not be written passed `/health`](failing-store-passes-health.md)
+- [`add-node` reused the folder of a node from an abandoned history](add-node-reuses-folder-of-later-history.md)
 
 ### Commands and the console
 
@@ -392,6 +453,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The console's Retry could hit another saga](console-retries-another-saga.md)
 - [The console's Resolve misled about its outcome](console-resolve-misleads.md)
 - [The console's lists and counts misled](console-lists-mislead.md)
+- [`skald up` could not start a node on a full disk](up-fails-on-full-disk.md)
+- [One click of Retry granted two attempts, and a recorded Resolve was reported as an error](console-resolve-repeated-by-browser.md)
+- [The Resolve dialog showed an old reason, without the key that was charged](console-resolve-shows-stale-keys.md)
+- [The console said "Trying again" when nothing was sent](console-retry-says-done-but-sends-nothing.md)
 
 ### The test kit and the simulation
 
@@ -399,3 +464,4 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An audit that came too soon](audit-before-redelivery.md)
 - [Three simulation tests that passed or failed by chance](marginal-simulation-tests.md)
 - [The log's property tests failed about once in ten runs of CI](log-property-fails-now-and-then.md)
+- [The test kit sent headers that a node refuses](test-kit-sends-forbidden-headers.md)
