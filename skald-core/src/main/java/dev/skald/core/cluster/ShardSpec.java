@@ -80,6 +80,10 @@ public record ShardSpec(int id, int end, List<Integer> nodes, int slot, int epoc
     return id + (end - id) / 2;
   }
 
+  ShardSpec inSlot(int newSlot) {
+    return new ShardSpec(id, end, nodes, newSlot, epoch, generation);
+  }
+
   ShardSpec endingAt(int newEnd) {
     return new ShardSpec(id, newEnd, nodes, slot, epoch, generation);
   }

@@ -63,7 +63,9 @@ public final class Topology {
         if (held.id() < account.id()) {
           byId.put(held.id(), held.endingAt(account.id()));
         }
-        byId.put(account.id(), account.endingAt(end));
+        // A replica may be open on the loop of the slot that is held.
+        boolean known = held.id() == account.id() && held.epoch() != ShardSpec.GUESS;
+        byId.put(account.id(), account.endingAt(end).inSlot(known ? held.slot() : account.slot()));
         if (end < held.end()) {
           byId.put(
               end,

@@ -43,6 +43,9 @@ final class SavedMap {
     if (map != null) {
       load(map);
     }
+    if (clusterMap.topology().shardOf(0).nodes().size() == 1) {
+      claim(storage.found().stream().sorted().toList());
+    }
     saved = clusterMap.topology();
     clusterMap.onChange(
         () -> {
@@ -62,10 +65,24 @@ final class SavedMap {
     return saved;
   }
 
+  /**
+   * A node on its own has no peer to tell it of the shards that were split before a restore. Each
+   * store that the map lacks is opened like a founding shard's, and then gives its true range.
+   */
+  private void claim(List<Integer> stores) {
+    for (int slot = 0; slot < stores.size(); slot++) {
+      int id = stores.get(slot);
+      ShardSpec held = clusterMap.topology().shardOf(id);
+      if (held.id() != id || held.epoch() == ShardSpec.GUESS) {
+        clusterMap.learn(new ShardSpec(id, held.end(), held.nodes(), slot));
+      }
+    }
+  }
+
   private void load(byte[] map) {
     int length = map.length - Long.BYTES;
     if (length < 1 || Bytes.getLong(map, length) != Bytes.hash(map, 0, length)) {
-      LOG.error("DAMAGE: this node's map fails its checksum, and will be learned from its peers");
+      LOG.error("DAMAGE: this node's map fails its checksum, and will be learned again");
     } else if (map[0] != FORMAT) {
       throw new IllegalStateException(
           "This node's map has format " + map[0] + ". Run the release that wrote it.");

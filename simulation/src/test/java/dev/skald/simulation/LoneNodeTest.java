@@ -1,0 +1,80 @@
+package dev.skald.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.directory.Order;
+import dev.skald.core.port.Settings;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Tape;
+import dev.skald.simulation.load.Client;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Snapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster of one node, restored from a backup of one whose shards had split. */
+class LoneNodeTest {
+  private static final Settings SETTINGS = new Settings(Stage.RETENTION, 4 << 10, 8);
+  private static final List<String> TAPES = IntStream.range(0, 40).mapToObj(i -> "t" + i).toList();
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "damaged beyond use")
+  void everyShardIsServedAfterTheMapIsLost(String map) {
+    Stage.play(
+        new Layout(3, 2, 2, SETTINGS),
+        stage -> {
+          TAPES.forEach(tape -> stage.append(tape, 1, 1));
+          for (int shard : new int[] {0, 1, 0}) {
+            split(stage, shard);
+          }
+          Cluster lone =
+              new Cluster(stage.cluster.app(), new Layout(1, 3, 2, SETTINGS), 1, null, take(stage));
+          Node node = lone.node(0);
+          Client client = new Client(lone);
+
+          for (int mark = 2; mark <= 4; mark++) {
+            assertThat(lone.time().runUntil(lone::healthy, 10_000)).as(lone.describe()).isTrue();
+            for (String tape : TAPES) {
+              Tape.Append append = new Tape.Append(mark, false, Flaw.NONE, "");
+              client.askOk(stage.client.call("tape", tape, append));
+            }
+            List<ShardSpec> shards = node.host().clusterMap().topology().shards();
+            assertThat(shards).hasSize(5).allMatch(shard -> shard.isOn(0));
+            node.crash();
+            if (mark <= 3) {
+              node.disk().putMap(map == null ? null : map.getBytes(UTF_8));
+            }
+            node.start();
+          }
+          assertThat(client.states("tape", TAPES, Tape.class))
+              .allSatisfy(tape -> assertThat(tape.marks()).containsExactly(1, 2, 3, 4));
+        });
+  }
+
+  private static void split(Stage stage, int ordinal) {
+    int count = stage.cluster.topology().shards().size();
+    ShardSpec shard = stage.cluster.topology().shards().get(ordinal);
+    stage.leader(ordinal).host().carryOut(new Order(shard.id(), shard.epoch(), List.of()));
+    stage.await(() -> stage.cluster.topology().shards().size() > count);
+    stage.time.runFor(2000);
+    stage.world.awaitHealth();
+  }
+
+  private static Snapshot take(Stage stage) {
+    try {
+      return new Snapshot.Taker(stage.cluster).take();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
