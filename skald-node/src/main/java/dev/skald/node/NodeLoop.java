@@ -5,6 +5,7 @@ import dev.skald.api.Service;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.SideJob;
+import dev.skald.node.loop.CoreWaits;
 import dev.skald.node.loop.LoopThread;
 import dev.skald.node.loop.Reactor;
 import dev.skald.node.outbound.Blocking;
@@ -23,6 +24,7 @@ final class NodeLoop implements Loop {
   private static final SecureRandom SECRETS = new SecureRandom();
 
   private final RandomGenerator random = new SplittableRandom(SECRETS.nextLong());
+  private final CoreWaits coreWaits = new CoreWaits();
   private final Reactor reactor;
   private final LoopTransport port;
   private final HttpCaller caller;
@@ -111,6 +113,11 @@ final class NodeLoop implements Loop {
   @Override
   public boolean heapWasFull() {
     return LoopThread.heapWasFull();
+  }
+
+  @Override
+  public long waitedForCoreNanos(long now) {
+    return coreWaits.recentNanos(now);
   }
 
   @Override

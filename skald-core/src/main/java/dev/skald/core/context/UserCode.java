@@ -210,6 +210,7 @@ public final class UserCode {
       afterCommit.accept(() -> fatalWork.acquit(work));
     }
     long began = loop.nanos();
+    long waited = timed ? loop.waitedForCoreNanos(began) : 0;
     shardNanos = 0;
     runningCode = name;
     running = owner;
@@ -244,7 +245,9 @@ public final class UserCode {
       long ended = loop.nanos();
       slice.note(ended);
       if (timed) {
-        slowCode.ran(name, owner, ended - began - shardNanos);
+        // Crowded cores make any code look slow, and moving it aside would only crowd them more.
+        long starved = loop.waitedForCoreNanos(ended) - waited;
+        slowCode.ran(name, owner, ended - began - shardNanos - starved);
       }
     }
     // Only now is it certain that this thread still has the loop.

@@ -61,6 +61,14 @@ public interface Loop {
     return false;
   }
 
+  /**
+   * How long this loop's thread has waited for a core, in all, as of shortly before {@code now}.
+   * That is a reading of {@link #nanos}.
+   */
+  default long waitedForCoreNanos(long now) {
+    return 0;
+  }
+
   /** Starts a job on a thread of its own, which yields to the loops. */
   void runAside(SideJob job);
 

@@ -68,6 +68,11 @@ public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
   }
 
   @Override
+  public long waitedForCoreNanos(long now) {
+    return loop.waitedForCoreNanos(now);
+  }
+
+  @Override
   public void runAside(SideJob job) {
     loop.runAside(job);
   }

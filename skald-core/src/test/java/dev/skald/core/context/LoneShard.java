@@ -37,6 +37,7 @@ public final class LoneShard implements Loop {
   private final ShardSpec shard;
   private final CommittedState state;
   private long millis = 1_000_000;
+  private long starvedMillis;
 
   /** {@code shard} must have a single replica, on node 0. */
   public LoneShard(ShardSpec shard) {
@@ -89,6 +90,17 @@ public final class LoneShard implements Loop {
     millis += afterMillis;
     leader.time.readClocks();
     leader.slice.begin(WorkClass.RUNNING, nanos(), nanos() + 1);
+  }
+
+  /** Lets time pass, in which the loop's thread first runs and then waits for a core. */
+  void spend(long runningMillis, long waitingMillis) {
+    millis += runningMillis + waitingMillis;
+    starvedMillis += waitingMillis;
+  }
+
+  @Override
+  public long waitedForCoreNanos(long now) {
+    return starvedMillis * 1_000_000;
   }
 
   @Override

@@ -2,8 +2,11 @@ package dev.skald.core.context;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.model.Address;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowCodeTest {
   private static final CodeName CODE = new CodeName("type", "handler");
@@ -18,6 +21,24 @@ class SlowCodeTest {
       slowCode.ran(CODE, key(0), run % 100 == 0 ? SLOW : QUICK);
       assertThat(slowCode.isSlow(CODE, key(0))).isFalse();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 30, false", "20, 0, true", "20, 30, true"})
+  void codeIsJudgedByItsOwnTimeOnCrowdedCores(long running, long waiting, boolean slow)
+      throws Exception {
+    LoneShard shard = new LoneShard(Topology.even(1, 2).shardOf(0));
+    Context context = shard.newContext();
+    for (int run = 0; run < 10; run++) {
+      context.user.run(
+          key(0),
+          CODE,
+          () -> {
+            shard.spend(running, waiting);
+            return "done";
+          });
+    }
+    assertThat(context.slowCode.isSlow(CODE, key(0))).isEqualTo(slow);
   }
 
   @Test

@@ -1,13 +1,8 @@
 package dev.skald.node.loop;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.sun.jna.Function;
 import com.sun.jna.Platform;
 import dev.skald.core.port.SideJob;
-import java.io.FileInputStream;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +13,10 @@ final class SideThread implements SideJob.LoopAccess {
   /** Linux's nice value. Slow code then gets about a tenth of a core that a loop also wants. */
   private static final int NICENESS = 10;
 
-  private static final String SCHEDULER_STATISTICS = "/proc/thread-self/schedstat";
-
   final LoopThread thread;
   private final Reactor loop;
   private final SideJob job;
+  private final CoreWaits coreWaits = new CoreWaits();
   private long waitedNanos;
 
   SideThread(Reactor loop, SideJob job) {
@@ -46,14 +40,8 @@ final class SideThread implements SideJob.LoopAccess {
    * A clock that stands still while this thread waits for a core. At its low priority, quick code
    * would otherwise seem slow on a busy machine, and so never return to the loop.
    */
-  private static long ownNanos() {
-    long waitedForCore;
-    try (InputStream statistics = new FileInputStream(SCHEDULER_STATISTICS)) {
-      waitedForCore =
-          Long.parseLong(new String(statistics.readAllBytes(), US_ASCII).split(" ", -1)[1]);
-    } catch (IOException | RuntimeException notLinux) {
-      waitedForCore = 0;
-    }
+  private long ownNanos() {
+    long waitedForCore = coreWaits.nanos();
     return System.nanoTime() - waitedForCore;
   }
 
