@@ -8,6 +8,6 @@
 
 **On the way.** The monotonic time between rounds was the suggested test. It misses a machine that sleeps, whose ticker would then fire for every second of the night.
 
-**What remains.** A new leader knows only the time of the last batch. If a slow clock had held that back, and the third replica returns just as the leader changes, the difference passes for an outage.
+**What remained.** A new leader knew only the time of the last batch, which a slow clock holds back. That was [mended later](restart-with-set-clock-drops-occurrences.md).
 
 **Tests.** `SchedulesTest.aSlowClockBesideAStoppedNodeLosesNoOccurrence`. `occurrencesMissedWhileEveryNodeSleptFireAsOne` holds the other side.

@@ -167,6 +167,30 @@ class UnknownChargeTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void retriesKeepTheirPaceWhileASlowClockHoldsTheShardsTimeBack(int slow) {
+    Stage.play(
+        1,
+        stage -> {
+          leaveTwoClocks(stage, stage.cluster.node(slow), -600_000);
+          List<Mood> moods = List.of(Mood.BUSY, Mood.FAIL_BEFORE, Mood.FAIL_AFTER, Mood.NORMAL);
+          List<Long> times = new ArrayList<>();
+          buy(
+              stage,
+              () -> {
+                times.add(stage.time.trueMillis());
+                return moods.get(Math.min(times.size(), moods.size()) - 1);
+              });
+          stage.time.runFor(15_000);
+
+          assertThat(stage.status(Checkout.SAGA, ID)).isEqualTo("completed");
+          assertThat(stage.provider.charges(ID)).hasSize(1);
+          assertThat(times.get(1) - times.get(0)).isBetween(1000L, 3000L);
+          assertThat(times.get(3) - times.get(2)).isBetween(100L, 3000L);
+        });
+  }
+
   @Test
   void aCallThatOnlySeemsTooOldIsRepeatedOnceTheClocksAgree() {
     Stage.play(

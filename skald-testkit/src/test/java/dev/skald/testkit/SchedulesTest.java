@@ -240,7 +240,6 @@ class SchedulesTest {
   }
 
   @Test
-  @ExpectedToFail("A new leader knows only the last batch's time, which the slow clock held back")
   void norDoesItLoseAnyIfTheLeaderChangesAsThatNodeReturns() {
     long start = every(Duration.ofSeconds(1), Duration.ZERO);
     Node leader = leader();

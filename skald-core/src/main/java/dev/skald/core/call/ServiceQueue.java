@@ -285,14 +285,19 @@ final class ServiceQueue implements Row {
   }
 
   @Nullable Key firstDue(CallLine line) {
-    return size(line) == 0 ? null : line.rows.firstDue(context.passed());
+    return size(line) == 0 ? null : line.rows.firstDue(dueUntil(line));
+  }
+
+  /** A parked call is due to be forgotten, which takes the word of two clocks. */
+  private long dueUntil(CallLine line) {
+    return CallLine.queueOf(line.id) == CallQueue.PARKED
+        ? context.passed()
+        : context.time.passedForCalls();
   }
 
   /** How many calls of that line are due, up to {@code limit}. */
   int countDue(CallLine line, int limit) {
-    return firstDue(line) == null || limit <= 0
-        ? 0
-        : line.rows.peek(context.passed(), limit).size();
+    return firstDue(line) == null || limit <= 0 ? 0 : line.rows.peek(dueUntil(line), limit).size();
   }
 
   long due(Key row) {
@@ -302,7 +307,7 @@ final class ServiceQueue implements Row {
   /** How long the first call of that queue has been due, or 0. */
   long waitedMillis(CallQueue kind) {
     Key first = firstDue(kind);
-    return first == null ? 0 : context.passed() - due(first);
+    return first == null ? 0 : Math.max(0, context.passed() - due(first));
   }
 
   /** When a call is next due to be tried. */

@@ -40,6 +40,7 @@ public sealed class BatchContext permits TurnContext {
 
   private final CommittedState state;
   private final LongSupplier retentionMillis;
+  private final LastSeen lastSeen;
   private Retention retention;
   private final List<Runnable> beforeSplit = new ArrayList<>();
 
@@ -65,7 +66,8 @@ public sealed class BatchContext permits TurnContext {
     rows = new Rows(state, replica.format());
     shard = Placement.get(rows, replica.shard());
     sweep = new Sweep(rows, state, shard);
-    time = new ShardTime(replica.clock(), loop, state.time());
+    lastSeen = new LastSeen(rows);
+    time = new ShardTime(replica.clock(), loop, state.time(), lastSeen.time());
     slice = new TimeSlice(loop);
     batch = new OpenBatch(loop, rows, settings);
     stalledWork = new StalledWork(rows, time::now);
@@ -97,6 +99,11 @@ public sealed class BatchContext permits TurnContext {
   public long expiry() {
     noteRetention();
     return now() + retentionMillis();
+  }
+
+  /** Records that the shard is running, if the times of its batches may not show it. */
+  public void noteRunning() {
+    lastSeen.note(time);
   }
 
   /** Records this leader's retention, so that a longer one can later be applied to its rows. */

@@ -20,6 +20,9 @@ public final class ShardTime {
 
   private static final long WARNING_MILLIS = 2000;
 
+  /** Further than {@link #passed} lags the true time unless a slow clock holds it back. */
+  private static final long HELD_BACK_MILLIS = 2000;
+
   private final ShardClock clock;
   private final Loop loop;
   private final long idleMillis;
@@ -36,15 +39,15 @@ public final class ShardTime {
   private long doubtedAt;
   private boolean warned;
 
-  /** {@code committed} is the time of the shard's last batch. */
-  ShardTime(ShardClock clock, Loop loop, long committed) {
+  /** {@code committed} is the time of the shard's last batch, and see {@link LastSeen}. */
+  ShardTime(ShardClock clock, Loop loop, long committed, long lastSeen) {
     this.clock = clock;
     this.loop = loop;
     passed = committed;
     estimate();
     ranUntil = now;
     ranAt = loop.millis();
-    Outage gap = new Outage(committed, passed);
+    Outage gap = new Outage(Math.max(committed, lastSeen), passed);
     lastOutage = committed != 0 && gap.counts() ? gap : null;
     idleMillis = now - committed;
   }
@@ -98,11 +101,17 @@ public final class ShardTime {
     return now;
   }
 
-  /**
-   * A time that has certainly passed. Only this makes anything fall due, and it never goes back.
-   */
+  /** A time that two clocks have passed, by which work falls due. It never goes back. */
   public long passed() {
     return passed;
+  }
+
+  /**
+   * The time by which outside calls are repeated. It goes on while a clock that is known to be slow
+   * holds {@link #passed} back.
+   */
+  public long passedForCalls() {
+    return earliest - passed > HELD_BACK_MILLIS ? earliest : passed;
   }
 
   /** The last gap that this leader has seen: a pause of its own, or since the batch before it. */
@@ -130,9 +139,14 @@ public final class ShardTime {
     return idleMillis;
   }
 
-  /** When a retry falls due. One fast clock can't put it off, but a slow one can hasten it. */
+  /** When a call's retry falls due, by {@link #passedForCalls}. */
   public long after(long delayMillis) {
-    return Math.min(now, passed + MAX_CLOCK_LEAD_MILLIS) + delayMillis;
+    return startOfWait(passedForCalls()) + delayMillis;
+  }
+
+  /** One fast clock can't put a retry off, but a slow one can hasten it. */
+  private long startOfWait(long reached) {
+    return Math.min(now, reached + MAX_CLOCK_LEAD_MILLIS);
   }
 
   /** A wait that doubles with each failure, less up to half at random. */
@@ -144,6 +158,6 @@ public final class ShardTime {
 
   /** When to try failed application code again. */
   public long retryTime(int failures) {
-    return after(backOff(failures, Retry.DEFAULT));
+    return startOfWait(passed) + backOff(failures, Retry.DEFAULT);
   }
 }

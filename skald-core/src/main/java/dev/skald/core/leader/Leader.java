@@ -247,6 +247,7 @@ public final class Leader {
     context.batch.tick();
     cutRequests.tick();
     context.noteRetention();
+    context.noteRunning();
     cleanup.tick();
     context.pauses.all().forEach(context.counters::paused);
     outbox.tick();
