@@ -132,6 +132,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An application that read its own data folder freed the folder's locks](own-copy-frees-locks.md)
 - [A store that could not be written kept its node's whole log](stuck-store-pins-log.md)
 - [A leader that had lost its disk went back to format 2](leader-falls-back-to-format-2.md)
+- [A one-node cluster that lost its map never served the upper halves of split shards](lone-node-loses-split-shards.md)
 
 ### Outside calls
 
@@ -163,6 +164,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The roll from 0.2.0 stalls "register if new, then charge"](roll-stalls-register-then-charge.md)
 - [One late handler made `resolve --not-applied` forget blocking code that still ran](resolve-forgets-open-work.md)
 - [With a slow clock and a node down, a call was repeated before its `Retry-After`](slow-clock-retries-before-retry-after.md)
+- [One slowly streamed answer made a service's other large answers time out](stalled-answer-stops-sound-answers.md)
 
 ### Limits and pacing
 
@@ -266,6 +268,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A machine that had slept took old clock readings for fresh ones](old-readings-after-a-sleep.md)
 - [A slow clock and a restarted follower cost a schedule its occurrences](slow-clock-drops-occurrences.md)
 - [A new leader took a backlog of schedules for an outage](split-in-backlog-drops-occurrences.md)
+- [Restarting the node with the slow clock dropped every occurrence since another node died](restart-with-set-clock-drops-occurrences.md)
+- [With a slow clock and a node down, no failed call was repeated](slow-clock-stops-retries.md)
 
 ### Backups
 
@@ -400,6 +404,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Deleting an object read all its steps' keys in one turn](deletion-reads-every-step-key.md)
 - [Three shards with no leader held up the rest of a batch](leaderless-shards-hold-up-batch.md)
 - [A split's lower half stalls while the upper can't start](unstarted-half-stalls-parent.md)
+- [Where the seconds go after a power cut](where-a-power-cut-goes.md)
 
 ### Handlers and quarantine
 
@@ -415,6 +420,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A handler's first hang holds up its loop](first-hang-holds-up-loop.md)
 - [A keyed call with a long list quarantined its object](keyed-large-body-quarantines.md)
 - [A plan that used a wide step's results piece by piece was quarantined](wide-results-read-for-each-piece.md)
+- [On crowded cores, quick handlers were taken for slow ones](crowded-cores-move-quick-handlers-aside.md)
 
 ### Membership and health
 

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.Http2StreamChannel;
@@ -15,10 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds what one loop holds of answers that have partly arrived. Small answers always get through,
- * and so does each service's oldest large one, so that no service can stop another.
+ * and so does one large one of each service, so that no service can stop another. That is the
+ * oldest, unless it arrives slowly.
  *
  * <p>With half of the budget in use, other HTTP/1.1 answers are left in their sockets. An unread
  * HTTP/2 stream would stop its whole connection, so those go on, and fail once all is in use.
@@ -26,10 +29,14 @@ import java.util.Set;
 final class AnswerBudget {
   private static final int SMALL_BYTES = 16 << 10;
 
+  // An answer that brings less than this in this time lets the next have its turn.
+  private static final int LEAST_BYTES_A_TURN = 64 << 10;
+  private static final long TURN_MILLIS = 200;
+
   private final long limit;
 
-  /** By service, the oldest first. */
-  private final Map<String, SequencedSet<Meter>> large = new HashMap<>();
+  /** By service. */
+  private final Map<String, Line> large = new HashMap<>();
 
   private final Set<Meter> paused = new LinkedHashSet<>();
   private long held;
@@ -40,18 +47,49 @@ final class AnswerBudget {
 
   /** Goes just before the handler that gathers a connection's or a stream's answers. */
   ChannelHandler meter(Channel channel, String service) {
-    return new Meter(channel, large.computeIfAbsent(service, unused -> new LinkedHashSet<>()));
+    return new Meter(channel, large.computeIfAbsent(service, unused -> new Line()));
+  }
+
+  /** One service's large answers. It is the first one's turn. */
+  private final class Line {
+    final SequencedSet<Meter> answers = new LinkedHashSet<>();
+    private boolean watching;
+
+    /** Those that wait hold the budget, so none of it comes free while a slow one has the turn. */
+    void watch(EventLoop loop) {
+      if (watching) {
+        return;
+      }
+      watching = true;
+      Meter first = answers.getFirst();
+      long before = first.own;
+      var unused =
+          loop.schedule(
+              () -> {
+                watching = false;
+                if (answers.stream().noneMatch(paused::contains)) {
+                  return;
+                }
+                if (first.equals(answers.getFirst()) && first.own - before < LEAST_BYTES_A_TURN) {
+                  answers.addLast(first);
+                  answers.getFirst().resume();
+                }
+                watch(loop);
+              },
+              TURN_MILLIS,
+              TimeUnit.MILLISECONDS);
+    }
   }
 
   private final class Meter extends ChannelDuplexHandler {
     private final Channel channel;
-    private final SequencedSet<Meter> ofService;
+    private final Line line;
     private long own;
     private boolean dropped;
 
-    Meter(Channel channel, SequencedSet<Meter> ofService) {
+    Meter(Channel channel, Line line) {
       this.channel = channel;
-      this.ofService = ofService;
+      this.line = line;
     }
 
     @Override
@@ -74,13 +112,14 @@ final class AnswerBudget {
       if (own <= SMALL_BYTES) {
         return;
       }
-      ofService.add(this);
-      if (held <= limit / 2 || equals(ofService.getFirst())) {
+      line.answers.add(this);
+      if (held <= limit / 2 || equals(line.answers.getFirst())) {
         return;
       }
       if (!(channel instanceof Http2StreamChannel)) {
         paused.add(this);
         channel.config().setAutoRead(false);
+        line.watch(channel.eventLoop());
       } else if (held > limit) {
         dropped = true;
         release();
@@ -105,8 +144,8 @@ final class AnswerBudget {
     private void release() {
       held -= own;
       own = 0;
-      if (ofService.remove(this) && !ofService.isEmpty()) {
-        ofService.getFirst().resume();
+      if (line.answers.remove(this) && !line.answers.isEmpty()) {
+        line.answers.getFirst().resume();
       }
       resume();
       if (held <= limit / 2 && !paused.isEmpty()) {
