@@ -56,7 +56,7 @@ B's runs also showed a real bug, which did not set its tail: [bystanders were ta
 ## A again: the rest was the simulated log too
 
 Over 32 seeds, A's figure lay between 79 and 112, and its slowest undos came in clumps that ended together. With segments of 1 MiB and nothing else changed, 16 seeds gave 77 to 84.
-So A now uses that log, and its limit was lowered from 120 to 105. `-Dmarket.seeds=N` sweeps it.
+So A now uses that log, and its limit was lowered from 120 to 100. We first chose 105, but an independent tester found that it takes 100 to be as strict as before. `-Dmarket.seeds=N` sweeps it.
 
 ## A fourth: the test mismeasured its own yardstick
 

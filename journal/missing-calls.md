@@ -48,9 +48,9 @@ The simulated market had only steady demand, and few quiet shards. Refusing soun
 | fault | fix |
 | --- | --- |
 | A backlog restarted the recovery's 10 s, and pacing makes a backlog. | Only while calls are still missing. Once they have all come, every second counts. |
-| Nothing bounded a recovery. | It ends after 60 s. Seconds in which only the service kept calls waiting don't count, or a long brown-out would end with no protection. |
+| Nothing bounded a recovery. | It ends after 60 s. At first, seconds in which only the service kept calls waiting did not count, [which undid the bound](slow-tail-starts-pacing-with-no-fault.md). |
 | A quiet shard lost two standard errors and half a call. | At most 8% is taken off, and the half call is shared by all shards. |
-| The median second hides batches. | The pace follows the lowest average of the last three spans of 6 s, if that is a fifth higher. |
+| The median second hides batches. | The pace follows the lowest average of the last three spans of 6 s, if that is a fifth higher. [Longer spans came later](backlog-after-pause-refuses-usual-batches.md). |
 | Hanging retries counted as the whole service's backlog. | [Only retries that wait for the budget count](retries-miss-deadlines.md). For the brown-out, a new backlog of an action that is still in trouble is judged by the rate last measured. |
 
 Ending sooner showed a new fault: once new calls were no longer paced, they took the whole budget, and 1,012 accepted sagas missed their deadlines after a 20 s outage. Now five such calls earn a

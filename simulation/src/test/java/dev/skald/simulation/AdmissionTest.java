@@ -88,7 +88,7 @@ class AdmissionTest {
     shop.run(1);
 
     assertThat(flood.refusedShare(period)).isGreaterThan(0.25);
-    assertThat(declined.p99AfterCharge(period)).as("three commits, and two hops").isLessThan(105);
+    assertThat(declined.p99AfterCharge(period)).as("three commits, and two hops").isLessThan(100);
     assertThat(cancels.sentIn(period))
         .allMatch(visit -> visit.code == ResultCode.NOT_FOUND && visit.endedAt - visit.at < 100);
     assertThat(listings.p99(period)).isLessThan(100);

@@ -145,6 +145,9 @@ final class Market {
   long latencyMillis = 50;
   double failingShare;
 
+  /** One call in seven takes this long instead, unless it is 0. */
+  long tailMillis;
+
   /** How many of the next keys are to fail for ever. */
   int keysToBreak;
 
@@ -398,10 +401,10 @@ final class Market {
     if (!keysSeen.add(key) && fails) {
       failedRetries.add(now());
     }
+    long usualMillis = tailMillis > 0 && calls.size() % 7 == 0 ? tailMillis : latencyMillis;
     long millis =
         (long)
-            ((failingRefund ? refundsFailAfterMillis : latencyMillis)
-                * random.nextDouble(0.8, 1.2));
+            ((failingRefund ? refundsFailAfterMillis : usualMillis) * random.nextDouble(0.8, 1.2));
     if (Provider.isCharge(sent)) {
       heldMillis.merge(charge.reference(), millis, Long::sum);
     } else if (!fails) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What protects a service after a fault soon gets out of the way of load that it can serve. */
 @ParameterizedClass
@@ -46,7 +47,10 @@ class SoundLoadTest {
 
   /** No saga that came from that time on was refused or kept waiting, and none ever was late. */
   private static void assertServedFrom(Market market, long from) {
-    long to = market.run(1);
+    assertServedFrom(market, from, market.run(1));
+  }
+
+  private static void assertServedFrom(Market market, long from, long to) {
     assertThat(market.visits.stream().filter(visit -> visit.at >= from && visit.refused).count())
         .as("refused %s", market)
         .isZero();
@@ -131,6 +135,52 @@ class SoundLoadTest {
     }
 
     assertServedFrom(market, resumed + 25_000);
+  }
+
+  @Test
+  void batchesTenSecondsApartAreServedThroughAPause() {
+    assertBatchesAreServedThroughAPause(10);
+  }
+
+  @Test
+  @ExpectedToFail("Batches that are over 12 s apart don't count towards the normal rate")
+  void batchesTwentySecondsApartAreServedThroughAPause() {
+    assertBatchesAreServedThroughAPause(20);
+  }
+
+  private void assertBatchesAreServedThroughAPause(int everySeconds) {
+    Market market = warm(1, 1, 40);
+    long resumed = 0;
+    for (int i = 0; i < 8; i++) {
+      resumed = i == 4 ? pause(market, 3) : resumed;
+      market.batch(40 * everySeconds);
+      market.run(i == 4 ? everySeconds - 3 : everySeconds);
+    }
+
+    long from = resumed + 12_000;
+    assertThat(market.visits.stream().filter(visit -> visit.at >= from && visit.refused).count())
+        .as("refused %s", market)
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 0, 600, 0", "7000, 0, 600, 0", "2000, 10, 0, 160"})
+  void aSlowTailIsNoFaultThoughLullsAndBurstsFollow(int tailMillis, int lull, int batch, int rush) {
+    Market market = warm(1, 1, 40);
+    market.tailMillis = tailMillis;
+    long from = market.now();
+    for (int i = 0; i < 4; i++) {
+      market.rate = 40;
+      market.run(12);
+      market.rate = lull;
+      market.run(4);
+      market.batch(batch);
+      market.rate = rush;
+      market.run(6);
+    }
+    market.run(10);
+
+    assertServedFrom(market, from, market.now() - 10_000);
   }
 
   @Test

@@ -16,7 +16,9 @@ final class Demand {
   /** Demand is uneven if its lasting average is this many times its usual second. */
   private static final double UNEVEN = 1.2;
 
-  private static final int SECONDS_IN_SPAN = 6;
+  // Batches count towards the lasting average if one of these spans always holds one.
+  private static final int SHORTEST_SPAN_SECONDS = 6;
+  private static final int LONGEST_SPAN_SECONDS = 12;
 
   // It remembers a minute, twice the default deadline, in steps that are finer than any hold-up.
   private static final int SLOT_MILLIS = 100;
@@ -117,19 +119,22 @@ final class Demand {
     } else {
       rateBeforeBacklog = rate;
     }
-    double lasting = lastingRate(now);
+    double lasting = 0;
+    for (int seconds = SHORTEST_SPAN_SECONDS; seconds <= LONGEST_SPAN_SECONDS; seconds++) {
+      lasting = Math.max(lasting, lastingRate(seconds, now));
+    }
     unevenRate = lasting > UNEVEN * rate ? lasting : 0;
   }
 
   /** The lowest average of the last three spans of time. A single burst can't raise them all. */
-  private double lastingRate(long now) {
+  private double lastingRate(int spanSeconds, long now) {
     double lowest = Double.MAX_VALUE;
     for (int span = 0; span < 3; span++) {
       double calls = 0;
-      for (int second = 1; second <= SECONDS_IN_SPAN; second++) {
-        calls += inSecond(span * SECONDS_IN_SPAN + second, now);
+      for (int second = 1; second <= spanSeconds; second++) {
+        calls += inSecond(span * spanSeconds + second, now);
       }
-      lowest = Math.min(lowest, calls / SECONDS_IN_SPAN);
+      lowest = Math.min(lowest, calls / spanSeconds);
     }
     return lowest;
   }

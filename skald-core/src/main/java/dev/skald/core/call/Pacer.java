@@ -12,6 +12,8 @@ import java.util.Map;
  *   <li>New calls keep to it during a {@link Recovery}, and are otherwise never paced.
  *   <li>A call that is known to have been kept waiting is held back, so that new ones pass it.
  * </ol>
+ *
+ * <p>A service's slowness never begins a recovery, since a healthy one can have a long tail.
  */
 final class Pacer {
   /** A shorter hold-up is ignored, since the rush after it adds only a quarter to its second. */
@@ -19,6 +21,9 @@ final class Pacer {
 
   /** Admission keeps queues shorter than this, so a later call was held up by a fault. */
   private static final long VERY_LATE_MILLIS = 1000;
+
+  /** A service that keeps calls waiting again within this time has a habit of it. */
+  private static final long HABIT_MILLIS = 30_000;
 
   // Under this many calls a second, from the shard or the cluster, there is no rate to go by.
   private static final double LEAST_FOR_A_SHARD = 3;
@@ -53,7 +58,6 @@ final class Pacer {
   private long refusedAt = Long.MIN_VALUE;
   private long blockedAt = Long.MIN_VALUE;
   private long blockedSince;
-  private long pacedAt = Long.MIN_VALUE;
 
   /**
    * What a leader leaves for the next.
@@ -79,9 +83,14 @@ final class Pacer {
     recovery.heldUp(now - gapMillis, saved.missing, now);
   }
 
-  State state() {
+  /**
+   * @param congestedMillis for how long the service has had no room for new calls. Their clients
+   *     would come back to a next leader, though slowness alone has begun no recovery here.
+   */
+  State state(long congestedMillis) {
+    double missing = Math.max(recovery.missing(), demand.normalRate() * congestedMillis / 1000);
     double rate = applies() ? demand.averageRate() : demand.normalRate();
-    return new State((int) Math.round(rate), (int) Math.ceil(recovery.missing()));
+    return new State((int) Math.round(rate), (int) Math.ceil(missing));
   }
 
   /** Whether there is a budget at all. */
@@ -118,7 +127,10 @@ final class Pacer {
             ? age
             : age - delays.computeIfAbsent(call.action(), any -> new UsualDelay()).update(age, now);
     if (lateBy > HOLD_UP_MILLIS) {
-      recovery.heldUp(now - age, 0, now);
+      // An undo may only have waited for a slow answer to an earlier call.
+      if (call.purpose() != Call.Purpose.UNDO) {
+        recovery.heldUp(now - age, 0, now);
+      }
       // In a surge, calls are late because they are many, and the normal rate has yet to follow.
       boolean surge = demand.missingSince(now - age, now) < -demand.normalRate() * age / 4000;
       heldUpAt = surge ? heldUpAt : now;
@@ -130,14 +142,20 @@ final class Pacer {
     return lateBy > HOLD_UP_MILLIS && now - age <= heldUpAt && applies();
   }
 
-  /** A call could not be made, because the service is failing or slow. It is not counted. */
+  /** The service is keeping calls waiting, so this second may not show the normal rate. */
   void blocked(long now) {
-    blockedSince = blockedAt > now - 1000 ? blockedSince : now;
+    blockedSince = blockedAt > now - HABIT_MILLIS ? blockedSince : now;
     blockedAt = now;
-    recovery.heldUp(now - 1000, 0, now);
   }
 
-  /** The service is keeping so many calls waiting. Their clients may be sending no more. */
+  /**
+   * The service has had no room for new calls since that time, and attempts now fail or time out.
+   */
+  void failing(long since, long now) {
+    recovery.heldUp(since - 1000, 0, now);
+  }
+
+  /** So many calls have been in flight for much longer than usual. */
   void overdue(int calls, long now) {
     if (calls > demand.normalRate() * HOLD_UP_MILLIS / 1000) {
       blocked(now);
@@ -179,10 +197,7 @@ final class Pacer {
     }
     if (now >= secondEnd) {
       secondEnd = endOfSecond(now);
-      recovery.secondEnded(
-          now,
-          backlogMillis > 1000 || refusedAt > now - 1000,
-          blockedAt > now - 1000 && pacedAt <= now - 1000);
+      recovery.secondEnded(now, backlogMillis > 1000 || refusedAt > now - 1000);
       // Calls that the service is not answering don't show what it normally takes.
       boolean justBlocked = blockedAt > now - 1000 && blockedSince > now - Recovery.MILLIS;
       if (!recovery.afterOutage() && !justBlocked) {
@@ -190,9 +205,7 @@ final class Pacer {
       }
     }
     budget.advance(now, demand.safeRate(share));
-    boolean paced = !budget.hasRoomForNew(newCalls);
-    pacedAt = paced && newCalls > 0 ? now : pacedAt;
-    recovery.advance(now, backlogMillis > 0 || paced);
+    recovery.advance(now, backlogMillis > 0 || !budget.hasRoomForNew(newCalls));
   }
 
   private static long endOfSecond(long now) {

@@ -109,10 +109,8 @@ final class Recovery {
   /**
    * While calls are missing, their clients may be waiting for a {@code backlog} to end, and they
    * are not back while calls stay few. Any other second runs a recovery's time down.
-   *
-   * @param faultGoesOn whether it was the service that kept calls waiting, and never the budget
    */
-  void secondEnded(long now, boolean backlog, boolean faultGoesOn) {
+  void secondEnded(long now, boolean backlog) {
     if (!active) {
       return;
     }
@@ -125,7 +123,7 @@ final class Recovery {
     } else if (missing > 0 && excess < -margin() && missing < (MOST_MISSING_SECONDS - 1) * rate) {
       endsAt = Math.min(endsAt + 1000, now + MILLIS);
     }
-    seconds += faultGoesOn ? 0 : 1;
+    seconds++;
     // Demand has lasted beyond that time only once a whole later second has shown it.
     if (now - 1000 >= endsAt || seconds >= MOST_SECONDS) {
       end(now);

@@ -64,6 +64,9 @@ final class Throttle {
   /** When a new call was last held back, on the loop's clock. */
   private long heldBackAt = Long.MIN_VALUE;
 
+  /** When no action's window was last seen congested, on the loop's clock. */
+  private long flowedAt;
+
   /** What is saved of the pacer's state, even if no queue changes again. */
   private Pacer.State saved;
 
@@ -84,6 +87,7 @@ final class Throttle {
                 10 * PROBE_MILLIS);
     long now = context.loop.millis();
     double share = context.shard.share();
+    flowedAt = now;
     saved = calls.pace();
     pacer = new Pacer(saved, context.time.idleMillis(), share, permits != null, now);
     admission = new ServiceAdmission(calls, perSecond * share, pacer.pace(), now);
@@ -125,8 +129,12 @@ final class Throttle {
   /** Counts a call that has not been tried, and says whether it is new rather than held back. */
   boolean arrived(Call call, long age) {
     long now = context.loop.millis();
-    if (windowOf(call).congested(now)) {
+    Window window = windowOf(call);
+    if (window.congested(now)) {
       pacer.blocked(now);
+      if (window.failing(now)) {
+        pacer.failing(now, now);
+      }
       return false;
     }
     return !pacer.arrived(call, age, now)
@@ -175,6 +183,9 @@ final class Throttle {
   void refused(int saga) {
     long now = context.loop.millis();
     pacer.refused(saga, congested(now), now);
+    if (actionWindows.values().stream().anyMatch(each -> each.troubled(now) && each.failing(now))) {
+      pacer.failing(now, now);
+    }
   }
 
   private boolean congested(long now) {
@@ -346,7 +357,13 @@ final class Throttle {
   void tick() {
     long now = context.loop.millis();
     actionWindows.values().forEach(window -> pacer.overdue(window.overdue(now), now));
-    Pacer.State state = pacer.state();
+    if (actionWindows.values().stream().noneMatch(window -> window.congested(now))) {
+      flowedAt = now;
+    } else if (actionWindows.values().stream()
+        .anyMatch(each -> each.congested(now) && each.failing(now))) {
+      pacer.failing(flowedAt, now);
+    }
+    Pacer.State state = pacer.state(now - flowedAt);
     int rate = saved.normalRate();
     boolean changed =
         Math.abs(state.normalRate() - rate) > rate / 32

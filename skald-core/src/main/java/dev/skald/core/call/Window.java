@@ -36,6 +36,7 @@ final class Window {
   private long sumOfStarts;
   private long lastStart;
   private long lastSample;
+  private long lastFailure = Long.MIN_VALUE;
   private int samples;
   private double usualMillis = 1000;
 
@@ -77,6 +78,11 @@ final class Window {
     return !closed() && room(now) > 0;
   }
 
+  /** Whether failures have narrowed it, and the last is recent. One that is unused stays narrow. */
+  boolean failing(long now) {
+    return limit < initial && lastFailure > now - Recovery.MILLIS;
+  }
+
   boolean troubled(long now) {
     return closed() || congested(now);
   }
@@ -98,6 +104,7 @@ final class Window {
 
   void ended(long began, long now, int weight, Ending ending) {
     if (ending instanceof Ending.Failed failed) {
+      lastFailure = now;
       narrow(failed.cause() == Ending.Cause.OVERLOAD ? OVERLOAD_COST : FAILURE_COST);
     } else {
       if (limit < initial || (limit < HEADROOM * inFlight && !isSlow(now - began))) {

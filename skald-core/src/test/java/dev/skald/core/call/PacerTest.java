@@ -45,6 +45,16 @@ class PacerTest {
   }
 
   @Test
+  void aServiceThatStaysSlowDoesNotKeepNewCallsPaced() {
+    Pacer pacer = afterAGapOf(20_000);
+    for (long now = NOW; now <= NOW + 1000L * Recovery.MOST_SECONDS; now += 100) {
+      pacer.overdue(1000, now);
+      pacer.advance(now, 5000, 0);
+    }
+    assertThat(pacer.recovering()).isFalse();
+  }
+
+  @Test
   void aQuietShardsPaceIsAboveItsNormalRate() {
     for (int rate = 3; rate < 30; rate++) {
       Pacer pacer = new Pacer(new Pacer.State(rate, 0), 3000, 0.1, false, NOW);
