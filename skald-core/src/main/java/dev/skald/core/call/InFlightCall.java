@@ -156,7 +156,7 @@ final class InFlightCall {
   /** Runs the part of the action that has no effects. A failure is kept until the launch. */
   void prepare() {
     try {
-      home.context.user.runFirmly(call.owner(), this::decode);
+      home.context.user.runFirmly(call.owner(), input(), this::decode);
     } catch (Failure failure) {
       error = failure;
     }
@@ -171,6 +171,14 @@ final class InFlightCall {
     }
     savedAtMark = requests.saved();
     call = home.notes.keep(call, requests.noted(savedAtMark));
+  }
+
+  /**
+   * Continuations share it with {@link #prepare}, whose commit clears them. So they are not made to
+   * wait, which would fail an attempt that has already had its effect.
+   */
+  private byte[] input() {
+    return UserCode.inputOf(call.purpose() + " " + call.action(), call.body(), call.result());
   }
 
   private void takeBackCount() {
@@ -267,7 +275,7 @@ final class InFlightCall {
     CodeName name = new CodeName(throttle.service(), call.action());
     SlowCode slowCode = env.slowCode();
     if (request != null || !slowCode.isSlow(name, owner)) {
-      return home.context.user.run(owner, name, this::begin);
+      return home.context.user.run(owner, name, input(), this::begin);
     }
     home.context.user.check(owner, name);
     home.context.counters.ranAside(name);
@@ -401,7 +409,7 @@ final class InFlightCall {
     awaitTurn(
         () -> {
           try {
-            home.context.user.runFirmly(call.owner(), continuations);
+            home.context.user.runFirmly(call.owner(), input(), continuations);
           } catch (Failure failure) {
             end(null, failure);
           }
@@ -456,7 +464,7 @@ final class InFlightCall {
     if (cause == null) {
       try {
         return new Ending.Applied(
-            home.context.user.runFirmly(call.owner(), () -> code.encodeResult(value)));
+            home.context.user.runFirmly(call.owner(), input(), () -> code.encodeResult(value)));
       } catch (Failure failure) {
         cause = failure;
       }

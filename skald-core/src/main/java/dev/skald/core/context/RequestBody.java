@@ -67,7 +67,12 @@ public final class RequestBody {
   /** Takes what it has been read as, before a handler can change that. */
   public void wasReadAs(Object value) throws Failure {
     if (context.rows.format() >= Format.V3) {
-      meaning = context.user.runFirmly(owner, code(), () -> ValueDigest.of(handler, value));
+      meaning =
+          context.user.runFirmly(
+              owner,
+              code(),
+              UserCode.inputOf("digest", json),
+              () -> ValueDigest.of(handler, value));
     }
   }
 
@@ -125,6 +130,7 @@ public final class RequestBody {
     return context.user.runFirmly(
         owner,
         code(),
+        UserCode.inputOf("compare", json),
         () ->
             stored.length == 0
                 ? ValueDigest.of(handler, value) == firstMeaning

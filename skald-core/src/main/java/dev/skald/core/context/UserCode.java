@@ -15,6 +15,7 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Output;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -123,18 +124,29 @@ public final class UserCode {
     outOfMemory = listener;
   }
 
+  /**
+   * Makes an {@code input} from which function runs, and on what. Runs with the same owner, name
+   * and input wait together once the process has ended in them, and any one that commits clears the
+   * rest. It must hold nothing random: a death takes the batch with it, and the next run draws
+   * anew.
+   */
+  public static byte[] inputOf(String function, byte[]... arguments) {
+    Output out = new Output(64).string(function);
+    for (byte[] argument : arguments) {
+      out.i64(Bytes.hash(argument, 0, argument.length));
+    }
+    return out.toBytes();
+  }
+
   /** Runs code on behalf of an object or a saga. */
   public <T extends @Nullable Object> T run(Address owner, Code<T> code) throws Refusal, Failure {
     return run(owner, new CodeName(owner.type(), ""), Bytes.EMPTY, false, code);
   }
 
-  /** Runs a handler or an action, and notes whether it is slow. */
-  public <T extends @Nullable Object> T run(Address owner, CodeName name, Code<T> code)
-      throws Refusal, Failure {
-    return run(owner, name, Bytes.EMPTY, code);
-  }
-
-  /** {@code input} tells this run from the same code's other runs for that owner. */
+  /**
+   * Runs a handler or an action, and notes whether it is slow. {@code input} tells this run from
+   * the same code's other runs for that owner.
+   */
   public <T extends @Nullable Object> T run(
       Address owner, CodeName name, byte[] input, Code<T> code) throws Refusal, Failure {
     return run(owner, name, input, true, code);
@@ -299,13 +311,18 @@ public final class UserCode {
 
   /** Runs code that has no right to refuse. */
   public <T extends @Nullable Object> T runFirmly(Address owner, Code<T> code) throws Failure {
-    return runFirmly(owner, new CodeName(owner.type(), ""), code);
+    return runFirmly(owner, Bytes.EMPTY, code);
   }
 
-  public <T extends @Nullable Object> T runFirmly(Address owner, CodeName name, Code<T> code)
+  public <T extends @Nullable Object> T runFirmly(Address owner, byte[] input, Code<T> code)
       throws Failure {
+    return runFirmly(owner, new CodeName(owner.type(), ""), input, code);
+  }
+
+  public <T extends @Nullable Object> T runFirmly(
+      Address owner, CodeName name, byte[] input, Code<T> code) throws Failure {
     try {
-      return run(owner, name, Bytes.EMPTY, false, code);
+      return run(owner, name, input, false, code);
     } catch (Refusal refusal) {
       throw new Failure(ResultCode.FAILED, "it refused, which it may not: " + refusal.getMessage());
     }
@@ -324,6 +341,7 @@ public final class UserCode {
     return runFirmly(
         owner,
         name,
+        inputOf("parse", body),
         () -> {
           try {
             T value = codec.fromClient(body);

@@ -11,6 +11,7 @@ import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.context.UserCode;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
@@ -222,7 +223,7 @@ final class Steps {
     return turns.runUnguarded(
         object,
         handler,
-        taken.body(),
+        UserCode.inputOf("undo", taken.body(), taken.result()),
         (state, turn) -> {
           Object message = handler.codec().fromStore(taken.body());
           turn.causedBy(

@@ -117,10 +117,16 @@ final class Planner {
     return input;
   }
 
+  /** A look ahead runs the next stage's functions too, so it counts as the same work. */
+  private static byte[] stageOf(SagaRow saga) {
+    return UserCode.inputOf("stage " + saga.stages);
+  }
+
   /** The work of the saga's next stage. */
   List<Piece> nextStage(SagaRow saga, SagaModel model) throws Failure {
     return context.user.runFirmly(
         saga.address,
+        stageOf(saga),
         () -> {
           List<Piece> pieces = new ArrayList<>();
           for (int step = 0; step < model.saga().steps().size(); step++) {
@@ -173,7 +179,7 @@ final class Planner {
           return ifKnown(() -> resultOf(saga, model), Bytes.EMPTY);
         };
     try {
-      context.user.runFirmly(saga.address, lookAhead);
+      context.user.runFirmly(saga.address, stageOf(saga), lookAhead);
       return null;
     } catch (Failure failure) {
       return failure.code() == ResultCode.TOO_LARGE ? failure.reason() : null;
@@ -228,8 +234,8 @@ final class Planner {
           return needs;
         };
     try {
-      return context.user.run(saga.address, lookAhead);
-    } catch (Refusal | Failure endsHere) {
+      return context.user.runFirmly(saga.address, stageOf(saga), lookAhead);
+    } catch (Failure endsHere) {
       return needs;
     }
   }
@@ -360,7 +366,7 @@ final class Planner {
 
   /** The result of a saga whose steps have all applied, or no bytes if it is null. */
   byte[] result(SagaRow saga, SagaModel model) throws Failure {
-    return context.user.runFirmly(saga.address, () -> resultOf(saga, model));
+    return context.user.runFirmly(saga.address, stageOf(saga), () -> resultOf(saga, model));
   }
 
   private byte[] resultOf(SagaRow saga, SagaModel model) throws Failure {

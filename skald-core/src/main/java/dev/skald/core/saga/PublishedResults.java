@@ -4,6 +4,7 @@ import dev.skald.api.Plan;
 import dev.skald.api.Result;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.context.UserCode;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.JsonObject;
@@ -69,6 +70,7 @@ final class PublishedResults {
     try {
       return context.user.runFirmly(
           saga.address,
+          UserCode.inputOf("publish " + published.name()),
           () -> {
             byte[] json = Json.write(planner.progress(saga, plan).get(published.result()));
             if (json.length > MAX_BYTES) {

@@ -33,6 +33,7 @@ class SlowCodeTest {
       context.user.run(
           key(0),
           CODE,
+          new byte[0],
           () -> {
             shard.spend(running, waiting);
             return "done";

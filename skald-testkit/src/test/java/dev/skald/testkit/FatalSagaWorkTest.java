@@ -1,0 +1,156 @@
+package dev.skald.testkit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.ExternalStep;
+import dev.skald.api.Refusal;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import dev.skald.core.json.Json;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Hang;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import java.time.Duration;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The process ends in one part of a saga, whose other parts are sound. */
+class FatalSagaWorkTest {
+  private static Consumer<String> onRun = part -> {};
+
+  public record Stock(int taken) {
+    public record Take(String purpose) implements Step<Stock> {
+      @Override
+      public Stock apply(Stock stock, Turn<Stock> turn) throws Refusal {
+        onRun.accept(purpose);
+        if (purpose.equals("refuse")) {
+          throw new Refusal("it can't be delivered");
+        }
+        return new Stock(stock.taken + 1);
+      }
+
+      @Override
+      public Stock undo(Stock stock, Turn<Stock> turn) {
+        onRun.accept("undo " + purpose);
+        return new Stock(stock.taken - 1);
+      }
+    }
+  }
+
+  public record Bank() {
+    public record Charge(String order) implements ExternalStep<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        return completedFuture("charged");
+      }
+
+      @Override
+      public CompletionStage<?> undo(Bank bank, String result, Attempt attempt) {
+        return completedFuture("refunded");
+      }
+    }
+  }
+
+  public record Order(boolean deliverable) {}
+
+  private static final Saga<Order, Void> BUY =
+      Saga.of(
+          "buy",
+          Order.class,
+          plan -> {
+            plan.deadline(Duration.ofDays(1));
+            plan.step("reserve", (order, done) -> new Stock.Take("reserve").to("shelf"));
+            plan.step("charge", (order, done) -> new Bank.Charge(done.id()));
+            return plan.step(
+                "ship",
+                (order, done) -> {
+                  onRun.accept("plan");
+                  return new Stock.Take(order.deliverable ? "ship" : "refuse").to("van");
+                });
+          });
+
+  private final Cluster cluster =
+      new Cluster(
+          App.named("shop")
+              .object("stock", new Stock(0))
+              .service(Service.of("bank", Bank.class, new Bank()))
+              .saga(BUY),
+          new Layout(1, 1, 1, Settings.DEFAULT),
+          1,
+          null);
+  private final Node node = cluster.node(0);
+  private int deaths;
+
+  @BeforeEach
+  void start() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+  }
+
+  @Test
+  void aFatalUndoHoldsUpNoStep() {
+    dieIn("undo reserve");
+    buy("refused", false);
+    cluster.time().runFor(15_000);
+    assertThat(deaths).isEqualTo(2);
+
+    buy("sound", true);
+    cluster.time().runFor(2000);
+
+    Response sound = cluster.ask(node, Request.inspect("buy", "sound"));
+    assertThat(Json.tree(sound.body()).path("status").asString()).isEqualTo("completed");
+  }
+
+  @Test
+  void aFatalPlanAfterACallIsPutOff() {
+    dieIn("plan");
+    buy("odd", true);
+
+    cluster.time().runFor(25_000);
+
+    assertThat(deaths).isEqualTo(2);
+    Response stalled = cluster.ask(node, new Request.ListStalled(0, "", 10));
+    assertThat(Json.tree(stalled.body()).findValuesAsString("reason"))
+        .singleElement()
+        .asString()
+        .contains("process has ended");
+  }
+
+  @Test
+  void sagasThatShareAFatalStepShareItsWait() {
+    dieIn("ship");
+
+    for (int order = 0; order < 4; order++) {
+      buy("order-" + order, true);
+      cluster.time().runFor(6000);
+    }
+
+    assertThat(deaths).isEqualTo(2);
+  }
+
+  private void dieIn(String fatal) {
+    onRun =
+        part -> {
+          if (part.equals(fatal)) {
+            deaths++;
+            node.crash();
+            Hang.thisTurn();
+            cluster.time().afterMillis(1000, node::start);
+          }
+        };
+  }
+
+  private void buy(String id, boolean deliverable) {
+    cluster.ask(node, Request.start("buy", id, Json.write(new Order(deliverable)), 0));
+  }
+}
