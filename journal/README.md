@@ -165,6 +165,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [One late handler made `resolve --not-applied` forget blocking code that still ran](resolve-forgets-open-work.md)
 - [With a slow clock and a node down, a call was repeated before its `Retry-After`](slow-clock-retries-before-retry-after.md)
 - [One slowly streamed answer made a service's other large answers time out](stalled-answer-stops-sound-answers.md)
+- [With a service that has one address, a dropped request is replayed as the charge](dropped-request-at-same-path.md)
+- [An action that posts either an alert or a receipt to one address stalls](alert-and-receipt-at-one-path-stall.md)
 
 ### Limits and pacing
 
@@ -180,6 +182,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Calls to services crowded out undos](calls-crowd-out-undos.md)
 - [A bystander was refused along with a flooded object](bystander-taken-for-heavy.md)
 - [Accepted sagas missed their deadlines in bulk after a host died](retries-miss-deadlines.md)
+- [A healthy service's slow tail got a third of purchases refused](slow-tail-starts-pacing-with-no-fault.md)
+- [After a pause, regular batches were paced below their usual rate](backlog-after-pause-refuses-usual-batches.md)
 
 ### Values
 
@@ -310,6 +314,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Keys and sagas were never forgotten after 0.2.0 had released a restore](restored-secret-held-for-ever.md)
 - [An upgrade dropped the doubt of calls that a restored cluster had not tried](upgrade-drops-doubt-of-untried-calls.md)
 - [A restored cluster with empty volumes was told to found itself](found-after-restore.md)
+- [A purchase that an operator had let through a hold was charged again after a second restore](second-restore-cuts-hold-short.md)
+- [A held request's later calls are sent once the hold's time is over](held-request-later-call-escapes.md)
 
 ### Repeats and order
 

@@ -22,6 +22,7 @@ import dev.skald.api.StepWithResult;
 import dev.skald.api.Turn;
 import dev.skald.api.Work;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.testkit.cluster.Cluster;
@@ -43,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -801,6 +803,36 @@ class RestoreTest {
     pass(RETENTION);
     buy("new");
     assertThat(status("buy", "new")).isEqualTo("completed");
+  }
+
+  @Test
+  void aRepeatIsHeldIfTheOldClusterWasHoldingCallsWhenItWasBackedUp() throws IOException {
+    restoreAndRelease(backUp(), RETENTION.plusHours(1));
+    pass(RETENTION.minusHours(3));
+    Snapshot backup = backUp();
+    pass(Duration.ofHours(1));
+    buy("lost"); // It is held, and an operator may let it through under another key.
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    pass(Duration.ofHours(4));
+    buy("lost");
+
+    assertThat(keys).isEmpty();
+    assertThat(stalled()).contains("under another key");
+  }
+
+  @Test
+  @ExpectedToFail("A callback's call is held by the time of its own turn, not that of its request")
+  void theCallbackOfAHeldCallIsHeldTooHoweverLateThatIsResolved() throws IOException {
+    restoreAndRelease(backUp(), RETENTION.plusHours(1));
+    ask(Request.start("callBy", "lost", Json.write(true), 0));
+    String key =
+        Pattern.compile("[0-9a-f]{24}-0").matcher(stalled()).results().toList().getFirst().group();
+    pass(RETENTION.plusHours(1));
+
+    byte[] applied = Json.write(Map.of("applied", true, "result", "ok"));
+    ask(new Request.Resolve(new Address("door", "back"), key, applied));
+
+    assertThat(keys).isEmpty();
   }
 
   @Test

@@ -132,14 +132,16 @@ sealed interface Secret extends Row {
     /**
      * If it is held, takes it that the old cluster may have run until {@code now}. A retention
      * after the backup, that cluster may have forgotten a request that the backup lacks, and
-     * counted its id again. Nothing tells a repeat of that second use from one of the first.
+     * counted its id again. Nothing tells a repeat of that second use from one of the first. And if
+     * that cluster was itself holding calls, an operator may have sent them under other keys.
      */
     Lasting lost(long backupAt, long now, long retention) {
       long reusable = backupAt + retention;
-      if (!held || now < reusable) {
+      if (!held || (now < reusable && !isUnsure(backupAt))) {
         return this;
       }
-      long start = unsureUntil < reusable ? reusable : Math.min(unsureFrom, reusable);
+      long start =
+          unsureUntil < reusable && !isUnsure(backupAt) ? reusable : Math.min(unsureFrom, reusable);
       return new Lasting(value, from, until, usesExpireAt, true, start, now + retention);
     }
 
