@@ -395,6 +395,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [HTTPS connections could take a node past its memory](https-connections-pass-memory.md)
 - [Services' answers halted a node](large-answers-halt-node.md)
 - [Batches that came together held their answers without bound](batches-together-fill-heap.md)
+- [A JSON document of one byte could throw, once the JVM had compiled the parser](jit-reads-past-short-json.md)
 
 ### Stalls
 
@@ -427,6 +428,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A keyed call with a long list quarantined its object](keyed-large-body-quarantines.md)
 - [A plan that used a wide step's results piece by piece was quarantined](wide-results-read-for-each-piece.md)
 - [On crowded cores, quick handlers were taken for slow ones](crowded-cores-move-quick-handlers-aside.md)
+- [An undo that ended the process held up other sagas' sound steps](fatal-undo-holds-up-sound-steps.md)
+- [A plan's function that ended the process after a call was never put off](fatal-plan-after-call-kills-for-ever.md)
 
 ### Membership and health
 

@@ -69,3 +69,4 @@ Measured with 1,500 sagas and a provider that answers at once, it is 1,926 to 2,
 `BadDisksTest.damageInALogIsReportedAndRepairedFromPeers` flips 20 bits in a log's files and wants the damage reported. After an unrelated change, seed 2 reported none. That looked like undetected damage,
 so we printed each flip and what recovery needed. It needed only segments 34 and 35, and every flip had landed in older, free or unused files. The test now flips another 20 if the first go unreported, up to five times.
 `LogRecoveryTest` is the one that checks single flips against a model.
+An independent tester agreed that the old test was wrong, and found the new one a little less strict: a later round would hide damage that the first had failed to report. Flipping only needed bytes would mend that.

@@ -11,7 +11,6 @@ import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node's saved map is damaged, in a cluster that was restored from a backup of a split shard. */
 class LostMapTest {
@@ -47,7 +46,6 @@ class LostMapTest {
   }
 
   @Test
-  @ExpectedToFail("Only its map told it of the upper half")
   void aNodeOnItsOwnFindsItsShardsAgain() throws IOException {
     assertThat(recoversWith(1)).isTrue();
   }

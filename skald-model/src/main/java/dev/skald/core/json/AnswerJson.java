@@ -30,16 +30,16 @@ public final class AnswerJson {
   private static final int MAX_DEPTH = 1000;
 
   private static final JsonFactory PARSERS =
-      JsonFactory.builder()
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(MAX_DEPTH)
-                  .maxNameLength(Json.MAX_BYTES)
-                  .maxNumberLength(Json.MAX_BYTES)
-                  .build())
-          .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
-          .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
-          .build();
+      new Parsers(
+          JsonFactory.builder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxNestingDepth(MAX_DEPTH)
+                      .maxNameLength(Json.MAX_BYTES)
+                      .maxNumberLength(Json.MAX_BYTES)
+                      .build())
+              .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
+              .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES));
 
   private final String text;
   private final JsonParser parser;

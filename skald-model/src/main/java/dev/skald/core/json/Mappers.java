@@ -105,15 +105,15 @@ final class Mappers {
 
   private static JsonMapper.Builder builder(int maxDepth, int maxName) {
     JsonFactory factory =
-        JsonFactory.builder()
-            .rootValueSeparator((String) null)
-            .recyclerPool(JsonRecyclerPools.threadLocalPool())
-            .streamReadConstraints(
-                StreamReadConstraints.builder()
-                    .maxNestingDepth(maxDepth)
-                    .maxNameLength(maxName)
-                    .build())
-            .build();
+        new Parsers(
+            JsonFactory.builder()
+                .rootValueSeparator((String) null)
+                .recyclerPool(JsonRecyclerPools.threadLocalPool())
+                .streamReadConstraints(
+                    StreamReadConstraints.builder()
+                        .maxNestingDepth(maxDepth)
+                        .maxNameLength(maxName)
+                        .build()));
     return JsonMapper.builder(factory)
         .accessorNaming(new ComponentsOnly())
         .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
