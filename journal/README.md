@@ -201,6 +201,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [One marked number turned a value's `EnumMap`s into `LinkedHashMap`s](mark-unsorts-enum-map.md)
 - [Handlers that copied their map into a `TreeMap` got 500 after the upgrade](sorted-copy-refused-after-upgrade.md)
 - [A value with one instance in two places passed for another value](shared-instance-passes-for-another.md)
+- [States with a null that 0.2.0 omitted get 500 on every write](omitted-null-refused-after-upgrade.md)
+- [A sparse state of 95 KB passes the limit of 1 MiB after the upgrade](sparse-state-too-large-after-upgrade.md)
 
 ### Migrations and added fields
 
@@ -316,6 +318,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A restored cluster with empty volumes was told to found itself](found-after-restore.md)
 - [A purchase that an operator had let through a hold was charged again after a second restore](second-restore-cuts-hold-short.md)
 - [A held request's later calls are sent once the hold's time is over](held-request-later-call-escapes.md)
+- [After a restore, a callback that hears another outcome sends the same action under a new key](restore-rekeys-callback-of-other-outcome.md)
 
 ### Repeats and order
 
@@ -336,6 +339,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A node that missed a raised retention forgot keys early](missed-node-forgets-keys-early.md)
 - [A true repeat got 409 once the first body was gone](repeat-conflicts-once-first-body-is-gone.md)
 - [A batch ran though its answer was bound to be dropped](batch-runs-with-no-room-for-answer.md)
+- [Events that were refused during the roll from 0.2.0 are retried out of order](refusals-in-roll-retried-out-of-order.md)
 
 ### The Java client
 

@@ -46,3 +46,17 @@ Our first guess was the new pacing, since each rate begins after a pause, which 
 - Each rate is measured from 2 s after it begins, and something may now be slower to follow a step in the load. A run with `--rate 5000` would tell.
 
 No fix was timed by itself, no bad day was run, and later commits were not timed.
+
+## The wait, found: e9f29173
+
+Neither guess was right. [Followers indexed their batches on the loop](follower-indexes-on-its-loop.md) every 30 s. With that mended, and with some sixty more fixes and the pacing back, the same sweep gave:
+
+| checkouts a second | p99 in each run, ms: 0.2.0 | e9f29173 | CPU-µs a checkout: 0.2.0 | e9f29173 |
+| --- | --- | --- | --- | --- |
+| 5,000 | 20; 20; 20 | 23; 26; 24 | 1,242; 1,247; 1,238 | 1,337; 1,321; 1,308 |
+| 15,000 | 33; 31; 30 | 46; 62; 50 | 555; 555; 557 | 622; 622; 612 |
+| 20,000 | 72; 49; 89 | 100; 110; 141 | 453; 457; 458 | 502; 506; 505 |
+| 25,000 | 108; 107; 87 | 340; 410; 295 | 402; 400; 397 | 427; 437; 421 |
+| 30,000 | 177; 115; 102 | 2,179; 2,228; 3,342 | 353; 352; 347 | 368; 382; 391 |
+
+The tail at 5,000 a second is nearly back. The highest rate is still 15,000, against 20,000, 20,000 and 25,000. The run that shows 100 at 20,000 was just over the limit.
