@@ -1,14 +1,14 @@
-# A held request's later calls are sent once the hold's time is over
+# A held repeat's later calls were sent under new keys once the hold's time was over
 
-**Found** by an independent tester, on 4ec47153. **Still open.** After a late restore, a repeat's authorization was rightly held. The operator resolved it over a retention after the release, and its callback's capture
-went out at once under the key of the id's first use, which was not the lost one's.
+**Found by** an independent tester. After a late restore, a repeat's authorization was rightly held. The operator resolved it over a retention after the release, and its callback's capture went out under another key than the lost one.
 
-**Cause.** `BufferedTurn.invoke` asks whether a call is unsure by the time of its own turn, and not that of the request which caused it.
+**Cause.** A turn asked whether its own time, on its own shard, lay in the hold. But its keys come from a request that may be days older, and from another shard's secret, whose eras differ.
 
-**What a fix needs.** The doubt must travel with the cause, as a bit beside the nonce in steps, callbacks and starts. That changes three encodings, and was not tried. Marking the nonce itself would need no
-new encoding, but every derivation would have to keep the mark.
+**Fix.** A request is judged once, as it comes. The result, `unsureAt`, is stored in its saga and calls, and goes with its steps, undos, starts and callbacks. It is a time and not a flag,
+so that an operator's end of one hold covers the requests before it through a second restore, and no later ones.
 
-**Test.** `RestoreTest.theCallbackOfAHeldCallIsHeldTooHoweverLateThatIsResolved` is expected to fail.
+**Rejected.** Marking the nonce itself. That needs no new encoding, but every derivation would have to keep the mark.
 
-The same tester found the hold hard to live with. Each call must be resolved by hand within its saga's deadline, and neither `restore` nor `release-calls` says that it is coming. In most such restores the old
-cluster died within a retention of the backup, so that no hold is needed, but the operator has no way to say so.
+**Cost.** Seven bytes in each such row and message, from format 3. Others are unchanged.
+
+**Test.** `RestoreTest.theCallbackOfAHeldCallIsHeldToo*`, which was marked as failing, `soAreTheSagaThat*` and `soAreTheUndos*`.

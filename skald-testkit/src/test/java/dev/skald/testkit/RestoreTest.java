@@ -302,6 +302,34 @@ class RestoreTest {
       }
     }
 
+    /** Its call's callback starts a saga and sends a cancel, each with a callback of its own. */
+    @Exposed
+    record Ask() implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.call(new Till.Ring(), new Answered());
+        return door;
+      }
+    }
+
+    record Answered() implements Callback<Door, String> {
+      @Override
+      public Door apply(Door door, Outcome<String> outcome, Turn<Door> turn) {
+        turn.start(VISIT, "visitor", true, new Rung());
+        turn.cancel(BUY, "absent", new Heard());
+        return door;
+      }
+    }
+
+    @Exposed
+    record Quit() implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.cancel(BUY, "ordered", new Heard());
+        return door;
+      }
+    }
+
     @Exposed
     record Try() implements Event<Door> {
       @Override
@@ -335,6 +363,7 @@ class RestoreTest {
 
   private final List<String> keys = new ArrayList<>();
   private final Queue<Exception> troubles = new ArrayDeque<>();
+  private Settings settings = Settings.DEFAULT;
   private Cluster cluster = start(null, 1);
 
   private Cluster start(@Nullable Snapshot backup, long seed) {
@@ -361,7 +390,7 @@ class RestoreTest {
                 Saga.of(
                     "fill", Basket.class, plan -> plan.step("pay", (in, done) -> new Till.Pay())))
             .service(Service.of("till", Till.class, new Till(keys, troubles)));
-    Cluster started = new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), seed, null, backup);
+    Cluster started = new Cluster(app, new Layout(1, 1, 1, settings), seed, null, backup);
     started.time().runUntil(started::healthy, 60_000);
     started.time().runFor(3000); // It agrees on its format.
     return started;
@@ -821,7 +850,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail("A callback's call is held by the time of its own turn, not that of its request")
   void theCallbackOfAHeldCallIsHeldTooHoweverLateThatIsResolved() throws IOException {
     restoreAndRelease(backUp(), RETENTION.plusHours(1));
     ask(Request.start("callBy", "lost", Json.write(true), 0));
@@ -833,6 +861,205 @@ class RestoreTest {
     ask(new Request.Resolve(new Address("door", "back"), key, applied));
 
     assertThat(keys).isEmpty();
+    assertThat(stalled()).contains("under another key");
+  }
+
+  @Test
+  void soAreTheSagaThatSuchACallbackStartsAndTheirCallbacks() throws IOException {
+    restoreAndRelease(backUp(), RETENTION.plusHours(1));
+    tell("ask", "k");
+    pass(RETENTION.plusHours(1));
+
+    assertThat(applyHeldCalls()).as("the request's own call").isOne();
+    assertThat(applyHeldCalls()).as("the saga's, and that of the cancel's callback").isEqualTo(2);
+    assertThat(applyHeldCalls()).as("that of the saga's callback").isOne();
+    assertThat(keys).isEmpty();
+  }
+
+  @Test
+  void soAreTheUndosOfAHeldSagasSteps() throws IOException {
+    restoreAndRelease(backUp(), RETENTION.plusHours(1));
+    pass(RETENTION.minusSeconds(30));
+    ask(Request.start("knock", "k", Json.write(true), 0));
+    pass(Duration.ofMinutes(10));
+
+    assertThat(status("knock", "k")).isEqualTo("compensated");
+    assertThat(applyHeldCalls()).isEqualTo(4);
+    assertThat(keys).isEmpty();
+  }
+
+  private int applyHeldCalls() {
+    JsonNode held = ask(new Request.ListStalled(0, "", 10)).path("stalled");
+    byte[] applied = Json.write(Map.of("applied", true, "result", "ok"));
+    for (JsonNode call : held) {
+      assertThat(call.path("reason").asString()).contains("under another key");
+      ask(
+          Request.resolve(
+              call.path("type").asString(),
+              call.path("key").asString(),
+              call.path("call").asString(),
+              applied));
+    }
+    return held.size();
+  }
+
+  @Test
+  void aHeldPurchaseWaitsAndGoesOnOnceTheOperatorAcceptsNewKeys() throws IOException {
+    Snapshot backup = backUp();
+    pass(Duration.ofHours(23));
+    buy("lost");
+    press();
+    List<String> before = List.copyOf(keys);
+    restore(backup, Duration.ofHours(2));
+    JsonNode release = ask(new Request.ReleaseCalls(0));
+    buy("lost");
+    press();
+    pass(Duration.ofHours(1));
+
+    assertThat(release.path("heldUntil").asLong(0) - release.path("heldFrom").asLong(0))
+        .isBetween(Duration.ofHours(25).toMillis(), Duration.ofHours(25).plusMinutes(1).toMillis());
+    assertThat(release.path("otherKeysBefore").asLong(-1)).isZero();
+    assertThat(keys).isEmpty();
+    assertThat(status("buy", "lost")).isEqualTo("running");
+
+    assertThat(ask(new Request.ReleaseCalls(0, true)).has("heldUntil")).isFalse();
+    assertThat(keys).containsExactlyInAnyOrderElementsOf(before);
+    assertThat(status("buy", "lost")).isEqualTo("completed");
+    buy("new");
+    assertThat(status("buy", "new")).isEqualTo("completed");
+  }
+
+  @Test
+  void aHeldPurchaseCanBeLetThroughByHandLongAfterItsDeadline() throws IOException {
+    restoreAndRelease(backUp(), RETENTION.plusHours(1));
+    buy("new");
+    pass(Duration.ofHours(1));
+    String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
+    ask(Request.resolve("buy", "new", call, Json.write(Map.of("applied", false, "repeat", true))));
+
+    assertThat(keys).containsExactly(call + "-r1");
+    assertThat(status("buy", "new")).isEqualTo("completed");
+  }
+
+  @Test
+  void aSagaThatWaitsForNoCallTimesOutDuringTheHold() throws IOException {
+    restoreAndRelease(backUp(), RETENTION.plusHours(1));
+    ask(Request.start("buy", "idle", Json.write(true), 0));
+    pass(Duration.ofMinutes(2));
+
+    assertThat(status("buy", "idle")).isEqualTo("compensated");
+  }
+
+  @Test
+  void theHoldSparesTheStepsOfASagaThatTheBackupHas() throws IOException {
+    ask(Request.start("knock", "k", Json.write(true), 0));
+    restore(backUp(), RETENTION.plusHours(1));
+    ask(new Request.ReleaseCalls(0));
+    pass(Duration.ofMinutes(10));
+
+    assertThat(status("knock", "k")).isEqualTo("compensated");
+    assertThat(keys).as("the calls of its undos").hasSize(2);
+  }
+
+  @Test
+  void acceptingNewKeysHoldsForOneRestoreAndWhatCameBeforeIt() throws IOException {
+    restoreAndRelease(backUp(), RETENTION.plusHours(1));
+    ask(Request.start("buy", "slow", Json.write(true), 0));
+    ask(new Request.ReleaseCalls(0, true));
+    restoreAndRelease(backUp(), Duration.ZERO);
+    ask(Request.signal("buy", "slow", "go", Json.write(true)));
+    assertThat(status("buy", "slow")).isEqualTo("completed");
+
+    restore(backUp(), RETENTION.plusHours(1));
+    assertThat(ask(new Request.ReleaseCalls(0)).path("otherKeysBefore").asLong(0))
+        .as("an era began")
+        .isPositive();
+    buy("new");
+    assertThat(keys).isEmpty();
+    assertThat(stalled()).contains("under another key");
+  }
+
+  @Test
+  void aLongerRetentionDoesNotHideThatTheOldClusterMayHaveUsedAnIdTwice() throws IOException {
+    Snapshot backup = backUp();
+    buy("lost");
+    pass(RETENTION.plusHours(1));
+    buy("lost");
+    settings =
+        new Settings(RETENTION.multipliedBy(2), settings.checkpointBytes(), settings.queueWindow());
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    buy("lost");
+
+    assertThat(keys).isEmpty();
+    assertThat(stalled()).contains("under another key");
+  }
+
+  @Test
+  void aShorterRetentionHoldsNothingThatTheOldClustersWouldNot() throws IOException {
+    Snapshot backup = backUp();
+    pass(Duration.ofHours(5));
+    settings =
+        new Settings(Duration.ofHours(1), settings.checkpointBytes(), settings.queueWindow());
+    assertARepeatKeepsItsKey(backup);
+  }
+
+  @Test
+  void aCallbackKeepsItsKeysThoughItHearsAnotherOutcome() throws IOException {
+    ask(Request.start("buy", "ordered", Json.write(true), 0));
+    Snapshot backup = backUp();
+    tell("quit", "k");
+    String fee = keys.getLast();
+    restoreAndRelease(backup, Duration.ZERO);
+    ask(Request.signal("buy", "ordered", "go", Json.write(true)));
+    keys.clear();
+    tell("quit", "k");
+
+    assertThat(status("buy", "ordered")).isEqualTo("completed");
+    assertThat(keys).containsExactly(fee);
+  }
+
+  @Test
+  void soDoesThatOfASagaThatEndsTheOtherWay() throws IOException {
+    Snapshot backup = backUp();
+    troubles.add(new Refusal("declined"));
+    tell("visit", "k");
+    List<String> before = List.copyOf(keys);
+    assertThat(status("visit", "visitor")).isEqualTo("compensated");
+    restoreAndRelease(backup, Duration.ZERO);
+    tell("visit", "k");
+
+    assertThat(status("visit", "visitor")).isEqualTo("completed");
+    assertThat(keys).hasSize(2).isEqualTo(before);
+  }
+
+  @Test
+  void aBackupHasTheKeysOfPurchasesThatFollowedSeveralLaterBackups() throws IOException {
+    Snapshot first = backUp();
+    for (int i = 0; i < 3; i++) {
+      pass(Duration.ofHours(7));
+      backUp();
+    }
+    assertARepeatKeepsItsKey(first);
+  }
+
+  /** As with nightly backups of which the last three are unusable, or with overdue ones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBackupThatIsDaysOldHasThemToo(boolean laterBackups) throws IOException {
+    Snapshot first = backUp();
+    for (int night = 0; night < 3; night++) {
+      pass(RETENTION);
+      if (laterBackups) {
+        backUp();
+      }
+    }
+    buy("lost");
+    String key = keys.getLast();
+    restore(first, Duration.ofMinutes(1));
+    ask(new Request.ReleaseCalls(0, true));
+    buy("lost");
+
+    assertThat(keys).containsExactly(key);
   }
 
   @Test
@@ -873,10 +1100,16 @@ class RestoreTest {
   @Test
   void aBackupOfARestoredClusterHasTheKeysOfItsNextEra() throws IOException {
     restoreAndRelease(backUp(), Duration.ZERO);
-    pass(RETENTION.multipliedBy(2).minusHours(1));
+    pass(RETENTION.minusHours(1));
     Snapshot backup = backUp();
-    pass(Duration.ofHours(2));
-    assertARepeatKeepsItsKey(backup);
+    pass(Duration.ofHours(3)); // The next era began two hours ago.
+    buy("lost");
+    String key = keys.getLast();
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    pass(RETENTION.minusHours(1));
+    buy("lost");
+
+    assertThat(keys).containsExactly(key);
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.ProblemDocument;
 import java.io.IOException;
@@ -96,6 +97,23 @@ class OpsTest {
     StringWriter err = new StringWriter();
     int exit = root.setOut(new PrintWriter(out)).setErr(new PrintWriter(err)).execute(arguments);
     return new Run(exit, out.toString(), err.toString());
+  }
+
+  @Test
+  void aReleaseSaysIfAnyShardGoesOnHoldingPurchasesAndHowToEndThat() {
+    answer(200, "{'released':1,'end':5,'heldFrom':1000,'heldUntil':9000,'otherKeysBefore':0}");
+    answer(200, "{'released':1,'end':" + Topology.HASHES + "}");
+    Run held = run("release-calls");
+
+    assertThat(held.out()).doesNotContain("calls go on");
+    assertThat(held.err())
+        .contains(
+            "before 1970-01-01T00:00:09",
+            "stopped before 1970-01-01T00:00:01",
+            "--accept-new-keys");
+
+    assertThat(run("release-calls", "--accept-new-keys").out()).contains("calls go on");
+    assertThat(requests.getLast()).isEqualTo("POST /v1/admin/release-calls/0?newKeys=accept");
   }
 
   @Test

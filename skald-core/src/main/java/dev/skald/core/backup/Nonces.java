@@ -83,9 +83,11 @@ public final class Nonces {
 
   /** Marks the secret of a shard that is being restored, until {@link #release}. */
   public static void inherit(Rows rows) {
-    Secret stored = Secret.load(rows);
-    if (stored != null) {
-      rows.put(Secret.KEY, stored.restored());
+    switch (Secret.load(rows)) {
+      case null -> {}
+      case Brief brief -> rows.put(Secret.KEY, brief.restored());
+      case Lasting lasting ->
+          rows.put(Secret.KEY, lasting.restored(Retention.load(rows, 0).inForce()));
     }
   }
 
@@ -113,13 +115,45 @@ public final class Nonces {
   }
 
   /**
-   * Whether a request that got its nonce then may repeat one that the cluster that was backed up
-   * gave another. It may if an era began in the time that was lost, or if that time was long enough
-   * for its id to be used twice.
+   * Gives {@code now} if a request that comes now may repeat one that the cluster that was backed
+   * up gave another nonce, and otherwise 0. It may if an era began in the time that was lost, or if
+   * that time was long enough for its id to be used twice. The result goes with every step, start
+   * and callback that the request leads to, however late and on whichever shard.
    */
-  public boolean isUnsure(long givenAt, long backupAt) {
-    return secret instanceof Lasting lasting
-        && lasting.lost(backupAt, givenAt, retention.getAsLong()).isUnsure(givenAt);
+  public long unsureAt(long backupAt, long passed, long now) {
+    if (backupAt == 0 || !(secret instanceof Lasting lasting)) {
+      return 0;
+    }
+    long millis = retention.getAsLong();
+    return lasting.at(passed, millis).lost(backupAt, now, millis).isUnsure(now) ? now : 0;
+  }
+
+  /** Ends the time in which requests are {@linkplain #unsureAt unsure}. */
+  public void acceptNewKeys() {
+    if (secret instanceof Lasting lasting) {
+      save(lasting.sure());
+    }
+  }
+
+  /**
+   * From when and until when requests to a released shard are {@linkplain #unsureAt unsure}, and
+   * why.
+   *
+   * @param otherKeysBefore any lost request from before this may have had other keys, or 0
+   */
+  public record Unsure(long from, long until, long otherKeysBefore) {}
+
+  /** Null if requests that come from now on are sure of their keys. */
+  public @Nullable Unsure unsure(Restoration restoration, long now) {
+    if (!(secret instanceof Lasting lasting) || lasting.unsureUntil() <= now) {
+      return null;
+    }
+    long backupAt = restoration.backupAt();
+    long eraBegan = lasting.from() > backupAt ? lasting.from() : 0;
+    return new Unsure(
+        lasting.unsureFrom(),
+        lasting.unsureUntil(),
+        lasting.isUnsure(backupAt) ? restoration.releasedAt() : eraBegan);
   }
 
   /**

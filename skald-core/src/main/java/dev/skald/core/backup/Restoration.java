@@ -4,8 +4,10 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.function.BooleanSupplier;
 
 /**
  * Says that a shard was restored from a backup. The cluster that was backed up went on afterwards,
@@ -17,20 +19,23 @@ import dev.skald.core.wire.Output;
  *     was never restored
  * @param firstBackupAt when the backup of its first restore was taken, if it has had several, or 0
  * @param lastReleasedAt when calls were released after the restore before this one, or 0
+ * @param acceptedAt when an operator last accepted that repeats may get new keys, or 0
  */
 public record Restoration(
-    long backupAt, long releasedAt, long history, long firstBackupAt, long lastReleasedAt)
+    long backupAt,
+    long releasedAt,
+    long history,
+    long firstBackupAt,
+    long lastReleasedAt,
+    long acceptedAt)
     implements Row {
   /** Why a held call is listed as stalled. */
   public static final String HELD =
       "it is held since a restore, and may have been made after the backup; skald release-calls sends it under its old key";
 
-  /** Why a call that is dated {@link #UNDER_ANOTHER_KEY} is not sent. */
+  /** Why a call is not sent while this {@link #holdsUnsure} its request. */
   public static final String KEY_UNKNOWN =
-      "it may have been made after the backup under another key: look it up at the service by what it does, and resolve it";
-
-  /** Stands for the date of a call that the old cluster may have made under an unknown key. */
-  public static final long UNDER_ANOTHER_KEY = 1;
+      "it may have been made after the backup under another key: look it up at the service by what it does, and resolve it, or see skald release-calls --help";
 
   private static final Key KEY = Key.of(Table.BACKUP.key().u8(2));
   private static final long NOT_YET = Long.MAX_VALUE;
@@ -40,7 +45,7 @@ public record Restoration(
 
   public static Restoration load(Rows rows) {
     Restoration stored = rows.get(KEY, Restoration::read);
-    return stored == null ? new Restoration(0, 0, 0, 0, 0) : stored;
+    return stored == null ? new Restoration(0, 0, 0, 0, 0, 0) : stored;
   }
 
   /** Marks a shard as just restored. One that was still held stays in doubt from its own backup. */
@@ -50,13 +55,19 @@ public record Restoration(
         KEY,
         earlier.holdsCalls()
             ? new Restoration(
-                earlier.backupAt, NOT_YET, history, earlier.firstBackupAt, earlier.lastReleasedAt)
+                earlier.backupAt,
+                NOT_YET,
+                history,
+                earlier.firstBackupAt,
+                earlier.lastReleasedAt,
+                earlier.acceptedAt)
             : new Restoration(
                 Math.max(1, backupAt),
                 NOT_YET,
                 history,
                 earlier.doubtedSince(0),
-                earlier.releasedAt));
+                earlier.releasedAt,
+                earlier.acceptedAt));
   }
 
   private static Restoration read(Input in) {
@@ -64,15 +75,15 @@ public record Restoration(
     long releasedAt = in.varlong();
     long history = in.i64();
     return in.remaining() == 0 // Format 2 ends here.
-        ? new Restoration(backupAt, releasedAt, history, 0, 0)
-        : new Restoration(backupAt, releasedAt, history, in.varlong(), in.varlong());
+        ? new Restoration(backupAt, releasedAt, history, 0, 0, 0)
+        : new Restoration(backupAt, releasedAt, history, in.varlong(), in.varlong(), in.varlong());
   }
 
   @Override
   public void writeTo(Output out) {
     out.varint(backupAt).varint(releasedAt).i64(history);
-    if (firstBackupAt != 0) {
-      out.varint(firstBackupAt).varint(lastReleasedAt);
+    if (firstBackupAt != 0 || acceptedAt != 0) {
+      out.varint(firstBackupAt).varint(lastReleasedAt).varint(acceptedAt);
     }
   }
 
@@ -90,9 +101,46 @@ public record Restoration(
     return beganAt <= releasedAt && backupAt != 0;
   }
 
-  /** The earliest that a saga which this {@link #covers} may time out. */
-  public long earliestDeadline(long now) {
-    return (holdsCalls() ? now : releasedAt) + GRACE_MILLIS;
+  /** The earliest that a saga may time out, or 0 if no call of it has been held. */
+  public long earliestDeadline(
+      long startedAt, long unsureAt, BooleanSupplier waitsForCall, long now) {
+    if (holdsCalls() || (holdsUnsure(unsureAt) && waitsForCall.getAsBoolean())) {
+      return now + GRACE_MILLIS;
+    } else if (unsureAt != 0 && !holdsUnsure(unsureAt)) {
+      return Math.max(acceptedAt, releasedAt) + GRACE_MILLIS;
+    }
+    return covers(startedAt) ? releasedAt + GRACE_MILLIS : 0;
+  }
+
+  /**
+   * Whether the calls that a request leads to are held because its first keys can't be known.
+   *
+   * @param unsureAt see {@link Nonces#unsureAt}
+   */
+  public boolean holdsUnsure(long unsureAt) {
+    return acceptedAt < unsureAt && !acceptsNewKeys();
+  }
+
+  /** Whether an operator has accepted new keys since the latest restore. */
+  public boolean acceptsNewKeys() {
+    return acceptedAt >= releasedAt;
+  }
+
+  /** Gives the state of a released shard once it no longer {@link #holdsUnsure}. */
+  public Restoration acceptNewKeys(Rows rows, long now) {
+    if (acceptsNewKeys() || rows.format() < Format.V3) {
+      return this;
+    }
+    Restoration accepted =
+        new Restoration(
+            backupAt,
+            releasedAt,
+            history,
+            firstBackupAt,
+            lastReleasedAt,
+            Math.max(now, releasedAt));
+    rows.put(KEY, accepted);
+    return accepted;
   }
 
   /** Gives the shard's state once calls have been released. */
@@ -100,7 +148,8 @@ public record Restoration(
     if (!holdsCalls()) {
       return this;
     }
-    Restoration released = new Restoration(backupAt, now, history, firstBackupAt, lastReleasedAt);
+    Restoration released =
+        new Restoration(backupAt, now, history, firstBackupAt, lastReleasedAt, acceptedAt);
     rows.put(KEY, released);
     return released;
   }

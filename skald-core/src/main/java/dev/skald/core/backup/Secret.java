@@ -24,12 +24,9 @@ sealed interface Secret extends Row {
       return new Brief(value, from, until, 0);
     }
     return in.u8() == Lasting.TAG
-        ? new Lasting(value, from, until, in.varlong(), in.bool(), in.varlong(), in.varlong())
+        ? new Lasting(value, from, until, in.varlong(), in.varlong(), in.varlong(), in.varlong())
         : new Brief(value, from, until, in.varlong());
   }
-
-  /** As it comes out of a backup, until it is {@link #released}. */
-  Secret restored();
 
   /** The cluster that was backed up has stopped, so its clients have a retention left to repeat. */
   Secret released(long now, long retention);
@@ -60,8 +57,8 @@ sealed interface Secret extends Row {
       return Math.max(endsAt, usedUntil);
     }
 
-    @Override
-    public Brief restored() {
+    /** As it comes out of a backup, until it is {@link #released}. */
+    Brief restored() {
       return new Brief(value, madeAt, endsAt, HELD);
     }
 
@@ -83,7 +80,8 @@ sealed interface Secret extends Row {
    * @param from the start of the era
    * @param until its end
    * @param usesExpireAt the expiry of the era's counts of uses
-   * @param held whether it came with a restore whose calls are still held
+   * @param oldRetention that of the cluster that was backed up, while calls are held since the
+   *     restore, or 0
    * @param unsureFrom since when a request may repeat one whose era or count a restore has lost, or
    *     0
    * @param unsureUntil the end of that time
@@ -93,7 +91,7 @@ sealed interface Secret extends Row {
       long from,
       long until,
       long usesExpireAt,
-      boolean held,
+      long oldRetention,
       long unsureFrom,
       long unsureUntil)
       implements Secret {
@@ -103,13 +101,17 @@ sealed interface Secret extends Row {
     private static final int RETENTIONS_AN_ERA = 32;
 
     static Lasting of(long value, long passed, long retention) {
-      return new Lasting(value, passed, passed, 0, false, 0, 0).at(passed, retention);
+      return new Lasting(value, passed, passed, 0, 0, 0, 0).at(passed, retention);
     }
 
     @Override
     public void writeTo(Output out) {
       out.i64(value).varint(from).varint(until).u8(TAG);
-      out.varint(usesExpireAt).bool(held).varint(unsureFrom).varint(unsureUntil);
+      out.varint(usesExpireAt).varint(oldRetention).varint(unsureFrom).varint(unsureUntil);
+    }
+
+    private boolean held() {
+      return oldRetention != 0;
     }
 
     /** In the era that holds that time, or in this one if it is earlier. */
@@ -117,16 +119,16 @@ sealed interface Secret extends Row {
       if (passed < until) {
         return this;
       }
-      long length = RETENTIONS_AN_ERA * retention;
+      long length = RETENTIONS_AN_ERA * (held() ? oldRetention : retention);
       long start = passed - (passed - until) % length;
       return new Lasting(
           value,
           start,
           start + length,
           start + length + retention, // A replica's clock may be ahead of the next leader's.
-          held,
-          held ? start : unsureFrom,
-          held ? start + retention : unsureUntil);
+          oldRetention,
+          held() ? start : unsureFrom,
+          held() ? start + retention : unsureUntil);
     }
 
     /**
@@ -136,22 +138,33 @@ sealed interface Secret extends Row {
      * that cluster was itself holding calls, an operator may have sent them under other keys.
      */
     Lasting lost(long backupAt, long now, long retention) {
-      long reusable = backupAt + retention;
-      if (!held || (now < reusable && !isUnsure(backupAt))) {
+      long reusable = backupAt + oldRetention;
+      if (!held() || (now < reusable && !isUnsure(backupAt))) {
         return this;
       }
       long start =
           unsureUntil < reusable && !isUnsure(backupAt) ? reusable : Math.min(unsureFrom, reusable);
-      return new Lasting(value, from, until, usesExpireAt, true, start, now + retention);
+      return new Lasting(value, from, until, usesExpireAt, oldRetention, start, now + retention);
     }
 
     boolean isUnsure(long givenAt) {
       return unsureFrom <= givenAt && givenAt < unsureUntil;
     }
 
-    @Override
-    public Lasting restored() {
-      return new Lasting(value, from, until, usesExpireAt, true, unsureFrom, unsureUntil);
+    Lasting sure() {
+      return new Lasting(value, from, until, usesExpireAt, oldRetention, 0, 0);
+    }
+
+    /**
+     * As it comes out of a backup, until it is {@link #released}.
+     *
+     * @param retention the old cluster's, or 0 to go by the one under which the era began
+     */
+    Lasting restored(long retention) {
+      long old = retention != 0 ? retention : (usesExpireAt - from) / (RETENTIONS_AN_ERA + 1);
+      return held()
+          ? this
+          : new Lasting(value, from, until, usesExpireAt, old, unsureFrom, unsureUntil);
     }
 
     /**
@@ -160,14 +173,14 @@ sealed interface Secret extends Row {
      */
     @Override
     public Lasting released(long now, long retention) {
-      return held
-          ? new Lasting(value, from, now + retention, usesExpireAt, false, unsureFrom, unsureUntil)
+      return held()
+          ? new Lasting(value, from, now + retention, usesExpireAt, 0, unsureFrom, unsureUntil)
           : this;
     }
 
     @Override
     public long keepsFrom(long passed) {
-      return held || passed < until ? usesExpireAt : Long.MAX_VALUE;
+      return held() || passed < until ? usesExpireAt : Long.MAX_VALUE;
     }
   }
 }

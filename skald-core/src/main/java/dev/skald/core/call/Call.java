@@ -1,5 +1,6 @@
 package dev.skald.core.call;
 
+import dev.skald.core.backup.Nonces;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.model.Address;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param trace the W3C traceparent of the request that caused it, or empty
  * @param name the number behind a saga's call's idempotency key, or 0 if that comes from {@code
  *     key}
+ * @param unsureAt its request's {@link Nonces#unsureAt}
  */
 public record Call(
     Address owner,
@@ -31,7 +33,8 @@ public record Call(
     @Nullable ReplyTo replyTo,
     String trace,
     History history,
-    long name)
+    long name,
+    long unsureAt)
     implements Row {
   /** The most bytes in an action's result. */
   public static final int MAX_RESULT = 64 << 10;
@@ -60,7 +63,7 @@ public record Call(
       byte[] body,
       byte[] result,
       @Nullable ReplyTo replyTo) {
-    return new Call(owner, key, purpose, action, body, result, replyTo, "", History.NONE, 0);
+    return new Call(owner, key, purpose, action, body, result, replyTo, "", History.NONE, 0, 0);
   }
 
   static Call read(Input in) {
@@ -77,7 +80,9 @@ public record Call(
     if (in.remaining() > 0 && in.bool()) { // From format 3.
       history = history.withLeftOpen();
     }
-    return new Call(owner, key, purpose, action, body, result, replyTo, trace, history, name);
+    long unsureAt = in.remaining() == 0 ? 0 : in.varlong(); // From format 3.
+    return new Call(
+        owner, key, purpose, action, body, result, replyTo, trace, history, name, unsureAt);
   }
 
   @Override
@@ -86,11 +91,14 @@ public record Call(
     ReplyTo.write(replyTo, out);
     history.writeTo(out, body);
     out.string(trace);
-    if (name != 0 || history.leftOpen()) {
+    if (name != 0 || history.leftOpen() || unsureAt != 0) {
       out.i64(name);
     }
-    if (history.leftOpen()) {
-      out.bool(true);
+    if (history.leftOpen() || unsureAt != 0) {
+      out.bool(history.leftOpen());
+    }
+    if (unsureAt != 0) {
+      out.varint(unsureAt);
     }
   }
 
@@ -115,13 +123,31 @@ public record Call(
   public Call traced(String traceparent) {
     return traceparent.isEmpty()
         ? this
-        : new Call(owner, key, purpose, action, body, result, replyTo, traceparent, history, name);
+        : new Call(
+            owner,
+            key,
+            purpose,
+            action,
+            body,
+            result,
+            replyTo,
+            traceparent,
+            history,
+            name,
+            unsureAt);
   }
 
   public Call named(long given) {
     return given == name
         ? this
-        : new Call(owner, key, purpose, action, body, result, replyTo, trace, history, given);
+        : new Call(
+            owner, key, purpose, action, body, result, replyTo, trace, history, given, unsureAt);
+  }
+
+  public Call unsure(long at) {
+    return at == unsureAt
+        ? this
+        : new Call(owner, key, purpose, action, body, result, replyTo, trace, history, name, at);
   }
 
   /** This call as one that may have been made from that time on, unless that is 0. */
@@ -160,6 +186,7 @@ public record Call(
   }
 
   Call with(History changed) {
-    return new Call(owner, key, purpose, action, body, result, replyTo, trace, changed, name);
+    return new Call(
+        owner, key, purpose, action, body, result, replyTo, trace, changed, name, unsureAt);
   }
 }

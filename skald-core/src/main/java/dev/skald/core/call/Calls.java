@@ -221,7 +221,7 @@ public final class Calls implements CallIntake {
     ServiceQueue calls = throttle.calls;
     CallQueue from = choice.queue();
     Call call = choice.call();
-    if (context.restoration().holdsCalls() && !KeyAges.mayHaveAnotherKey(call)) {
+    if (context.restoration().holdsCalls() && !ages.mayHaveAnotherKey(call)) {
       calls.remove(choice.row());
       outcomes.list(
           calls,
@@ -305,7 +305,7 @@ public final class Calls implements CallIntake {
   private void holdForItsKey(ServiceQueue calls, Call call, Listener listener) {
     String last = call.history().lastFailure();
     String reason =
-        KeyAges.mayHaveAnotherKey(call)
+        ages.mayHaveAnotherKey(call)
             ? Restoration.KEY_UNKNOWN
             : "it is no longer repeated, since "
                 + calls.name

@@ -1,6 +1,5 @@
 package dev.skald.core.call;
 
-import dev.skald.core.backup.Restoration;
 import dev.skald.core.context.Context;
 import dev.skald.core.model.ServiceModel;
 import java.util.LinkedHashMap;
@@ -66,9 +65,12 @@ final class KeyAges {
         || (call.history().inDoubt() && most(call) >= oldestMillis(service));
   }
 
-  /** Whether the cluster that was backed up may have made this call under a key that is unknown. */
-  static boolean mayHaveAnotherKey(Call call) {
-    return call.history().firstAt() == Restoration.UNDER_ANOTHER_KEY;
+  /**
+   * Whether the cluster that was backed up may have made this call under a key that is unknown. An
+   * operator who has had it repeated has found that it did not.
+   */
+  boolean mayHaveAnotherKey(Call call) {
+    return call.history().newKeys() == 0 && context.restoration().holdsUnsure(call.unsureAt());
   }
 
   /** For how long from now an attempt at this call, as it was before that, may still leave. */

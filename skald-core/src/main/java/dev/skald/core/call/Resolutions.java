@@ -79,7 +79,7 @@ final class Resolutions {
     if (queue == CallQueue.PARKED && calls.due(row) != Outcomes.FOR_GOOD) {
       return "it was refused for good: resolve it as not applied, with or without a repeat";
     }
-    if (KeyAges.mayHaveAnotherKey(calls.get(row))) {
+    if (ages.mayHaveAnotherKey(calls.get(row))) {
       return Restoration.KEY_UNKNOWN;
     }
     if (context.restoration().holdsCalls()) {
@@ -271,7 +271,8 @@ final class Resolutions {
       Call repeat = call.with(call.history().underNewKey());
       // The cluster that was backed up may have had it repeated too, and so used the same new key.
       boolean shared =
-          call.history().inDoubt() && context.restoration().covers(call.history().firstAt());
+          call.history().inDoubt()
+              && (call.unsureAt() != 0 || context.restoration().covers(call.history().firstAt()));
       outcomes.queue(
           calls, context.passed(), repeat.doubtedSince(shared ? context.passed() : 0), listener);
     } else {

@@ -1,5 +1,6 @@
 package dev.skald.core.channel;
 
+import dev.skald.core.backup.Nonces;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.state.Row;
@@ -22,7 +23,9 @@ public sealed interface Envelope {
   void writeTo(Output out);
 
   static Envelope read(Input in) {
-    int kind = in.u8();
+    int first = in.u8();
+    long unsureAt = first == 13 ? in.varlong() : 0; // From format 3.
+    int kind = first == 13 ? in.u8() : first;
     return switch (kind) {
       case 0 ->
           new Event(
@@ -35,10 +38,15 @@ public sealed interface Envelope {
               in.name(),
               in.bytes(),
               in.bool(),
-              kind == 1 ? 0 : in.varlong());
+              kind == 1 ? 0 : in.varlong(),
+              unsureAt);
       case 2, 12 -> // The second is from format 3.
           new Undo(
-              Address.read(in), Address.read(in), StepKey.read(in), kind == 2 ? 0 : in.varlong());
+              Address.read(in),
+              Address.read(in),
+              StepKey.read(in),
+              kind == 2 ? 0 : in.varlong(),
+              unsureAt);
       case 3 -> new FreeKey(in.i32(), StepKey.read(in));
       case 4 ->
           new StepReply(
@@ -49,7 +57,8 @@ public sealed interface Envelope {
               Address.read(in),
               SagaModel.Terms.read(in),
               in.bytes(),
-              ReplyTo.read(in));
+              ReplyTo.read(in),
+              unsureAt);
       case 6 -> new Congested(in.i32(), Address.read(in));
       case 7 -> new Waiting(in.i32(), StepKey.read(in));
       case 8 ->
@@ -69,9 +78,15 @@ public sealed interface Envelope {
               in.bytes(),
               in.bool(),
               in.bytes(),
-              in.i64());
+              in.i64(),
+              unsureAt);
       default -> throw new MalformedException("unknown kind of message " + kind);
     };
+  }
+
+  /** Writes the kind of a message that carries its request's {@link Nonces#unsureAt}. */
+  private static Output begin(Output out, int kind, long unsureAt) {
+    return (unsureAt == 0 ? out : out.u8(13).varint(unsureAt)).u8(kind);
   }
 
   /** A message for one of an object's handlers, which can be parked there until its turn. */
@@ -91,6 +106,7 @@ public sealed interface Envelope {
    * An event, or a callback whose {@code outcome} is a result or, if {@code refused}, a reason.
    *
    * @param cause what the keys of a callback's calls are made from, or 0 if they come by chance
+   * @param unsureAt the {@link Nonces#unsureAt} of the request behind that cause
    */
   record Event(
       Address from,
@@ -99,15 +115,20 @@ public sealed interface Envelope {
       byte[] body,
       boolean refused,
       byte[] outcome,
-      long cause)
+      long cause,
+      long unsureAt)
       implements ForHandler {
     public Event(
         Address from, Address to, String handler, byte[] body, boolean refused, byte[] outcome) {
-      this(from, to, handler, body, refused, outcome, 0);
+      this(from, to, handler, body, refused, outcome, 0, 0);
     }
 
     public Event causedBy(long nonce) {
-      return new Event(from, to, handler, body, refused, outcome, nonce);
+      return new Event(from, to, handler, body, refused, outcome, nonce, nonce == 0 ? 0 : unsureAt);
+    }
+
+    public Event unsure(long at) {
+      return new Event(from, to, handler, body, refused, outcome, cause, at);
     }
 
     @Override
@@ -117,7 +138,7 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      to.writeTo(from.writeTo(out.u8(cause == 0 ? 0 : 10)))
+      to.writeTo(from.writeTo(cause == 0 ? out.u8(0) : begin(out, 10, unsureAt)))
           .string(handler)
           .bytes(body)
           .bool(refused)
@@ -141,7 +162,8 @@ public sealed interface Envelope {
       String handler,
       byte[] body,
       boolean undoable,
-      long place)
+      long place,
+      long unsureAt)
       implements ForHandler {
     @Override
     public Address from() {
@@ -155,7 +177,7 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      out.u8(place == 0 ? 1 : 11);
+      begin(out, place == 0 ? 1 : 11, unsureAt);
       key.writeTo(to.writeTo(saga.writeTo(out))).string(handler).bytes(body).bool(undoable);
       if (place != 0) {
         out.varint(place);
@@ -164,7 +186,8 @@ public sealed interface Envelope {
   }
 
   /** Undoes a step if it was applied, and fences it if it has not arrived. */
-  record Undo(Address saga, Address to, StepKey key, long place) implements Envelope {
+  record Undo(Address saga, Address to, StepKey key, long place, long unsureAt)
+      implements Envelope {
     @Override
     public int destination() {
       return to.hash();
@@ -177,7 +200,7 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      key.writeTo(to.writeTo(saga.writeTo(out.u8(place == 0 ? 2 : 12))));
+      key.writeTo(to.writeTo(saga.writeTo(begin(out, place == 0 ? 2 : 12, unsureAt))));
       if (place != 0) {
         out.varint(place);
       }
@@ -283,7 +306,12 @@ public sealed interface Envelope {
 
   /** A handler's start of a saga. */
   record Start(
-      Address from, Address saga, SagaModel.Terms terms, byte[] input, @Nullable ReplyTo replyTo)
+      Address from,
+      Address saga,
+      SagaModel.Terms terms,
+      byte[] input,
+      @Nullable ReplyTo replyTo,
+      long unsureAt)
       implements Envelope {
     @Override
     public int destination() {
@@ -292,7 +320,7 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      terms.writeTo(saga.writeTo(from.writeTo(out.u8(5))));
+      terms.writeTo(saga.writeTo(from.writeTo(begin(out, 5, unsureAt))));
       ReplyTo.write(replyTo, out.bytes(input));
     }
   }

@@ -1,5 +1,6 @@
 package dev.skald.core.context;
 
+import dev.skald.core.backup.Nonces;
 import dev.skald.core.backup.Restoration;
 import dev.skald.core.deploy.Agreement;
 import dev.skald.core.model.Address;
@@ -57,22 +58,31 @@ public sealed class TurnContext extends BatchContext permits Context {
     nonces.release(restoration.backupAt(), passed(), now());
   }
 
+  /** Lets a released shard also make the calls whose first keys can't be known. */
+  public void acceptNewKeys() {
+    restoration = restoration.acceptNewKeys(rows, now());
+    nonces.acceptNewKeys();
+  }
+
+  /** See {@link Nonces#unsureAt}. */
+  public long unsureAt() {
+    return nonces.unsureAt(restoration.backupAt(), passed(), now());
+  }
+
   /**
    * Since when the cluster that was backed up counts as having perhaps made a call that is asked
-   * for now, or 0 if it can't have. It may be {@link Restoration#UNDER_ANOTHER_KEY}.
+   * for now, or 0 if it can't have.
    *
    * @param beganAt when its saga started, or its turn ran
    * @param fromSecret whether its key comes from {@link #nonce}, and not from chance
+   * @param unsureAt its request's {@link #unsureAt}
    */
-  public long doubtedSince(long beganAt, boolean fromSecret) {
-    if (fromSecret && nonces.isUnsure(beganAt, restoration.backupAt())) {
-      return Restoration.UNDER_ANOTHER_KEY;
-    }
+  public long doubtedSince(long beganAt, boolean fromSecret, long unsureAt) {
     if (restoration.covers(beganAt)) {
       return restoration.doubtedSince(beganAt);
     }
     // Nothing tells a repeat from a new purchase, and those must not be held as too old to send.
-    boolean mayBeRepeat = restoration.covers(beganAt - retentionMillis());
+    boolean mayBeRepeat = unsureAt != 0 || restoration.covers(beganAt - retentionMillis());
     return fromSecret && mayBeRepeat ? passed() : 0;
   }
 

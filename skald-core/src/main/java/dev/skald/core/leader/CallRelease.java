@@ -1,5 +1,6 @@
 package dev.skald.core.leader;
 
+import dev.skald.core.backup.Nonces;
 import dev.skald.core.backup.Restoration;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.StalledWork;
@@ -26,11 +27,19 @@ final class CallRelease {
     this.retry = retry;
   }
 
-  Response begin() {
+  Response begin(boolean acceptNewKeys) {
     boolean held = context.restoration().holdsCalls();
     context.releaseCalls();
+    if (acceptNewKeys) {
+      context.acceptNewKeys();
+    }
     walk = new TableWalk(context, Table.STALLED, ROWS_PER_TICK, this::retryIfHeld);
     JsonObject answer = new JsonObject().number("released", held ? 1 : 0);
+    Nonces.Unsure unsure = context.nonces.unsure(context.restoration(), context.now());
+    if (unsure != null) {
+      answer.number("heldFrom", unsure.from()).number("heldUntil", unsure.until());
+      answer.number("otherKeysBefore", unsure.otherKeysBefore());
+    }
     return Response.ok(answer.number("end", context.shard.end()).toBytes());
   }
 
@@ -44,7 +53,9 @@ final class CallRelease {
     StalledWork.Item item = context.rows.get(key, StalledWork.Item::read);
     if (item != null
         && item.kind() == StalledWork.Kind.CALL
-        && item.reason().endsWith(Restoration.HELD)) {
+        && (item.reason().endsWith(Restoration.HELD)
+            || (item.reason().endsWith(Restoration.KEY_UNKNOWN)
+                && context.restoration().acceptsNewKeys()))) {
       retry.accept(item);
     }
   }

@@ -126,7 +126,8 @@ final class Dispatcher {
                       resolve.address(), resolve.callKey(), resolve.body(), done, callOwners));
       case Request.OfCut unused ->
           throw new Failure(ResultCode.INVALID, "a backup's request must be sent alone");
-      case Request.ReleaseCalls unused -> answer.accept(callRelease.begin());
+      case Request.ReleaseCalls release ->
+          answer.accept(callRelease.begin(release.acceptNewKeys()));
       case Request.ListNeeds page ->
           answer.accept(new Needs(context, sagas, calls, outbox).page(page.cursor()));
       case Request.Find find -> answer.accept(find(find.search(), find.cursor(), pageSize(find)));

@@ -74,6 +74,7 @@ final class BufferedTurn implements Turn<Object> {
   private @Nullable Key request;
   private LongSupplier requestContents = () -> 0;
   private long causeNonce;
+  private long causeUnsureAt;
   private String cause = "";
   private @Nullable Map<List<String>, Integer> callCounts;
 
@@ -222,17 +223,23 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   /**
-   * Names the step or the outcome that it handles, so that its calls get the same keys if it runs
+   * Names the step or the callback that it handles, so that its calls get the same keys if it runs
    * again after a restore. No other turn that is applied may have both that nonce and that name.
    */
-  void causedBy(long nonce, String name) {
+  void causedBy(long nonce, String name, long unsureAt) {
     causeNonce = nonce;
+    causeUnsureAt = unsureAt;
     cause = name;
   }
 
   /** Whether it can be known again when it runs once more after a restore. */
   private boolean isNamed() {
     return request != null || causeNonce != 0;
+  }
+
+  /** That of the request which it answers, or which led to it. */
+  private long unsureAt() {
+    return request == null ? causeUnsureAt : useShard(context::unsureAt);
   }
 
   /** For its next use of that service's action, or its next message of that kind to that saga. */
@@ -252,7 +259,8 @@ final class BufferedTurn implements Turn<Object> {
     ActionModel model = catalog.actionOf(action);
     requireStaying(Parts.action(model.service(), model.name()));
     StepKey key = new StepKey(useShard(() -> nextNonce(model.service(), model.name())), 0);
-    long doubtedSince = useShard(() -> context.doubtedSince(now, isNamed()));
+    long unsureAt = unsureAt();
+    long doubtedSince = useShard(() -> context.doubtedSince(now, isNamed(), unsureAt));
     add(
         new Effect.Invoke(
             model.service(),
@@ -264,6 +272,7 @@ final class BufferedTurn implements Turn<Object> {
                     encode(model.codec(), action),
                     Bytes.EMPTY,
                     replyTo)
+                .unsure(unsureAt)
                 .doubtedSince(doubtedSince)),
         "");
   }
@@ -291,7 +300,12 @@ final class BufferedTurn implements Turn<Object> {
     add(
         new Effect.Post(
             new Envelope.Start(
-                object.address, to, model.terms(), encode(model.input(), input), replyTo),
+                object.address,
+                to,
+                model.terms(),
+                encode(model.input(), input),
+                replyTo,
+                unsureAt()),
             to),
         id);
   }
@@ -456,7 +470,8 @@ final class BufferedTurn implements Turn<Object> {
 
   private ReplyTo replyTo(Callback<Object, ?> callback, long cause) {
     Handler handler = ownHandler(callback);
-    return new ReplyTo(object.address, handler.name(), encode(handler.codec(), callback), cause);
+    return new ReplyTo(
+        object.address, handler.name(), encode(handler.codec(), callback), cause, unsureAt());
   }
 
   private Handler ownHandler(Message<?> message) {

@@ -132,7 +132,8 @@ final class Events {
         handler,
         event.body(),
         (state, turn) -> {
-          turn.causedBy(event.cause(), event.refused() ? "refused" : "applied");
+          // Not by its outcome, which may differ when its request is repeated after a restore.
+          turn.causedBy(event.cause(), "callback", event.unsureAt());
           Callback<Object, Object> callback =
               (Callback<Object, Object>) handler.codec().fromStore(event.body());
           String unknown = ReplyTo.reasonIfUnknown(event);

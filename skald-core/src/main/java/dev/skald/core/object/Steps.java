@@ -157,7 +157,8 @@ final class Steps {
           turn.storeResult();
           turn.causedBy(
               step.key().nonce(),
-              "step " + nameOf(step.to(), step.key(), step.place(), step.handler()));
+              "step " + nameOf(step.to(), step.key(), step.place(), step.handler()),
+              step.unsureAt());
           return switch (handler.kind()) {
             case STEP -> ((Step<Object>) message).apply(state, turn);
             case STEP_WITH_RESULT -> ((StepWithResult<Object, Object>) message).apply(state, turn);
@@ -228,7 +229,8 @@ final class Steps {
           Object message = handler.codec().fromStore(taken.body());
           turn.causedBy(
               undo.key().nonce(),
-              "undo " + nameOf(undo.to(), undo.key(), undo.place(), taken.handler()));
+              "undo " + nameOf(undo.to(), undo.key(), undo.place(), taken.handler()),
+              undo.unsureAt());
           return handler.kind() == Handler.Kind.STEP
               ? ((Step<Object>) message).undo(state, turn)
               : ((StepWithResult<Object, Object>) message)

@@ -420,8 +420,16 @@ public sealed interface Request {
    */
   record Hold(int hash, long number) implements OfCut {}
 
-  /** Lets a restored shard make outside calls, and gives {@code {"released": 0 or 1, "end"}}. */
-  record ReleaseCalls(int hash) implements Request {
+  /**
+   * Lets a restored shard make outside calls, and gives {@code {"released": 0 or 1, "end"}}. If it
+   * goes on holding those whose first keys can't be known, it adds {@code "heldFrom"}, {@code
+   * "heldUntil"} and {@code "otherKeysBefore"}.
+   */
+  record ReleaseCalls(int hash, boolean acceptNewKeys) implements Request {
+    public ReleaseCalls(int hash) {
+      this(hash, false);
+    }
+
     @Override
     public void check() {}
   }

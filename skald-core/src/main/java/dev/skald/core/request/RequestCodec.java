@@ -31,6 +31,7 @@ public final class RequestCodec {
     CANCEL_AT,
     HOLD,
     KEYED_RETRY,
+    ACCEPT_NEW_KEYS
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -78,7 +79,9 @@ public final class RequestCodec {
       case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);
       case Request.Cut r -> out.u8(Tag.CUT.ordinal()).i32(r.hash()).varint(r.number());
       case Request.Hold r -> out.u8(Tag.HOLD.ordinal()).i32(r.hash()).varint(r.number());
-      case Request.ReleaseCalls r -> out.u8(Tag.RELEASE_CALLS.ordinal()).i32(r.hash());
+      case Request.ReleaseCalls r ->
+          out.u8((r.acceptNewKeys() ? Tag.ACCEPT_NEW_KEYS : Tag.RELEASE_CALLS).ordinal())
+              .i32(r.hash());
       case Request.ListStalled r -> listing(Tag.LIST_STALLED, r, out);
       case Request.Find r -> r.search().writeTo(listing(Tag.FIND, r, out));
       case Request.Cluster r ->
@@ -119,6 +122,7 @@ public final class RequestCodec {
       case CUT -> new Request.Cut(in.i32(), in.varlong());
       case HOLD -> new Request.Hold(in.i32(), in.varlong());
       case RELEASE_CALLS -> new Request.ReleaseCalls(in.i32());
+      case ACCEPT_NEW_KEYS -> new Request.ReleaseCalls(in.i32(), true);
       case LIST_STALLED -> new Request.ListStalled(in.i32(), in.string(), in.varint());
       case FIND -> {
         int hash = in.i32();

@@ -131,6 +131,7 @@ public final class SagaEngine {
     if (store.load(start.saga()) == null) {
       RequestBody body = RequestBody.fromHandler(context, start.saga(), start.input());
       SagaRow saga = draft(start.saga(), start.terms(), body);
+      saga.unsureAt = Math.max(saga.unsureAt, start.unsureAt());
       body.spendNonce(saga.key);
       machine.start(
           saga,

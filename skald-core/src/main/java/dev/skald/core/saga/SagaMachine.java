@@ -187,11 +187,13 @@ final class SagaMachine {
 
   /** Acts on whatever is due, or on every retry if an operator has asked for that. */
   void wake(SagaRow saga, boolean retryNow) {
-    if (context.restoration().covers(saga.startedAt)) {
-      // Its calls were held, and the cluster that was backed up may well have completed it.
-      saga.postponeTo(
-          context.restoration().earliestDeadline(context.now()),
-          Deadlines.timeToGoOn(saga, planner.planOf(saga)));
+    // If its calls were held, the cluster that was backed up may well have completed it.
+    long earliest =
+        context
+            .restoration()
+            .earliestDeadline(saga.startedAt, saga.unsureAt, saga::waitsForCall, context.now());
+    if (earliest != 0) {
+      saga.postponeTo(earliest, Deadlines.timeToGoOn(saga, planner.planOf(saga)));
     }
     if (saga.deadline() <= context.passed()) {
       decideToUndo(
@@ -249,7 +251,8 @@ final class SagaMachine {
             step.name(),
             step.body(),
             undoable,
-            saga.placeOf(index)));
+            saga.placeOf(index),
+            saga.unsureAt));
     branch.state = Branch.State.PENDING;
   }
 
@@ -379,7 +382,8 @@ final class SagaMachine {
                   piece.name(),
                   piece.body(),
                   !finishing,
-                  saga.placeOf(index)));
+                  saga.placeOf(index),
+                  saga.unsureAt));
           if (finishing) {
             store.putDetail(
                 saga, index, new SagaStore.Detail(piece.name(), piece.body(), Bytes.EMPTY));
@@ -400,7 +404,8 @@ final class SagaMachine {
                           null)
                       .traced(saga.trace)
                       .named(saga.namesCalls ? nameOf(saga, model, piece, places) : 0)
-                      .doubtedSince(context.doubtedSince(saga.startedAt, true)),
+                      .unsure(saga.unsureAt)
+                      .doubtedSince(context.doubtedSince(saga.startedAt, true, saga.unsureAt)),
                   since);
         }
         case SIGNAL, OPTIONAL_SIGNAL -> {
@@ -467,7 +472,8 @@ final class SagaMachine {
                   null)
               .traced(saga.trace)
               .named(detail.callName())
-              .doubtedSince(context.doubtedSince(saga.startedAt, true)),
+              .unsure(saga.unsureAt)
+              .doubtedSince(context.doubtedSince(saga.startedAt, true, saga.unsureAt)),
           saga.phaseAt);
       branch.state = Branch.State.UNDOING;
     } else if (!context.restoration().covers(saga.startedAt)
@@ -483,7 +489,8 @@ final class SagaMachine {
     Branch branch = saga.branches.get(index);
     branch.state = Branch.State.UNDOING;
     outbox.post(
-        new Envelope.Undo(saga.address, branch.target, saga.keyOf(index), saga.placeOf(index)));
+        new Envelope.Undo(
+            saga.address, branch.target, saga.keyOf(index), saga.placeOf(index), saga.unsureAt));
   }
 
   /** Frees the keys of the steps that have been sent, from that stage on. */
@@ -509,7 +516,7 @@ final class SagaMachine {
       // The saga names it, since whoever started it may not be known again after a restore.
       outbox.post(
           context.rows.format() >= Format.V3
-              ? outcome.causedBy(Nonces.forCallback(saga.nonce, "ended"))
+              ? outcome.causedBy(Nonces.forCallback(saga.nonce, "ended")).unsure(saga.unsureAt)
               : outcome);
     }
     deferred.sendAgain(saga);

@@ -1,5 +1,6 @@
 package dev.skald.core.saga;
 
+import dev.skald.core.backup.Nonces;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.journal.Head;
@@ -40,6 +41,7 @@ final class SagaRow implements Row {
   private static final int NAMES_CALLS = 1;
   private static final int HAS_MEANINGS = 2;
   private static final int HAS_TIME_OUTS = 4;
+  private static final int UNSURE = 8;
 
   private static final Status[] STATUSES = Status.values();
 
@@ -48,7 +50,7 @@ final class SagaRow implements Row {
   private static final int MANY_BRANCHES = 32;
 
   // Bounds on the encoding: of the saga's own numbers, of a branch's or a signal's, and of UTF-8.
-  private static final int NUMBER_BYTES = 176;
+  private static final int NUMBER_BYTES = 184;
   private static final int PART_NUMBER_BYTES = 32;
   private static final int MOST_BYTES_A_CHAR = 3;
 
@@ -77,6 +79,9 @@ final class SagaRow implements Row {
 
   /** Whether its calls' keys come from its steps' names, and not from its branches' places. */
   boolean namesCalls;
+
+  /** Its start's {@link Nonces#unsureAt}, or that of the request which led to it. */
+  long unsureAt;
 
   SagaModel.Terms terms = NO_TERMS;
 
@@ -175,6 +180,12 @@ final class SagaRow implements Row {
       }
     }
     return -1;
+  }
+
+  boolean waitsForCall() {
+    return branches.stream()
+        .anyMatch(
+            branch -> branch.kind == Branch.Kind.CALL && branch.state == Branch.State.PENDING);
   }
 
   StepKey keyOf(int branch) {
@@ -279,6 +290,7 @@ final class SagaRow implements Row {
       readMeanings(in);
     }
     timeOuts = (flags & HAS_TIME_OUTS) != 0 ? in.i64() : 0;
+    unsureAt = (flags & UNSURE) != 0 ? in.varlong() : 0;
     deferred = in.remaining() > 0 ? DeferredMessages.Queue.read(in) : null;
     return this;
   }
@@ -320,7 +332,8 @@ final class SagaRow implements Row {
     int flags =
         (namesCalls ? NAMES_CALLS : 0)
             | (meanings ? HAS_MEANINGS : 0)
-            | (timeOuts != 0 ? HAS_TIME_OUTS : 0);
+            | (timeOuts != 0 ? HAS_TIME_OUTS : 0)
+            | (unsureAt != 0 ? UNSURE : 0);
     if (flags != 0 || deferred != null) {
       out.u8(flags);
     }
@@ -329,6 +342,9 @@ final class SagaRow implements Row {
     }
     if (timeOuts != 0) {
       out.i64(timeOuts);
+    }
+    if (unsureAt != 0) {
+      out.varint(unsureAt);
     }
     if (deferred != null) {
       deferred.writeTo(out);

@@ -86,6 +86,7 @@ final class SagaStore {
     saga.nonce = context.nonce(saga.key, contents);
     saga.terms = terms;
     saga.namesCalls = context.namesCalls();
+    saga.unsureAt = context.unsureAt();
     saga.startedAt = saga.phaseAt = context.now();
     return saga;
   }

@@ -77,6 +77,7 @@ class PacerTest {
         null,
         "",
         History.NONE,
+        0,
         0);
   }
 }

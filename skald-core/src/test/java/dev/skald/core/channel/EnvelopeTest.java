@@ -28,10 +28,10 @@ class EnvelopeTest {
     for (Envelope envelope :
         List.of(
             new Envelope.Event(from, to, "track", body, true, body),
-            new Envelope.Step(from, to, key, "debit", body, true, 0),
-            new Envelope.Step(from, to, key, "debit", body, true, 1L << 32),
-            new Envelope.Undo(from, to, key, 0),
-            new Envelope.Undo(from, to, key, 1L << 32),
+            new Envelope.Step(from, to, key, "debit", body, true, 0, 0),
+            new Envelope.Step(from, to, key, "debit", body, true, 1L << 32, 9),
+            new Envelope.Undo(from, to, key, 0, 0),
+            new Envelope.Undo(from, to, key, 1L << 32, 9),
             new Envelope.Waiting(to.hash(), key),
             new Envelope.FreeKey(to.hash(), key),
             new Envelope.StepReply(to, key, Envelope.StepReply.Kind.APPLIED, "debit", body),
@@ -40,7 +40,10 @@ class EnvelopeTest {
                 to,
                 new SagaModel.Terms(2, (int) nonce, 30_000, true),
                 body,
-                new ReplyTo(from, "paid", body, 7)),
+                new ReplyTo(from, "paid", body, 7, 9),
+                9),
+            new ReplyTo(from, "paid", body, 7, 9).done(to, body),
+            new Envelope.Cancel(from, to, new ReplyTo(from, "paid", body, 7, 0)),
             new Envelope.Congested(from.hash(), to))) {
       byte[] bytes = encode(envelope);
       assertThat(Envelope.read(new Input(bytes)))

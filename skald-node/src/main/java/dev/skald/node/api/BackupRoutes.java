@@ -31,7 +31,8 @@ final class BackupRoutes {
   }
 
   static Request releaseCalls(Incoming in) throws Rejection {
-    return new Request.ReleaseCalls((int) number(in.segment(3), Topology.HASHES - 1));
+    return new Request.ReleaseCalls(
+        (int) number(in.segment(3), Topology.HASHES - 1), in.parameter("newKeys").equals("accept"));
   }
 
   Supplier<CompletableFuture<Answer>> describe(Incoming in) throws Rejection {
