@@ -19,3 +19,5 @@ an `HttpAction`, as before. Stalling would break the promise that a moved URL is
 saved request looks exactly like one that has fetched a new address, and is taken at its word.
 
 **Test.** In `RepeatedCallsTest`: `aRequestThatADeployDrops*`, `aDeployThatRenumbers*` and `aCallIsNotAppliedByTheAnswer*` failed before. `anActionsOnlyRequestIsRepeated*` guards the other side.
+
+**Later,** [recording a request's position](dropped-request-at-same-path.md) mended the same bug at one address, and most of the numbered keys.

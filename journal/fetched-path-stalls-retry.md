@@ -14,4 +14,5 @@ A key of the request's own avoids the stall. An action that breaks the one-key r
 
 **Test.** `RepeatedCallsTest.aRequestToAFetchedAddress*`. Its first case failed before, and the others keep the stall.
 
-**Since replaced** by [a rule that compares no words](requests-matched-by-resemblance.md).
+**Since replaced** by [a rule that compares no words](requests-matched-by-resemblance.md), which brought the stall back, and then by
+[one that knows whether the request would have ended its action](dropped-request-at-same-path.md), which ends it.

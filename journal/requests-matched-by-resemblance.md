@@ -32,3 +32,5 @@ the value is in its path too, or if its body varies, it had a 2xx answer, and no
 
 **Test.** In `RepeatedCallsTest`, the two `aDeployThat*` cases that were expected to fail, `aRequestWithARandomId*`, `onlyTheBuildThatSent*`, `aBatchIsResumedWhatever*` and
 `aRequestToAFetchedAddress*`. `CodeDigestTest` covers the build's name.
+
+**Later,** [the fetched address](dropped-request-at-same-path.md) and [the random key](random-key-sent-twice.md) were both mended, by recording more.

@@ -452,36 +452,186 @@ class RepeatedCallsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "/uploads/7f, /uploads/c2, invoice, invoice, -upload",
-    "/uploads/7f, /uploads/c2, invoice, invoice, ''",
-    "/orders/o17, /orders/confirm, order, order, ''",
-    "/customers, /charges, order, order, ''",
-    "/orders/7, /orders/7/charges, order, order, ''",
-    "/charges/1/refund, /charges/2/refund, five, six, ''",
-    "/charges/1/refund, /charges/2/refund, '', '', ''"
-  })
-  void aRequestToAFetchedAddressIsRepeatedOnlyIfItHasItsOwnKey(
-      String firstPath, String laterPath, String firstBody, String laterBody, String suffix) {
-    boolean repeated = !suffix.isEmpty();
+  @CsvSource({"-upload, false, true", "-upload, true, true", "'', false, true", "'', true, false"})
+  void aRequestToAFetchedAddressIsRepeatedIfItHasItsOwnKeyOrEndsItsAction(
+      String suffix, boolean followed, boolean repeated) {
     bank.run =
         (unused, attempt) -> {
-          boolean first = attempt.number() == 1;
-          Http.Request request =
-              Http.post(
-                      CHARGES.resolve(first ? firstPath : laterPath),
-                      (first ? firstBody : laterBody).getBytes(UTF_8))
-                  .header("Idempotency-Key", attempt.idempotencyKey() + suffix);
-          return attempt
-              .fetch(Http.get(CHARGES))
-              .thenCompose(address -> attempt.http(request, Bank::read));
+          CompletionStage<String> upload =
+              attempt
+                  .fetch(Http.get(CHARGES))
+                  .thenCompose(address -> post(attempt, "/uploads/" + attempt.number(), suffix));
+          return followed
+              ? upload.thenCompose(done -> attempt.http(Http.get(CHARGES), Bank::read))
+              : upload.thenApply(String::strip);
         };
     answers(200, 503, 200);
     sell(false);
     pass(5);
 
-    assertThat(posts()).hasSize(repeated ? 2 : 1).allMatch(sent -> sent.path().equals(firstPath));
+    assertThat(posts())
+        .hasSize(repeated ? 2 : 1)
+        .allMatch(sent -> sent.path().equals("/uploads/1"));
     assertThat(stalled()).hasSize(repeated ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soItIsByAnotherLeaderOrBuild(boolean deploy) {
+    pass(5); // The cluster agrees on its format.
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenCompose(address -> post(attempt, "/uploads/" + attempt.number(), ""));
+    answers(200, SILENT, 200);
+    sell(false);
+    pass(1);
+    restartOn(deploy ? shop().service(Service.of("bank", Bank.class, bank)) : cluster.app());
+    pass(5);
+
+    assertThat(posts()).extracting(FakeRequest::path).containsExactly("/uploads/1", "/uploads/1");
+    assertThat(stalled()).isEmpty();
+  }
+
+  /** The registration's answer is lost, and the charge then comes under its key. */
+  @ParameterizedTest
+  @CsvSource({"/customers, -1", "/charges, -1", "/charges, ''"})
+  void aCallIsNotAppliedByTheAnswerToARequestThatItSkips(String firstPath, String suffix) {
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenCompose(
+                    found ->
+                        attempt.number() == 1
+                            ? post(attempt, firstPath, suffix)
+                            : CompletableFuture.completedStage(""))
+                .thenCompose(known -> post(attempt, "/charges", suffix));
+    answers(200, LOST, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(stalled().toString()).contains("left out what came after it");
+  }
+
+  @Test
+  @ExpectedToFail("It asks for just what an upload to a fetched address and its confirmation do")
+  void norIfAnotherRequestStillFollowsTheOneThatHasTakenItsNumber() {
+    bank.run =
+        (unused, attempt) -> {
+          List<String> paths = List.of("/customers", "/charges", "/receipts");
+          List<String> needed = paths.subList(attempt.number() == 1 ? 0 : 1, 3);
+          CompletionStage<String> all = attempt.http(Http.get(CHARGES), Bank::read);
+          for (String path : needed) {
+            all = all.thenCompose(done -> post(attempt, path, "-" + needed.indexOf(path)));
+          }
+          return all;
+        };
+    answers(200, LOST, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(stalled()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, false", "503, false", "200, true"})
+  void aRequestThatADeployDropsIsNotTakenForTheChargeAtTheSameAddress(
+      int toRegistration, boolean followed) {
+    pass(5); // The cluster agrees on its format.
+    bank.run =
+        (unused, attempt) ->
+            post(attempt, "/graphql", "").thenCompose(id -> post(attempt, "/graphql", "-charge"));
+    answers(toRegistration, 503);
+    sell(false);
+    pass(0.05);
+    deploy(
+        (unused, attempt) ->
+            followed
+                ? post(attempt, "/graphql", "").thenCompose(CompletableFuture::completedStage)
+                : post(attempt, "/graphql", "").thenApply(String::strip));
+
+    assertThat(stalled().toString()).contains("left out what came after it");
+  }
+
+  @Test
+  @ExpectedToFail("Format 2 records nothing that tells this from a request whose path has moved")
+  void norIsItIfItWasSavedBeforeFormat3() {
+    bank.run =
+        (unused, attempt) ->
+            post(attempt, "/customers", "").thenCompose(id -> post(attempt, "/charges", "-charge"));
+    answers(SILENT);
+    sell(false);
+    pass(0.05);
+    deploy((unused, attempt) -> post(attempt, "/charges", ""));
+
+    assertThat(stalled()).hasSize(1);
+  }
+
+  @Test
+  void aDeployThatPutsARequestBeforeTheChargeAtTheSameAddressRepeatsNoCharge() {
+    bank.run = (unused, attempt) -> refund(attempt, "", "charge");
+    loseTheFirstAnswer();
+    deploy(
+        (unused, attempt) ->
+            refund(attempt, "", "register").thenCompose(id -> refund(attempt, "-pay", "charge")));
+
+    assertThat(keys()).noneMatch(key -> key.endsWith("-pay"));
+    assertThat(stalled()).hasSize(1);
+  }
+
+  @Test
+  void anUnchangedActionWhoseBodiesVaryGoesOnAfterADeploy() {
+    pass(5); // The cluster agrees on its format.
+    bank.run =
+        (unused, attempt) ->
+            post(attempt, "/graphql", "").thenCompose(id -> post(attempt, "/graphql", "-charge"));
+    answers(200, 503);
+    sell(false);
+    pass(0.05);
+    deploy(bank.run);
+
+    assertThat(seen).hasSize(2);
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void aReceiptIsSentThoughTheAlertOfAnEarlierAttemptIsInDoubt() {
+    bank.run =
+        (unused, attempt) ->
+            post(attempt, "/charges", "-charge")
+                .exceptionallyCompose(
+                    failure ->
+                        post(attempt, "/mail", "-alert")
+                            .thenCompose(told -> CompletableFuture.failedStage(failure)))
+                .thenCompose(id -> post(attempt, "/mail", "-receipt"));
+    answers(503, 503, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(keys().getLast()).endsWith("-receipt");
+    assertThat(stalled()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void checkingThatANewKeyStaysTheSameCostsNoAttempt(int keyLength) {
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenCompose(
+                    found ->
+                        posts().isEmpty()
+                            ? post(attempt, "/customers", "-customer")
+                            : CompletableFuture.completedStage(""))
+                .thenCompose(known -> post(attempt, "/charges", "-".repeat(keyLength)));
+    answers(200, LOST, 200);
+    tell(2, true);
+    pass(5);
+
+    assertThat(heard()).singleElement().asString().contains("Done");
   }
 
   @Test
@@ -588,8 +738,8 @@ class RepeatedCallsTest {
 
     assertThat(posts()).hasSize(400);
     assertThat(stalled()).isEmpty();
-    assertThat(allocated).hasSize(2);
-    assertThat(allocated.getLast()).isLessThan(16L << 20);
+    assertThat(allocated).hasSize(3);
+    assertThat(allocated).allMatch(bytes -> bytes < 16L << 20);
   }
 
   @ParameterizedTest
@@ -635,21 +785,22 @@ class RepeatedCallsTest {
     assertThat(stalled().toString()).contains("still in doubt");
   }
 
-  @Test
-  @ExpectedToFail("It asks for just what a batch does that has finished one item")
-  void aRandomKeyIsNotSentAgainThoughItsFirstWasAnswered() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRandomKeyIsNotSentAgainThoughItsFirstWasAnswered(boolean inPath) {
     bank.run =
         (unused, attempt) ->
             attempt
                 .fetch(Http.get(CHARGES))
                 .thenApply(token -> "id" + seen.size() + "x")
-                .thenCompose(id -> refund(attempt, "-" + id, Map.of("id", id)))
+                .thenCompose(id -> post(attempt, inPath ? "/refunds/" + id : "/refunds", "-" + id))
                 .thenCompose(done -> attempt.http(Http.get(REFUNDS), Bank::read));
     answers(200, 200, 503, 200);
     sell(false);
     pass(5);
 
     assertThat(posts()).hasSize(1);
+    assertThat(stalled().toString()).contains("changes at every attempt");
   }
 
   @ParameterizedTest
@@ -828,7 +979,7 @@ class RepeatedCallsTest {
 
     assertThat(seen)
         .extracting(FakeRequest::path)
-        .containsExactly("/charges", "/alerts", "/charges", "/receipts");
+        .containsExactly("/charges", "/alerts", "/charges", "/charges", "/receipts");
   }
 
   @Test

@@ -75,6 +75,7 @@ final class AttemptHandle implements Attempt {
     synchronized (this) {
       underWay = true;
       returnedLastChange = stage == lastChange;
+      requests.returned(ChainedStage.linkOf(stage));
       if (changes == 0) {
         requests.lookedUp(); // It may be waiting for a client of its own.
       } else if (changes == 1 && returnedLastChange) {
@@ -170,11 +171,12 @@ final class AttemptHandle implements Attempt {
           return result;
         };
     if (!requests.isEarly(asked)) {
-      return change(send(asked), noting);
+      return change(send(asked), noting).answering(asked.fresh().key());
     }
     // Chains that run side by side need not ask in the order of the last attempt.
     Early held = new Early(asked, new CompletableFuture<>());
-    CompletionStage<T> answer = change(held.turn.thenCompose(this::send), noting);
+    CompletionStage<T> answer =
+        change(held.turn.thenCompose(this::send), noting).answering(asked.fresh().key());
     synchronized (this) {
       early.add(held);
     }
@@ -187,7 +189,7 @@ final class AttemptHandle implements Attempt {
   }
 
   /** Watches a request that has been saved. */
-  <T> CompletionStage<T> change(CompletionStage<Http.Response> sent, Reader<T> reader) {
+  <T> ChainedStage<T> change(CompletionStage<Http.Response> sent, Reader<T> reader) {
     return watch(sent, NotSentException.class::isInstance, reader::read);
   }
 
@@ -235,11 +237,11 @@ final class AttemptHandle implements Attempt {
    *
    * @param neverLeft tells the failures by which a change had no effect; null if it is no change
    */
-  private <A, T> CompletionStage<T> watch(
+  private <A, T> ChainedStage<T> watch(
       CompletionStage<A> stage,
       @Nullable Predicate<Throwable> neverLeft,
       Converter<A, T> converter) {
-    CompletableFuture<T> watched = new CompletableFuture<>();
+    ChainedStage<T> watched = new ChainedStage<>();
     synchronized (this) {
       underWay = true;
       unfinished++;
@@ -252,10 +254,13 @@ final class AttemptHandle implements Attempt {
         (answer, thrown) -> {
           Throwable cause = Ending.unwrap(thrown);
           note(neverLeft, answer, cause);
+          boolean failed =
+              cause != null
+                  || (answer instanceof Http.Response response && response.status() >= 400);
           flight.continueInTurn(
               () -> {
                 try {
-                  requests.answered();
+                  requests.answered(neverLeft != null && failed);
                   return cause != null
                       ? watched.completeExceptionally(cause)
                       : watched.complete(converter.convert(answer));

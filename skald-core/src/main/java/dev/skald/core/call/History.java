@@ -111,6 +111,13 @@ public record History(
         firstAt, failures, attempts, attempts + 1, newKeys, lastFailure, requests, leftOpen);
   }
 
+  /** With room for one more attempt than {@code limit}, or than was granted before. */
+  History grantedBeyond(int limit) {
+    int granted = Math.max(limit, attemptsGranted) + 1;
+    return new History(
+        firstAt, failures, attempts, granted, newKeys, lastFailure, requests, leftOpen);
+  }
+
   History underNewKey() {
     return new History(0, 0, 0, 0, newKeys + 1, "", List.of(), false);
   }

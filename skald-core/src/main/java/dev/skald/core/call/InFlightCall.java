@@ -458,7 +458,13 @@ final class InFlightCall {
   Ending ending() {
     Throwable cause = Ending.unwrap(error);
     String objection = requests.objection();
-    if (objection != null) {
+    if (objection != null && requests.beganToCheckKey()) {
+      // Nothing has gone wrong so far, so the call is not listed, and loses none of its attempts.
+      cause = new RetryLater(objection, Duration.ZERO);
+      if (policy.maxAttempts() > 0) {
+        call = call.with(call.history().grantedBeyond(policy.maxAttempts()));
+      }
+    } else if (objection != null) {
       cause = new Failure(ResultCode.FAILED, objection);
     }
     if (cause == null) {

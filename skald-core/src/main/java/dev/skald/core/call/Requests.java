@@ -1,6 +1,11 @@
 package dev.skald.core.call;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.skald.api.Http;
+import dev.skald.core.call.SavedRequest.Notes;
+import dev.skald.core.call.SavedRequest.Position;
+import dev.skald.core.context.Failure;
 import dev.skald.core.json.Json;
 import dev.skald.core.wire.Bytes;
 import java.net.URI;
@@ -34,6 +39,11 @@ final class Requests {
       "An action that makes several requests must give each its own Idempotency-Key header,"
           + " such as attempt.idempotencyKey() + \"-receipt\"";
 
+  /** The stored reason of an attempt's failure is how the next one knows which key it asked for. */
+  private static final String UNCONFIRMED =
+      "A saved request was left out, so a new Idempotency-Key is sent only once two attempts in a"
+          + " row have asked for it. If it changes at every attempt, resolve the call. The key, after its hash: ";
+
   /** What is known of where a request comes among those of its action. */
   enum Place {
     /** It is an {@code HttpAction}'s, which makes no other. */
@@ -49,25 +59,37 @@ final class Requests {
    *
    * @param unkeyed whether it has no key of its own
    * @param afterAnswer whether the action had heard what became of an earlier one
+   * @param afterFailure whether it had heard that an earlier change had failed
    */
   record Asked(
       Http.Request request,
       SavedRequest fresh,
       boolean unkeyed,
       Place place,
-      boolean afterAnswer) {}
+      boolean afterAnswer,
+      boolean afterFailure) {}
 
   private final String callKey;
   private final int number;
   private final String trace;
 
   private final long build;
+  private final String lastFailure;
 
   /** The requests that this attempt has been given, before any was replaced, by key. */
   private final Map<String, SavedRequest> given = new HashMap<>(2);
 
   /** The keys of the requests that this attempt has finished. */
   private final Set<String> finished = new HashSet<>(0);
+
+  /** The keys that this attempt has saved after a failure. */
+  private final Set<String> savedAfterFailure = new HashSet<>(0);
+
+  /** Where this attempt's requests were seen to come, by key. */
+  private final Map<String, Position> positions = new HashMap<>(2);
+
+  /** That of the stage which the action has returned. */
+  private ChainedStage.@Nullable Link outcome;
 
   private List<SavedRequest> saved;
 
@@ -81,6 +103,7 @@ final class Requests {
   private boolean lookedUp;
 
   private boolean answered;
+  private boolean changeFailed;
 
   /** Whether the action has made one request and returned its stage, so that none follows it. */
   private boolean single;
@@ -93,6 +116,7 @@ final class Requests {
     number = call.history().attempts();
     callKey = call.idempotencyKey();
     trace = call.trace();
+    lastFailure = call.history().lastFailure();
     this.saved = saved;
   }
 
@@ -110,8 +134,13 @@ final class Requests {
   }
 
   /** The action is about to hear what became of a request, and may choose its next by that. */
-  synchronized void answered() {
+  synchronized void answered(boolean failedChange) {
     answered = true;
+    changeFailed |= failedChange;
+  }
+
+  synchronized void returned(ChainedStage.@Nullable Link stage) {
+    outcome = stage;
   }
 
   synchronized void returnedItsOnlyRequest() {
@@ -147,26 +176,77 @@ final class Requests {
         }
       }
     }
-    return null;
+    Set<String> mistaken = mistaken();
+    return mistaken.isEmpty()
+        ? null
+        : "The request under %s was repeated, but the action has asked for a different one under that key, and left out what came after it. Give each request its own Idempotency-Key, the same in every attempt and build, or resolve the call"
+            .formatted(mistaken.iterator().next());
+  }
+
+  /** Whether the attempt's objection is only that it is the first to ask for some new key. */
+  synchronized boolean beganToCheckKey() {
+    return objection != null
+        && objection.startsWith(UNCONFIRMED)
+        && !lastFailure.startsWith(UNCONFIRMED);
+  }
+
+  /**
+   * The keys of saved requests that were sent in place of different ones, which may be what came
+   * after them: the action now ends there, or has left out another build's later request to the
+   * same address.
+   */
+  private Set<String> mistaken() {
+    ChainedStage.Awaited awaited = outcome == null ? null : outcome.awaited();
+    if (awaited != null) {
+      positions.putIfAbsent(awaited.key(), awaited.position());
+    }
+    Set<String> keys = new HashSet<>(0);
+    Set<String> targetsLeftOut = new HashSet<>(0);
+    for (SavedRequest sent : saved.reversed()) {
+      SavedRequest asked = given.get(sent.key());
+      if (asked == null) {
+        if (!isOurs(sent)) {
+          targetsLeftOut.add(sent.target());
+        }
+      } else if (!sent.sameAs(asked)) {
+        boolean endsHere = declarative || positions.get(sent.key()) == Position.LAST;
+        if ((endsHere && sent.notes().position() == Position.FOLLOWED)
+            || targetsLeftOut.contains(asked.target())) {
+          keys.add(sent.key());
+        }
+      }
+    }
+    return keys;
   }
 
   /** {@code requests}, with what this attempt has shown of them. */
   synchronized List<SavedRequest> noted(List<SavedRequest> requests) {
-    return requests.stream().map(each -> each.with(notesOf(each))).toList();
+    Set<String> mistaken = mistaken();
+    return requests.stream()
+        .map(each -> mistaken.contains(each.key()) ? each : each.with(notesOf(each)))
+        .toList();
   }
 
-  private SavedRequest.Notes notesOf(SavedRequest request) {
-    SavedRequest.Notes old = request.notes();
+  private Notes notesOf(SavedRequest request) {
+    Notes old = request.notes();
     if (isBare(request) && keyShared) {
-      return new SavedRequest.Notes(true, 0, false);
+      return Notes.SHARED;
     }
     SavedRequest again = given.get(request.key());
     if (again == null || old.keyShared() || !(again.sameTarget(request) || isOurs(request))) {
       return old;
     }
-    return declarative || (single && isBare(request))
-        ? SavedRequest.Notes.NONE
-        : new SavedRequest.Notes(false, build, old.finished() || finished.contains(request.key()));
+    if (declarative || (single && isBare(request))) {
+      return Notes.NONE;
+    }
+    String key = request.key();
+    boolean placed = old.position() != Position.UNKNOWN || !request.sameAs(again);
+    return new Notes(
+        false,
+        build,
+        old.finished() || finished.contains(key),
+        placed ? old.position() : positions.getOrDefault(key, Position.UNKNOWN),
+        old.afterFailure() || savedAfterFailure.contains(key));
   }
 
   private boolean isOurs(SavedRequest request) {
@@ -196,7 +276,7 @@ final class Requests {
     String ownKey = header(request, KEY);
     SavedRequest fresh = describe(request, ownKey == null ? callKey : ownKey);
     synchronized (this) {
-      return new Asked(request, fresh, ownKey == null, place, answered);
+      return new Asked(request, fresh, ownKey == null, place, answered, changeFailed);
     }
   }
 
@@ -204,7 +284,7 @@ final class Requests {
   synchronized boolean isEarly(Asked asked) {
     return objection == null
         && find(saved, asked.fresh.key()) == null
-        && whyNotNew(asked.fresh, lookedUp) != null;
+        && whyNotNew(asked, lookedUp) != null;
   }
 
   private synchronized SavedRequest match(Asked asked) {
@@ -215,7 +295,9 @@ final class Requests {
     if (earlier == null
         && place == Place.ONLY
         && saved.size() == 1
-        && saved.getFirst().sameTarget(fresh)) {
+        && saved.getFirst().sameTarget(fresh)
+        && (saved.getFirst().notes().position() != Position.FOLLOWED
+            || saved.getFirst().sameAs(fresh))) {
       earlier = saved.getFirst();
     }
     SavedRequest sibling = given.get(fresh.key());
@@ -225,7 +307,7 @@ final class Requests {
       keyShared |= isBare(fresh);
       objection = OWN_KEYS;
     } else if (objection == null && earlier == null) {
-      objection = whyNotNew(fresh, lookedUp || asked.afterAnswer);
+      objection = whyNotNew(asked, lookedUp || asked.afterAnswer);
     } else if (objection == null && earlier != null) {
       objection = whyNotRepeat(fresh, earlier, place);
     }
@@ -234,6 +316,9 @@ final class Requests {
     }
     if (earlier == null) {
       save(fresh);
+      if (asked.afterFailure) {
+        savedAfterFailure.add(fresh.key());
+      }
     }
     if (sibling == null) {
       given.put(fresh.key(), fresh);
@@ -246,15 +331,18 @@ final class Requests {
    *
    * @param informed whether the action can have learnt that a saved request is not needed
    */
-  private @Nullable String whyNotNew(SavedRequest fresh, boolean informed) {
+  private @Nullable String whyNotNew(Asked asked, boolean informed) {
+    SavedRequest fresh = asked.fresh;
     boolean sameTargetLeftOut = false;
     SavedRequest unfinished = null;
     for (SavedRequest old : saved) {
       SavedRequest again = given.get(old.key());
       if (again != null) {
         // A key that has moved to another path may have left its request to the new key.
-        if (!old.sameTarget(again) && (!isOurs(old) || old.sameTarget(fresh))) {
+        if (!old.sameTarget(again) && (!isOurs(old) || old.sameTarget(fresh) || wasLast(old))) {
           return newKey(old.key(), "whose key it has used for another method or path");
+        } else if (!old.digested() && old.sameAs(fresh) && !old.sameAs(again)) {
+          return newKey(old.key(), "whose key it has used for another body");
         }
         continue;
       }
@@ -263,11 +351,22 @@ final class Requests {
         return newKey(old.key(), why);
       }
       sameTargetLeftOut |= old.sameTarget(fresh);
-      unfinished = old.notes().finished() ? unfinished : old;
+      // What an action did about a failure, it need not do once that failure is gone.
+      boolean needless = old.notes().afterFailure() && !asked.afterFailure;
+      unfinished = old.notes().finished() || needless ? unfinished : old;
     }
-    return sameTargetLeftOut && unfinished != null
-        ? newKey(unfinished.key(), "which is still in doubt")
-        : null;
+    if (sameTargetLeftOut && unfinished != null) {
+      return newKey(unfinished.key(), "which is still in doubt");
+    }
+    // Until the action is past the saved requests, this may be one of them under a random key.
+    if (saved.isEmpty() || given.containsKey(saved.getLast().key())) {
+      return null;
+    }
+    byte[] key = fresh.key().getBytes(UTF_8);
+    String unconfirmed =
+        Failure.shorten(
+            UNCONFIRMED + Long.toHexString(Bytes.hash(key, 0, key.length)) + " " + fresh.key());
+    return unconfirmed.equals(lastFailure) ? null : unconfirmed;
   }
 
   /**
@@ -310,6 +409,10 @@ final class Requests {
 
   /** Whether its key still names that request, though it comes with another method or path. */
   private boolean mayMove(SavedRequest earlier, Place place) {
+    // Its answer would have ended the call, so nothing is skipped if it does so now.
+    if (wasLast(earlier) && (isOurs(earlier) || (saved.size() == 1 && isBare(earlier)))) {
+      return true;
+    }
     // The call's own key names no request in particular, so only its place can.
     if (isBare(earlier) && place == Place.LATER) {
       return false;
@@ -317,6 +420,11 @@ final class Requests {
     // Another build may have given a key to another request, unless the action makes just one.
     boolean wasAlone = saved.size() == 1 && earlier.notes().build() == 0;
     return isOurs(earlier) || (wasAlone && (isBare(earlier) || place == Place.ONLY));
+  }
+
+  /** One that was answered did not end its call after all. */
+  private static boolean wasLast(SavedRequest request) {
+    return request.notes().position() == Position.LAST && !request.notes().finished();
   }
 
   private boolean isBare(SavedRequest request) {
@@ -356,7 +464,7 @@ final class Requests {
         type != null ? type : json ? "application/json" : "",
         body instanceof byte[] raw ? raw.clone() : json ? Json.write(body) : Bytes.EMPTY,
         false,
-        SavedRequest.Notes.NONE);
+        Notes.NONE);
   }
 
   /** Takes the host, query and other headers from {@code request}, and the rest from {@code as}. */

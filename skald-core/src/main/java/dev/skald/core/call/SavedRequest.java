@@ -27,15 +27,31 @@ public record SavedRequest(
    * @param build the last that asked for it, or 0 if that is unknown, or if it is an {@code
    *     HttpAction}'s or is all that its action does under the call's key
    * @param finished whether it has had a 2xx answer that the action accepted
+   * @param position its place in the attempt that asked for it as it is saved
+   * @param afterFailure whether that attempt had heard that another of its changes had failed
    */
-  public record Notes(boolean keyShared, long build, boolean finished) {
-    static final Notes NONE = new Notes(false, 0, false);
+  public record Notes(
+      boolean keyShared, long build, boolean finished, Position position, boolean afterFailure) {
+    static final Notes NONE = new Notes(false, 0, false, Position.UNKNOWN, false);
+    static final Notes SHARED = new Notes(true, 0, false, Position.UNKNOWN, false);
+  }
+
+  /** What an action would do with a request's answer. */
+  public enum Position {
+    UNKNOWN,
+    /** It would end with it. */
+    LAST,
+    /** It would go on to another stage. */
+    FOLLOWED
   }
 
   private static final int DIGESTED = 1;
   private static final int KEY_SHARED = 2;
   private static final int HAS_BUILD = 4;
   private static final int FINISHED = 8;
+  private static final int LAST = 16;
+  private static final int FOLLOWED = 32;
+  private static final int AFTER_FAILURE = 64;
 
   /** Most bodies are the action itself, which the call's row holds already. */
   static SavedRequest read(Input in, byte[] actionBody) {
@@ -46,7 +62,17 @@ public record SavedRequest(
     byte[] body = in.bool() ? actionBody : in.bytes();
     int flags = in.u8();
     long build = (flags & HAS_BUILD) != 0 ? in.i64() : 0;
-    Notes notes = new Notes((flags & KEY_SHARED) != 0, build, (flags & FINISHED) != 0);
+    Position position =
+        (flags & LAST) != 0
+            ? Position.LAST
+            : (flags & FOLLOWED) != 0 ? Position.FOLLOWED : Position.UNKNOWN;
+    Notes notes =
+        new Notes(
+            (flags & KEY_SHARED) != 0,
+            build,
+            (flags & FINISHED) != 0,
+            position,
+            (flags & AFTER_FAILURE) != 0);
     return new SavedRequest(key, method, path, contentType, body, (flags & DIGESTED) != 0, notes);
   }
 
@@ -60,7 +86,10 @@ public record SavedRequest(
         (digested ? DIGESTED : 0)
             | (notes.keyShared ? KEY_SHARED : 0)
             | (notes.build != 0 ? HAS_BUILD : 0)
-            | (notes.finished ? FINISHED : 0));
+            | (notes.finished ? FINISHED : 0)
+            | (notes.position == Position.LAST ? LAST : 0)
+            | (notes.position == Position.FOLLOWED ? FOLLOWED : 0)
+            | (notes.afterFailure ? AFTER_FAILURE : 0));
     if (notes.build != 0) {
       out.i64(notes.build);
     }
@@ -68,6 +97,10 @@ public record SavedRequest(
 
   int weight() {
     return key.length() + method.length() + path.length() + contentType.length() + body.length;
+  }
+
+  String target() {
+    return method + " " + path;
   }
 
   /** Whether both have the same method and path. */
