@@ -1348,6 +1348,32 @@ class RepeatedCallsTest {
   }
 
   @Test
+  void norIfAnAttemptThatWasNotCountedHasFailedBefore() {
+    pass(5); // The cluster agrees on its format.
+    Duration delay = Duration.ofSeconds(20);
+    Retry slow = new Retry(delay, delay, timeout);
+    App whole = shop().service(Service.of("bank", Bank.class, bank).withRetry(slow));
+    restartOn(whole);
+    answers(UNREACHABLE, SILENT);
+    timeout = Duration.ofSeconds(40);
+    sell(false);
+    pass(1);
+    restartOn(shop());
+    while (stalled().isEmpty()) {
+      pass(0.01);
+    }
+    restartOn(whole);
+    assertThat(cluster.time().runUntil(() -> !seen.isEmpty(), 30_000)).isTrue();
+    answers(500);
+    restartOn(whole);
+    pass(3);
+
+    assertThat(resolve("sale", "s", Map.of("applied", false)).body())
+        .asString(UTF_8)
+        .contains("earlier leader");
+  }
+
+  @Test
   void aNewLeaderResolvesAtOnceACallWhoseAttemptsAllEnded() {
     answers(500);
     tell(1, false);

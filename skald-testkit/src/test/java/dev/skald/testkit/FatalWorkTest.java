@@ -2,9 +2,13 @@ package dev.skald.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.Action;
 import dev.skald.api.App;
+import dev.skald.api.Attempt;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
+import dev.skald.api.Retry;
+import dev.skald.api.Service;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
@@ -18,6 +22,8 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +45,15 @@ class FatalWorkTest {
     }
 
     @Exposed
+    public record Print() implements Event<Album> {
+      @Override
+      public Album apply(Album album, Turn<Album> turn) {
+        turn.call(new Printer.Send());
+        return album;
+      }
+    }
+
+    @Exposed
     public record Render(String picture) implements Event<Album> {
       @Override
       public Album apply(Album album, Turn<Album> turn) {
@@ -52,9 +67,26 @@ class FatalWorkTest {
     }
   }
 
+  public record Printer() {
+    public record Send() implements Action<Printer, String> {
+      @Override
+      public CompletionStage<String> run(Printer printer, Attempt attempt) {
+        onRender.run();
+        return CompletableFuture.completedStage("sent");
+      }
+
+      @Override
+      public Retry retry(Retry usual) {
+        return usual.withMaxAttempts(8);
+      }
+    }
+  }
+
   private final Cluster cluster =
       new Cluster(
-          App.named("albums").object("album", new Album(0)),
+          App.named("albums")
+              .object("album", new Album(0))
+              .service(Service.of("printer", Printer.class, new Printer())),
           new Layout(3, 1, 1, Settings.DEFAULT),
           1,
           null);
@@ -108,6 +140,16 @@ class FatalWorkTest {
     assertThat(deaths).isEqualTo(kills);
     assertThat(returns).isOne();
     assertThat(stalled("what")).isEmpty();
+  }
+
+  @Test
+  void anActionUsesUpNoAttemptsWhileItIsPutOff() {
+    deathsLeft = 6;
+    call(new Album.Print(), "print");
+
+    cluster.time().runUntil(() -> returns > 0, 1_800_000);
+
+    assertThat(returns).isOne();
   }
 
   @Test

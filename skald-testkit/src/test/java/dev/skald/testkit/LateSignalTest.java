@@ -16,6 +16,7 @@ import dev.skald.testkit.SagaRun.Status;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A handler repeats a signal that lies far back in the journal of a saga that has ended. */
@@ -42,6 +43,23 @@ class LateSignalTest {
       }
     }
 
+    @Exposed
+    record ApproveAndWithdraw() implements Event<Desk> {
+      @Override
+      public Desk apply(Desk desk, Turn<Desk> turn) {
+        turn.signal(MAILING, "m", "approved", turn.key(), new Noted("signal "));
+        turn.cancel(MAILING, "m", new Noted("cancel"));
+        return desk;
+      }
+    }
+
+    record Noted(String message) implements Callback<Desk, Void> {
+      @Override
+      public Desk apply(Desk desk, Outcome<Void> outcome, Turn<Desk> turn) {
+        return new Desk(desk.heard + message);
+      }
+    }
+
     record Heard() implements Callback<Desk, Void> {
       @Override
       public Desk apply(Desk desk, Outcome<Void> outcome, Turn<Desk> turn) {
@@ -60,13 +78,25 @@ class LateSignalTest {
                 .map(List::size);
           });
 
-  @Test
-  void itsCallbackHearsThatItIsTooLate() throws Refusal {
-    Sim sim = Sim.of(App.named("office").object("desk", new Desk("")).saga(MAILING));
+  private final Sim sim = Sim.of(App.named("office").object("desk", new Desk("")).saga(MAILING));
+
+  @BeforeEach
+  void complete() throws Refusal {
     SagaRun<Integer> mailing = sim.start(MAILING, "m", 400);
     sim.send(new Desk.Approve(), "ada");
     assertThat(mailing.await()).isEqualTo(Status.COMPLETED);
+  }
 
+  @Test
+  void itsCallbackComesBeforeThatOfALaterMessage() throws Refusal {
+    sim.send(new Desk.ApproveAndWithdraw(), "bob");
+    sim.advance(Duration.ofSeconds(10));
+
+    assertThat(sim.state(Desk.class, "bob").heard()).isEqualTo("signal cancel");
+  }
+
+  @Test
+  void itsCallbackHearsThatItIsTooLate() throws Refusal {
     sim.send(new Desk.Approve(), "bob");
     sim.advance(Duration.ofSeconds(10));
 

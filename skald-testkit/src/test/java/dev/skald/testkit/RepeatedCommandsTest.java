@@ -19,6 +19,8 @@ import dev.skald.core.request.Response;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -30,7 +32,7 @@ import tools.jackson.databind.JsonNode;
 /** A copy of an operator's command does nothing more, and gets the first one's answer. */
 class RepeatedCommandsTest {
   record Bank(AtomicInteger attempts) {
-    record Pay() implements Action<Bank, String> {
+    record Pay(String note) implements Action<Bank, String> {
       @Override
       public CompletionStage<String> run(Bank bank, Attempt attempt) {
         bank.attempts.incrementAndGet();
@@ -44,8 +46,17 @@ class RepeatedCommandsTest {
     record Payout() implements Event<Seller> {
       @Override
       public Seller apply(Seller seller, Turn<Seller> turn) {
-        turn.call(new Bank.Pay());
+        turn.call(new Bank.Pay(""));
         turn.send(new Greet(), turn.key());
+        return seller;
+      }
+    }
+
+    @Exposed
+    record PayAtLength() implements Event<Seller> {
+      @Override
+      public Seller apply(Seller seller, Turn<Seller> turn) {
+        turn.call(new Bank.Pay("x".repeat(100_000)));
         return seller;
       }
     }
@@ -92,6 +103,29 @@ class RepeatedCommandsTest {
     ask(new Request.Retry(ADA, "another"));
     ask(new Request.Retry(ADA));
     assertThat(attempts).hasValue(4);
+  }
+
+  @Test
+  void aCopyFinishesARetryWhoseLeaderDiedBetweenItsBatches() {
+    int calls = 200;
+    while (attempts.get() < calls) {
+      ask(Request.call("seller", "ada", "payAtLength", Json.write(new Seller.PayAtLength()), ""));
+    }
+    List<Response> answers = new ArrayList<>();
+    for (int copies = 0; copies < 2; copies++) {
+      cluster.node(0).submit(List.of(new Request.Retry(ADA, "k")), answers::addAll);
+    }
+    cluster.time().runUntil(() -> !answers.isEmpty(), 1000);
+    assertThat(answers).extracting(Response::status).containsExactly(503);
+    restart();
+    cluster.time().runFor(15_000);
+
+    Response copy = ask(new Request.Retry(ADA, "k"));
+    cluster.time().runFor(60_000);
+
+    assertThat(copy.status()).isEqualTo(200);
+    assertThat(Json.tree(copy.body()).path("retried").asInt()).isEqualTo(calls + 1);
+    assertThat(attempts.get()).isBetween(2 * calls - 100, 2 * calls);
   }
 
   @Test

@@ -59,6 +59,10 @@ final class AttemptHandle implements Attempt {
     opened = true;
   }
 
+  boolean opened() {
+    return opened;
+  }
+
   /** The attempt has ended, so nothing more of it may begin. */
   synchronized void close() {
     closed = true;

@@ -164,6 +164,8 @@ final class InFlightCall {
       // None of the action could run, so this counts towards no limit, and its own is unknown.
       policy = policy.withMaxAttempts(0);
       takeBackCount();
+    } else if (call.history().failures() >= call.history().attempts()) {
+      noteLeftOpen(); // An uncounted attempt's failure could pass for the end of this one.
     }
     if (request != null) {
       charge(request);
@@ -240,6 +242,9 @@ final class InFlightCall {
     try {
       beginWhereFit().whenComplete(this::endFromAnyThread);
     } catch (Refusal | Failure failure) {
+      if (!attempt.opened()) {
+        takeBackCount(); // Its code is paused or put off.
+      }
       end(null, failure);
     }
   }

@@ -111,7 +111,10 @@ final class Dispatcher {
       }
       case Request.Retry retry ->
           commands.retry(
-              retry, answer, done -> retries.begin(retry.address(), this::retryForOperator, done));
+              retry,
+              answer,
+              (from, paused, done) ->
+                  retries.resume(retry.address(), from, this::retryForOperator, paused, done));
       case Request.Lift lift -> retries.begin(lift.address(), this::retryOwnCode, answer);
       case Request.CancelAt cancel -> answer.accept(sagas.cancel(cancel));
       case Request.Dismiss dismiss ->

@@ -14,6 +14,8 @@ import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,14 @@ final class RepeatedCommands {
     void run(Consumer<Response> answer) throws Failure;
   }
 
+  /** Carries a retry out, as {@link Retries#resume} does. */
+  interface Resumable {
+    void run(
+        Retries.@Nullable Progress from,
+        Consumer<Retries.Progress> paused,
+        Consumer<Response> answer);
+  }
+
   /** Stored by position: add only at the end. */
   private enum Verb {
     RETRY,
@@ -34,14 +44,20 @@ final class RepeatedCommands {
     DISMISS
   }
 
-  private record Remembered(long expiresAt, Response response) implements Row {
+  /** It has {@code progress} for as long as a retry is unfinished. */
+  private record Remembered(long expiresAt, Response response, Retries.@Nullable Progress progress)
+      implements Row {
     static Remembered read(Input in) {
-      return new Remembered(in.i64(), Response.read(in));
+      return new Remembered(
+          in.i64(), Response.read(in), in.remaining() == 0 ? null : Retries.Progress.read(in));
     }
 
     @Override
     public void writeTo(Output out) {
       response.writeTo(out.i64(expiresAt));
+      if (progress != null) {
+        progress.writeTo(out);
+      }
     }
   }
 
@@ -51,28 +67,35 @@ final class RepeatedCommands {
   private static final Response UNFINISHED =
       Response.problem(
           ResultCode.UNKNOWN,
-          "that retry has begun, but may not have got through all the stalled work");
+          "that retry is still going through the stalled work; repeat the request");
 
   private final Context context;
+
+  /** The retries that this leader has begun and not finished. */
+  private final Set<Key> underWay = new HashSet<>();
 
   RepeatedCommands(Context context) {
     this.context = context;
   }
 
   /** Only its key tells a copy from a wish for yet another attempt. */
-  void retry(Request.Retry request, Consumer<Response> answer, Command command) throws Failure {
+  void retry(Request.Retry request, Consumer<Response> answer, Resumable command) {
     if (request.idempotencyKey().isEmpty()) {
-      command.run(answer);
+      command.run(null, unused -> {}, answer);
       return;
     }
     Key key = Key.of(key(request.address(), Verb.RETRY, request.idempotencyKey()));
-    Response earlier = recall(key);
-    if (earlier != null) {
-      answer.accept(earlier);
-    } else {
-      remember(key, UNFINISHED); // It may take many batches, and its leader may not last.
-      command.run(remembering(key, answer));
+    Remembered earlier = recall(key);
+    if (earlier != null && (earlier.progress == null || underWay.contains(key))) {
+      answer.accept(earlier.response);
+      return;
     }
+    // It may take many batches. If its leader does not last, a copy finishes it.
+    underWay.add(key);
+    command.run(
+        earlier == null ? null : earlier.progress,
+        progress -> context.rows.put(key, new Remembered(context.expiry(), UNFINISHED, progress)),
+        remembering(key, answer).andThen(unused -> underWay.remove(key)));
   }
 
   void resolve(Request.Resolve request, Consumer<Response> answer, Command command) throws Failure {
@@ -92,9 +115,9 @@ final class RepeatedCommands {
   /** Such a command takes its work off the list, so it is no copy while that is {@code listed}. */
   private void settle(Key key, boolean listed, Consumer<Response> answer, Command command)
       throws Failure {
-    Response earlier = listed ? null : recall(key);
+    Remembered earlier = listed ? null : recall(key);
     if (earlier != null) {
-      answer.accept(earlier);
+      answer.accept(earlier.response);
     } else {
       command.run(listed && context.rows.format() >= Format.V3 ? remembering(key, answer) : answer);
     }
@@ -107,19 +130,15 @@ final class RepeatedCommands {
   private Consumer<Response> remembering(Key key, Consumer<Response> answer) {
     return response -> {
       if (response.code().succeeded()) {
-        remember(key, response);
+        context.rows.put(key, new Remembered(context.expiry(), response, null));
       }
       answer.accept(response);
     };
   }
 
-  private void remember(Key key, Response response) {
-    context.rows.put(key, new Remembered(context.expiry(), response));
-  }
-
-  private @Nullable Response recall(Key key) {
+  private @Nullable Remembered recall(Key key) {
     Remembered earlier = context.rows.get(key, Remembered::read);
-    return earlier == null || context.isForgotten(earlier.expiresAt()) ? null : earlier.response();
+    return earlier == null || context.isForgotten(earlier.expiresAt()) ? null : earlier;
   }
 
   private static Output key(Address owner, Verb verb, String name) {

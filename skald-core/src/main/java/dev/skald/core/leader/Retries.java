@@ -11,6 +11,8 @@ import dev.skald.core.request.Response;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +37,17 @@ final class Retries {
     @Nullable String retry(StalledWork.Item item);
   }
 
+  /** How far a pass has got. Another leader can go on from there. */
+  record Progress(Key from, int retried, int passedOver) {
+    static Progress read(Input in) {
+      return new Progress(new Key(in.bytes()), in.varint(), in.varint());
+    }
+
+    void writeTo(Output out) {
+      out.bytes(from.bytes()).varint(retried).varint(passedOver);
+    }
+  }
+
   /** A refused message whose key does not say where it belongs among the others. */
   private record Unordered(long since, Key key) {}
 
@@ -42,17 +55,34 @@ final class Retries {
     final Queue<Unordered> unordered = new PriorityQueue<>(comparingLong(Unordered::since));
     final Key end;
     final Retrier retrier;
+    final Consumer<Progress> paused;
     final Consumer<Response> answer;
     final List<JsonObject> notSent = new ArrayList<>();
     Key from;
+
+    /** It is behind {@link #from} while some messages before that are still to be retried. */
+    Key doneUpTo;
+
     int retried;
     int passedOver;
 
-    Pass(Address owner, Retrier retrier, Consumer<Response> answer) {
+    Pass(
+        Address owner,
+        @Nullable Progress earlier,
+        Retrier retrier,
+        Consumer<Progress> paused,
+        Consumer<Response> answer) {
+      this.paused = paused;
       this.retrier = retrier;
       this.answer = answer;
       from = Key.of(Table.STALLED.key(owner));
       end = from.endOfPrefix();
+      if (earlier != null) {
+        from = earlier.from;
+        retried = earlier.retried;
+        passedOver = earlier.passedOver;
+      }
+      doneUpTo = from;
     }
   }
 
@@ -65,7 +95,17 @@ final class Retries {
 
   /** Begins at once, and answers when it has been through every item. */
   void begin(Address owner, Retrier retrier, Consumer<Response> answer) {
-    advance(new Pass(owner, retrier, answer));
+    resume(owner, null, retrier, unused -> {}, answer);
+  }
+
+  /** Goes on from {@code earlier}, and tells {@code paused} whenever it leaves some for later. */
+  void resume(
+      Address owner,
+      @Nullable Progress earlier,
+      Retrier retrier,
+      Consumer<Progress> paused,
+      Consumer<Response> answer) {
+    advance(new Pass(owner, earlier, retrier, paused, answer));
   }
 
   boolean hasWork() {
@@ -85,32 +125,42 @@ final class Retries {
       StalledWork.Item item = context.rows.get(key, StalledWork.Item::read);
       if (item != null && RefusedMessages.hasRandomId(item)) {
         pass.unordered.add(new Unordered(item.since(), key));
-      } else if (!retryUnordered(pass)) {
-        passes.add(pass);
+      } else if (!retryUnordered(pass, item == null ? Long.MIN_VALUE : item.since())) {
+        pause(pass);
         return;
       } else if (item != null) {
         retry(pass, item);
       }
       pass.from = key.next();
+      pass.doneUpTo = pass.unordered.isEmpty() ? pass.from : pass.doneUpTo;
     }
-    if (keys.size() == KEYS_AT_ONCE || !retryUnordered(pass)) {
-      passes.add(pass);
+    if (keys.size() == KEYS_AT_ONCE || !retryUnordered(pass, Long.MAX_VALUE)) {
+      pause(pass);
       return;
     }
     JsonObject answer = new JsonObject().number("retried", pass.retried);
-    if (pass.passedOver > MOST_NAMED) {
-      answer.number("moreNotSent", pass.passedOver - MOST_NAMED);
+    if (pass.passedOver > pass.notSent.size()) {
+      answer.number("moreNotSent", pass.passedOver - pass.notSent.size());
     }
     pass.answer.accept(Response.ok(answer.array("notSent", pass.notSent).toBytes()));
   }
 
-  /** Retries the oldest first. Returns whether all are done, and the batch has room for more. */
-  private boolean retryUnordered(Pass pass) {
+  private void pause(Pass pass) {
+    passes.add(pass);
+    pass.paused.accept(new Progress(pass.doneUpTo, pass.retried, pass.passedOver));
+  }
+
+  /**
+   * Retries those that were refused by that time, oldest first. Returns whether they are done, and
+   * the batch has room for more.
+   */
+  private boolean retryUnordered(Pass pass, long until) {
     while (context.batch.hasRoomFor(WorkClass.CONTROL)) {
-      Unordered next = pass.unordered.poll();
-      if (next == null) {
+      Unordered next = pass.unordered.peek();
+      if (next == null || next.since > until) {
         return true;
       }
+      pass.unordered.remove();
       StalledWork.Item item = context.rows.get(next.key, StalledWork.Item::read);
       if (item != null) {
         retry(pass, item);

@@ -63,6 +63,7 @@ final class Interventions {
         request.name(),
         body,
         Entry.client(request.caller()),
+        true,
         (plan, step) -> {
           UserCode.Parsed<Object> parsed =
               context.user.parse(
@@ -161,15 +162,14 @@ final class Interventions {
           message.name(),
           RequestBody.fromHandler(context, message.saga(), message.value()),
           message.from().toString(),
+          false,
           (plan, step) -> valueOf(message, plan));
       confirm(message.saga(), message.replyTo());
     } catch (Failure no) {
       String what = "signal " + message.name() + " from " + message.from();
       SagaRow saga = no.code() == ResultCode.UNKNOWN ? store.load(message.saga()) : null;
-      if (saga == null) {
+      if (saga == null || saga.ended()) {
         refuse(message.saga(), message, message.replyTo(), what, message.value(), no.reason());
-      } else if (saga.ended()) {
-        outbox.post(message); // The search of its journal goes on in a later turn.
       } else if (!defer(saga, message, what + " waits: " + no.reason())) {
         // It is not known whether the saga would refuse, so no callback is told that it did.
         refuse(message.saga(), message, null, what, message.value(), no.reason());
@@ -223,11 +223,12 @@ final class Interventions {
   }
 
   /** Takes each signal once. A repeat succeeds whatever has become of the saga since. */
-  private void signal(SagaRow saga, String name, RequestBody body, String sender, Value value)
+  private void signal(
+      SagaRow saga, String name, RequestBody body, String sender, boolean canAskAgain, Value value)
       throws Failure {
     SagaRow.Signal earlier = saga.signal(name);
     if (earlier != null) {
-      if (!repeats.ofSignal(body, saga, earlier, planOf(saga))) {
+      if (!repeats.ofSignal(body, saga, earlier, planOf(saga), canAskAgain)) {
         throw new Failure(ResultCode.CONFLICT, "that signal has come already, with another body");
       }
       return;

@@ -25,7 +25,13 @@ record SagaRepeats(SagaStore store, Journal journal) {
                 : store.origin(saga).input());
   }
 
-  boolean ofSignal(RequestBody body, SagaRow saga, SagaRow.Signal taken, @Nullable SagaModel plan)
+  /** {@code canAskAgain} says whether the sender may be told to, while a long search goes on. */
+  boolean ofSignal(
+      RequestBody body,
+      SagaRow saga,
+      SagaRow.Signal taken,
+      @Nullable SagaModel plan,
+      boolean canAskAgain)
       throws Failure {
     int step = plan == null ? -1 : plan.signalStep(taken.name());
     return body.repeats(
@@ -34,12 +40,21 @@ record SagaRepeats(SagaStore store, Journal journal) {
         plan == null || step < 0 ? null : plan.signalCodec(step),
         () ->
             saga.ended()
-                // A step's entry has the same name, but also a key.
-                ? inJournal(
-                    saga,
-                    taken.name(),
-                    entry -> entry.message().equals(taken.name()) && entry.key().isEmpty())
+                ? signalInJournal(saga, taken.name(), canAskAgain)
                 : store.signal(saga, taken.step()));
+  }
+
+  private byte @Nullable [] signalInJournal(SagaRow saga, String name, boolean canAskAgain)
+      throws Failure {
+    try {
+      // A step's entry has the same name, but also a key.
+      return inJournal(saga, name, entry -> entry.message().equals(name) && entry.key().isEmpty());
+    } catch (Failure unfinished) {
+      if (canAskAgain) {
+        throw unfinished;
+      }
+      return null; // A handler is answered in order, so the first signal's hash must do.
+    }
   }
 
   /** {@code signal} is empty for the start. */

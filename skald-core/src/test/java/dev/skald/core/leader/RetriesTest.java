@@ -13,18 +13,22 @@ import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetriesTest {
-  @Test
-  void messagesWithTheRandomIdsOfEarlierReleasesGoFirstInOrderOfTime() {
+  @ParameterizedTest
+  @ValueSource(ints = {600, 3})
+  void messagesWithTheRandomIdsOfEarlierReleasesGoInOrderOfTime(int refusedByOneLeader) {
     LoneShard shard = new LoneShard(Topology.even(1, 1).shards().getFirst());
     Context context = shard.newContext();
     Address owner = new Address("box", "a");
     List<String> ids = new ArrayList<>();
     for (int i = 0; i < 603; i++) {
       String id =
-          i < 600 ? HexFormat.of().toHexDigits(shard.random().nextLong()) : "r%016x".formatted(i);
+          i / refusedByOneLeader % 2 == 0
+              ? HexFormat.of().toHexDigits(shard.random().nextLong())
+              : "r%016x".formatted(i);
       shard.beginRound(context, 1);
       context.stalledWork.report(owner, StalledWork.Kind.REFUSED, id, "no", 1, Bytes.EMPTY);
       ids.add(id);
