@@ -11,9 +11,14 @@ import java.util.List;
 public final class JsonObject {
   private final Output out = new Output(64).u8('{');
 
+  /** Drops the white space that ends a stored value, which could break a line of the feed. */
   public JsonObject json(String name, byte[] value) {
-    if (value.length > 0) {
-      field(name).raw(Json.validText(value));
+    int end = value.length;
+    while (end > 0 && Character.isWhitespace(value[end - 1])) {
+      end--;
+    }
+    if (end > 0) {
+      field(name).raw(Json.validText(value), 0, end);
     }
     return this;
   }

@@ -82,12 +82,17 @@ final class AnnotatedRecords extends ValueInstantiator.Delegating {
           throw problem(context, field, "must not be null");
         }
       } else if (!strict && !given.hasParameter(property)) {
-        Omission omission =
-            Omission.of(
-                field,
-                property.getAnnotation(JsonInclude.class),
-                property.getContextAnnotation(JsonInclude.class));
-        boolean added = omission == Omission.NEVER || context.getAttribute(Seal.ATTRIBUTE) != null;
+        JsonInclude own = property.getAnnotation(JsonInclude.class);
+        JsonInclude ofRecord = property.getContextAnnotation(JsonInclude.class);
+        Omission omission = Omission.of(field, own, ofRecord);
+        boolean omittedNull =
+            field.optional()
+                && Omission.ofEveryNull(own, ofRecord)
+                && OmittedNulls.isBeyondInitialState(
+                    context, context.getParser().streamReadContext());
+        boolean added =
+            omission == Omission.NEVER
+                || (context.getAttribute(Seal.ATTRIBUTE) != null && !omittedNull);
         missing = missing == null && added ? field.name() : missing;
         Object value = valueOfAbsent(field, omission, added, context);
         if (value != null || omission == Omission.NEVER) {

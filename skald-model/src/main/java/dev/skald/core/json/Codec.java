@@ -1,5 +1,6 @@
 package dev.skald.core.json;
 
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +63,8 @@ public final class Codec<T> {
   /** Made when it is first needed, as for most types it never is. */
   private volatile @Nullable ObjectReader marked;
 
-  /** Null if the type does not say what its items are. */
-  private final @Nullable RootWriter shown;
+  /** Leaves out all that {@code @JsonInclude} asks. */
+  private final RootWriter shown;
 
   private Codec(JavaType type, @Nullable Supplier<@Nullable Object> initial, Form form) {
     this(type, initial, form, Migrations.NONE, Set.of());
@@ -85,11 +86,15 @@ public final class Codec<T> {
     store = withInitial(ReusedParser.readerFor(mapper, type));
     sealed = store.withAttribute(Seal.ATTRIBUTE, true);
     earlier = form.seals() ? withInitial(ReusedParser.readerFor(Mappers.STORE, type)) : store;
-    writer = new RootWriter(mapper, type);
-    shown = isUntyped(type) ? null : new RootWriter(Mappers.STORE, type);
+    RootWriter plain = new RootWriter(mapper, type);
+    writer =
+        form.seals() && form != Form.DOCUMENT ? plain.withAttribute(OmittedNulls.NO_STATE) : plain;
+    shown = form.seals() ? new RootWriter(Mappers.STORE, type) : writer;
   }
 
-  private ObjectReader withInitial(ObjectReader reader) {
+  private ObjectReader withInitial(ObjectReader plain) {
+    ObjectReader reader =
+        form != Form.DOCUMENT ? plain.withAttribute(OmittedNulls.NO_STATE, true) : plain;
     return initial == null ? reader : reader.withAttribute(MissingFields.INITIAL, initial);
   }
 
@@ -185,7 +190,7 @@ public final class Codec<T> {
    */
   public T fromStore(byte[] stored, UnknownFields.@Nullable Place place) {
     byte[] json = current(stored);
-    if (place != null && form == Form.DOCUMENT && !Seal.isOn(stored)) {
+    if (place != null && form == Form.DOCUMENT && (!Seal.isOn(stored) || Seal.isSparse(stored))) {
       place.readUnsealed();
     }
     T value;
@@ -231,7 +236,7 @@ public final class Codec<T> {
   }
 
   private T parse(byte[] json, @Nullable SkippedFields skipped) {
-    boolean isSealed = form != Form.MESSAGE && Seal.isOn(json);
+    boolean isSealed = form != Form.MESSAGE && Seal.isOn(json) && !Seal.isSparse(json);
     if (ClassMarks.anyIn(json)) {
       ClassMarks marks = new ClassMarks(json);
       ObjectReader reader = markedReader(marks);
@@ -244,7 +249,8 @@ public final class Codec<T> {
       }
       return value;
     }
-    ObjectReader reader = isSealed ? sealed : Seal.isWithheld(json) ? store : earlier;
+    ObjectReader reader =
+        isSealed ? sealed : Seal.isWithheld(json) || Seal.isSparse(json) ? store : earlier;
     return Json.readStored(skipping(reader, skipped), json);
   }
 
@@ -284,23 +290,48 @@ public final class Codec<T> {
    */
   public byte[] toStore(@Nullable T value) {
     requireNoMigratedPart(value);
-    byte[] stored = stored(writer.write(value));
+    if (!form.seals()) {
+      return checked(value, false);
+    }
+    // A field that is written out may take too much room, or read otherwise than an absent one.
+    byte[] full;
+    try {
+      full = checked(value, false);
+    } catch (BadJsonException refused) {
+      return sparse(value).orElseThrow(() -> refused);
+    }
+    int limit = form == Form.COMMAND_RESULT ? Json.MAX_STEP_RESULT : Json.MAX_BYTES;
+    return full.length < limit ? full : sparse(value).orElse(full);
+  }
+
+  private Optional<byte[]> sparse(@Nullable T value) {
+    try {
+      return Optional.of(checked(value, true));
+    } catch (BadJsonException refused) {
+      return Optional.empty();
+    }
+  }
+
+  private byte[] checked(@Nullable T value, boolean sparse) {
+    byte[] stored = stored((sparse ? shown : writer).write(value), sparse);
     if (RoundTrip.needsMarks(value, readBack(stored))) {
-      stored = stored(write(value, Lineage.Bequest.NOTHING, true));
+      stored = write(value, Lineage.Bequest.NOTHING, true, sparse);
       RoundTrip.requireSame(value, readBack(stored));
     }
     return stored;
   }
 
-  private byte[] write(@Nullable T value, Lineage.Bequest bequest, boolean withMarks) {
+  private byte[] write(
+      @Nullable T value, Lineage.Bequest bequest, boolean withMarks, boolean sparse) {
     byte[] json =
-        writer.write(value, (to, root) -> CarryingGenerator.write(to, root, bequest, withMarks));
-    if (!withMarks) {
-      return json;
+        (sparse ? shown : writer)
+            .write(value, (to, root) -> CarryingGenerator.write(to, root, bequest, withMarks));
+    if (withMarks) {
+      ClassMarks marks = new ClassMarks(json);
+      Json.read(skipping(markedReader(marks), new SkippedFields()), json);
+      json = marks.pruned();
     }
-    ClassMarks marks = new ClassMarks(json);
-    Json.read(skipping(markedReader(marks), new SkippedFields()), json);
-    return marks.pruned();
+    return stored(json, sparse);
   }
 
   /**
@@ -309,8 +340,7 @@ public final class Codec<T> {
   public byte[] toStore(T value, UnknownFields.Place place) {
     byte[] plain = toStore(value);
     Lineage.Bequest bequest = place.replace(value);
-    byte[] stored =
-        bequest.heirs() == 0 ? plain : carrying(value, bequest, ClassMarks.anyIn(plain));
+    byte[] stored = bequest.heirs() == 0 ? plain : carrying(value, bequest, plain);
     return form == Form.DOCUMENT && place.mayLackOmittedFields() ? Seal.withhold(stored) : stored;
   }
 
@@ -322,8 +352,8 @@ public final class Codec<T> {
     return Seal.isOn(state) ? state : Seal.add(state);
   }
 
-  private byte[] carrying(T value, Lineage.Bequest bequest, boolean withMarks) {
-    byte[] stored = stored(write(value, bequest, withMarks));
+  private byte[] carrying(T value, Lineage.Bequest bequest, byte[] plain) {
+    byte[] stored = write(value, bequest, ClassMarks.anyIn(plain), Seal.isSparse(plain));
     SkippedFields carried = new SkippedFields();
     read(current(stored), carried);
     if (carried.byRecord().size() != bequest.heirs()) {
@@ -332,12 +362,13 @@ public final class Codec<T> {
     return stored;
   }
 
-  private byte[] stored(byte[] json) {
-    if (form == Form.COMMAND_RESULT) {
-      return Seal.add(Migrations.NONE.tagged(json), migrations.count());
-    }
-    byte[] tagged = migrations.tagged(json);
-    return form.seals() ? Seal.add(tagged) : tagged;
+  private byte[] stored(byte[] written, boolean sparse) {
+    boolean versionInSeal = form == Form.COMMAND_RESULT;
+    byte[] tagged = (versionInSeal ? Migrations.NONE : migrations).tagged(written);
+    return form.seals()
+        ? Seal.add(
+            sparse ? Seal.markSparse(tagged) : tagged, versionInSeal ? migrations.count() : 0)
+        : tagged;
   }
 
   private T readBack(byte[] stored) {
@@ -368,7 +399,7 @@ public final class Codec<T> {
 
   /** Writes a value that only goes to a client. */
   public byte[] write(@Nullable T value) {
-    return shown == null ? Json.write(value) : Json.validText(shown.write(value));
+    return isUntyped(type) ? Json.write(value) : Json.validText(shown.write(value));
   }
 
   /** Whether no part of a value can be changed, so that turns may share it. */
@@ -378,6 +409,8 @@ public final class Codec<T> {
 
   /** A value that the application may change without changing {@code value}. */
   public T copy(T value) {
-    return Immutability.holds(value) ? value : readBack(stored(writer.write(value)));
+    return Immutability.holds(value)
+        ? value
+        : readBack(form.seals() ? toStore(value) : stored(writer.write(value), false));
   }
 }

@@ -26,6 +26,9 @@ public final class Json {
   /** The most bytes in a body, a message, a result or an object's state. */
   public static final int MAX_BYTES = 1 << 20;
 
+  /** The most that the result of a step may have while that can still be undone. */
+  public static final int MAX_STEP_RESULT = 64 << 10;
+
   /**
    * The most bytes in a field's name or a map's key. Jackson remembers thousands of the names that
    * it has parsed, so longer ones would let clients fill the heap.

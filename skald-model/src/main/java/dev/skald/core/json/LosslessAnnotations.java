@@ -28,8 +28,9 @@ class LosslessAnnotations extends JacksonAnnotationIntrospector {
   }
 
   /**
-   * For values that are written back, it also hides those that omit fields, and those that put a
-   * fallback in place of a newer build's tag or constant, which the next write would then erase.
+   * For values that are written back, it also hides those that omit fields, but see {@link
+   * OmittedNulls}, and those that put a fallback in place of a newer build's tag or constant, which
+   * the next write would then erase.
    */
   static final class ForState extends LosslessAnnotations {
     private static final long serialVersionUID = 1;

@@ -73,6 +73,7 @@ final class Mappers {
           .annotationIntrospector(new LosslessAnnotations.ForState())
           .addHandler(new LosslessAnnotations.Untagged())
           .addModule(new SimpleModule("fallbacks").setDeserializerModifier(new OwnFallbacks()))
+          .addModule(new SimpleModule("nulls").setSerializerModifier(new OmittedNulls()))
           .build();
 
   // As those two, for JSON that has ClassMarks.

@@ -19,6 +19,9 @@ final class MissingFields {
   /** The attribute, set only for state, that supplies a new copy of the initial state or null. */
   static final Object INITIAL = new Object();
 
+  /** The attribute that keeps that copy for the rest of one read, which takes no part twice. */
+  private static final Object COPY = new Object();
+
   private MissingFields() {}
 
   /** Call it with the parser at the end of the record. */
@@ -56,9 +59,11 @@ final class MissingFields {
   }
 
   private static @Nullable Object initialRecord(JavaType record, DeserializationContext context) {
-    Supplier<?> state = (Supplier<?>) context.getAttribute(INITIAL);
-    Object initial =
-        state == null ? null : locate(state.get(), context.getParser().streamReadContext());
+    if (context.getAttribute(COPY) == null
+        && context.getAttribute(INITIAL) instanceof Supplier<?> state) {
+      context.setAttribute(COPY, state.get());
+    }
+    Object initial = locate(context.getAttribute(COPY), context.getParser().streamReadContext());
     return record.getRawClass().isInstance(initial) ? initial : null;
   }
 

@@ -27,6 +27,15 @@ final class RootWriter {
             held ? mapper.getTypeFactory().constructParametricType(Holder.class, type) : type);
   }
 
+  private RootWriter(ObjectWriter writer, boolean held) {
+    this.writer = writer;
+    this.held = held;
+  }
+
+  RootWriter withAttribute(Object attribute) {
+    return new RootWriter(writer.withAttribute(attribute, true), held);
+  }
+
   byte[] write(@Nullable Object value) {
     return write(value, Json::writeExactly);
   }
