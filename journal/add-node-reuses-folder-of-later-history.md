@@ -9,5 +9,4 @@ twelve wallets lost a confirmed 100, with no error. In other runs two founders h
 
 **Test.** `FoldersTest.aNewNodeIsNotGivenTheFolderOfAnother`.
 
-**Not fixed.** If the operator starts the old node by hand, its history still wins, as that of any folder that was not put back does. The founders can't turn it away for being unlisted: one that was
-down while a node was added must take that node's word too. Telling the two apart needs a mark of the history in every map, which was not tried. The manual now says to delete such folders.
+**Later.** Starting the old node by hand did the same harm; see [node-of-later-history-overwrites-copy](node-of-later-history-overwrites-copy.md).

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,11 @@ public final class Heartbeater {
   private int unanswered;
   private int firstHeartbeats = MOST_FIRST_HEARTBEATS;
   private volatile boolean vouched;
+  private volatile boolean everAnswered;
+
+  /** Counted in heartbeats, so that a pause of this process adds nothing. */
+  private final AtomicLong unansweredMillis = new AtomicLong();
+
   private boolean polling;
   private int extraReports;
   private boolean manifestWanted;
@@ -86,13 +92,25 @@ public final class Heartbeater {
     return vouched;
   }
 
+  /** Whether the directory has answered this run of the process. Any thread. */
+  public boolean everAnswered() {
+    return everAnswered;
+  }
+
+  /** About how long this node has been calling the directory in vain. Any thread. */
+  public long unansweredMillis() {
+    return unansweredMillis.get();
+  }
+
   /** One of this node's replicas has heard from its peer on {@code node}. Any thread. */
   public void heard(int node) {
     heard.add(node);
   }
 
   private void tick() {
-    loop.schedule(firstHeartbeats == 0 ? HEARTBEAT_MILLIS : firstHeartbeatMillis(), this::tick);
+    long interval = firstHeartbeats == 0 ? HEARTBEAT_MILLIS : firstHeartbeatMillis();
+    loop.schedule(interval, this::tick);
+    unansweredMillis.addAndGet(interval);
     firstHeartbeats = Math.max(0, firstHeartbeats - 1);
     if (unanswered++ == 0) {
       directory.begin(Directory.SHARD, loop.millis());
@@ -177,6 +195,8 @@ public final class Heartbeater {
     if (heartbeatReply.leader() == node) {
       env.leaders().answered(Directory.SHARD, node);
       unanswered = 0;
+      unansweredMillis.set(0);
+      everAnswered = true;
       stamp = heartbeatReply.stamp();
       stampArrivedAt = loop.millis();
       manifestWanted = heartbeatReply.builds().wantsManifest();

@@ -94,13 +94,15 @@ public final class Host {
     }
     heartbeater = new Heartbeater(env, routedLoops.getFirst(), new HeartbeatersOwner());
     health = new NodeHealth(node, clusterMap, loops, map.found(), heartbeater::vouched);
+    Strangers strangers = new Strangers(clusterMap, heartbeater, map.found());
     for (int i = 0; i < loops.size(); i++) {
       int loop = i;
       RoutedLoop routed = routedLoops.get(i);
       ShardRunner shards =
           new ShardRunner(
               env, routed, storage, slot -> slot % shardLoops == loop, map::saved, this::deliver);
-      workers.add(new Worker(env, routed, i, routed.router(), shards, health, heartbeater));
+      workers.add(
+          new Worker(env, routed, i, routed.router(), shards, health, heartbeater, strangers));
     }
   }
 

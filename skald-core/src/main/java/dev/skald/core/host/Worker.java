@@ -41,6 +41,8 @@ public final class Worker {
   /** It runs on the first loop, and the directory's frames come there. */
   private final Heartbeater heartbeater;
 
+  private final Strangers strangers;
+
   private @Nullable Gateway gateway;
 
   private boolean retiring;
@@ -52,7 +54,9 @@ public final class Worker {
       FrameRouter router,
       ShardRunner shards,
       NodeHealth health,
-      Heartbeater heartbeater) {
+      Heartbeater heartbeater,
+      Strangers strangers) {
+    this.strangers = strangers;
     this.heartbeater = heartbeater;
     this.env = env;
     this.loop = loop;
@@ -73,11 +77,18 @@ public final class Worker {
 
   /** Takes a frame. It runs none of the application's code. */
   public void receive(int node, byte[] frame) {
-    shards.heard(node);
     try {
       Input in = new Input(frame);
       Frames.Kind kind = Frames.kind(in);
       int target = in.i32();
+      if (!strangers.admits(node)) {
+        if (kind == Frames.Kind.MAP_UPDATE) {
+          strangers.note(node, MapUpdate.read(in));
+        }
+        strangers.turnedAway(node, loop.millis());
+        return;
+      }
+      shards.heard(node);
       router.received(node, kind);
       switch (kind) {
         case RESPONSE -> gateway().receive(node, in);

@@ -1,0 +1,106 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.port.Growth;
+import dev.skald.core.port.Settings;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.testkit.storage.SimStorage;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that calls on one which has never heard of it may be of another history. */
+class StrangersTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void nodesThatWereAddedAfterACopyDoNotOverwriteItOnceItIsPutBack(int added) {
+    play(
+        (stage, operator) -> {
+          List<Node> founders = List.copyOf(stage.cluster.nodes());
+          founders.forEach(Node::crash);
+          List<SimStorage.Image> copy = founders.stream().map(node -> node.disk().copy()).toList();
+          founders.forEach(Node::start);
+          grow(stage, operator, added);
+          stage.cluster.nodes().forEach(Node::crash);
+          founders.forEach(node -> node.disk().restore(copy.get(node.index())));
+          founders.forEach(Node::start);
+          stage.await(() -> founders.stream().allMatch(Node::saysWhole));
+          var shards = founders.getFirst().host().clusterMap().topology();
+
+          stage.cluster.nodes().forEach(Node::start);
+          stage.time.runFor(60_000);
+          stage.cluster.nodes().forEach(Node::crash);
+          stage.cluster.nodes().forEach(Node::start);
+          stage.time.runFor(60_000);
+
+          for (Node founder : founders) {
+            assertThat(founder.host().clusterMap().topology()).isEqualTo(shards);
+            assertThat(founder.host().clusterMap().nodes()).hasSize(3);
+            assertThat(founder.saysHealthy()).isTrue();
+          }
+          stage.cluster.nodes().stream().skip(3).forEach(Node::crash);
+        });
+  }
+
+  @Test
+  void aNodeThatWasDownWhileAnotherWasAddedHearsOfItAtOnce() {
+    play(
+        (stage, operator) -> {
+          Node absent = stage.cluster.node(0);
+          absent.crash();
+          grow(stage, operator, 1);
+
+          absent.start();
+
+          assertThat(stage.time.runUntil(stage.cluster::healthy, 5000)).isTrue();
+          assertThat(absent.host().clusterMap().nodes()).hasSize(4);
+        });
+  }
+
+  @Test
+  void aNodeThatWasDownWhileAllThatItKnewWereReplacedRejoins() {
+    play(
+        (stage, operator) -> {
+          Node absent = stage.cluster.node(0);
+          absent.crash();
+          grow(stage, operator, 3);
+          for (Node founder : List.of(stage.cluster.node(1), stage.cluster.node(2))) {
+            operator.tell("remove", founder);
+            stage.time.runFor(60_000);
+            assertThat(founder.removed()).isTrue();
+            founder.crash();
+          }
+
+          absent.start();
+
+          assertThat(stage.time.runUntil(absent::healthy, 45_000)).isTrue();
+          assertThat(absent.host().clusterMap().nodes()).hasSize(6);
+        });
+  }
+
+  private static void grow(Stage stage, Reshaper operator, int added) {
+    for (int i = 0; i < added; i++) {
+      stage.time.runFor(5000);
+      operator.add();
+    }
+    stage.time.runFor(60_000);
+    assertThat(stage.cluster.topology().shardsOn(2 + added)).isNotEmpty();
+  }
+
+  private static void play(BiConsumer<Stage, Reshaper> script) {
+    Layout layout = new Layout(3, 1, 4, new Settings(Stage.RETENTION, 4 << 10, 8));
+    Stage.play(
+        layout.with(new Growth(0, Duration.ofSeconds(20)), 0),
+        stage -> {
+          Reshaper operator = new Reshaper(stage.cluster);
+          assertThat(operator.settle(60_000)).isTrue();
+          script.accept(stage, operator);
+        });
+  }
+}
