@@ -24,6 +24,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Map;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -130,9 +131,14 @@ final class Authority {
     try {
       var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate());
       String signed = pem("CERTIFICATE", certificate.build(signer).getEncoded());
-      Secrets.write(files.key(), pem("PRIVATE KEY", itsKey.getEncoded()));
-      Files.writeString(files.certificate(), signed);
-      Folders.sync(files.certificate());
+      String key = pem("PRIVATE KEY", itsKey.getEncoded());
+      if (Files.exists(files.certificate())) {
+        // A node starts only with both files old or both new.
+        Secrets.write(Map.of(files.key(), key, files.certificate(), signed));
+      } else {
+        Secrets.write(files.key(), key);
+        Folders.sync(Files.writeString(files.certificate(), signed)); // Anyone may read it.
+      }
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);
     }

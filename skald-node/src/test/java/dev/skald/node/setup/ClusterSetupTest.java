@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.skald.node.config.NodeConfig;
+import dev.skald.node.security.Secrets;
 import dev.skald.node.security.Tls;
 import dev.skald.node.security.TokenFile;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -135,6 +137,30 @@ class ClusterSetupTest {
     assertThat(Tls.certificate(config.peer().identity().certificate()).getPublicKey())
         .isNotEqualTo(before.getPublicKey());
     assertThat(Tls.peers(config).self().name()).isEqualTo("n3");
+  }
+
+  @Test
+  void aRenewalNeverCutsTheCertificateThatANodeIsReading() throws IOException {
+    Path file = ClusterSetup.onLoopback(1, 9000).write(dir).nodes().getFirst().config();
+    Path certificate = NodeConfig.load(file).peer().identity().certificate();
+    byte[] old = Files.readAllBytes(certificate);
+
+    try (var reading = Files.newInputStream(certificate)) {
+      ClusterSetup.renewCertificates(dir, List.of("n1"));
+
+      assertThat(reading.readAllBytes()).isEqualTo(old);
+    }
+  }
+
+  @Test
+  void aKeyStaysIfItsCertificateCannotBeWritten() throws IOException {
+    Path key = Files.writeString(dir.resolve("a.key"), "old");
+    var texts = new TreeMap<>(Map.of(key, "new", dir.resolve("missing/a.crt"), "new"));
+
+    assertThatThrownBy(() -> Secrets.write(texts)).isInstanceOf(IOException.class);
+
+    assertThat(key).hasContent("old");
+    assertThat(dir).isDirectoryNotContaining("glob:**.tmp");
   }
 
   @Test
