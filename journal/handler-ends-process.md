@@ -24,7 +24,7 @@ would need a commit before every turn: the next leader must otherwise run the wo
 blocking code and continuations are not recognised. Hundreds of them are in flight at any kill, and a wait would use up their attempts.
 
 **Cost.** Each run hashes its message, takes a slot with one compare-and-set, and writes twice to the page. That was not measured. The first write after the kernel has cleaned the
-page can wait for the file system, and on one that has gone read-only it would halt the node.
+page can wait for the file system, and on one that has gone read-only it would halt the node. Copy-on-write file systems [get no page](running-work-on-copy-on-write.md).
 
 **Test.** `PoisonTest.aHandlerThatCallsExitIsQuarantinedBeforeItsNodeStops` and `FatalWorkTest`, in which
 `workThatEndsItsProcessStopsOnlyOneNode` is expected to fail.
