@@ -118,6 +118,21 @@ class HealthTest {
   }
 
   @Test
+  void noPeerIsSafeToStopOnceAFullDiskKeepsANodeFromTakingWrites() {
+    Stage.play(
+        1,
+        stage -> {
+          Node full = stage.others(stage.leader(0)).getFirst();
+          full.disk().setFull(true);
+          stage.append("t", 1, 300);
+          stage.time.runFor(500);
+
+          assertThat(full.host().steady()).isFalse();
+          assertThat(stage.others(full)).noneMatch(each -> each.host().health().safeToStop());
+        });
+  }
+
+  @Test
   void aNodeThatFailsToKeepUpWithTheLogIsNotSteady() {
     Stage.play(
         1,
