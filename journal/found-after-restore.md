@@ -6,6 +6,9 @@
 
 **Fix.** `skald restore` leaves a file `restored` beside each node's keys. Such a node refuses `found`, and says which folder it lacks. A key in `node.toml` would have been refused by 0.2.0, whose jars a backup may hold.
 
-**Cost.** None. A node that takes its keys from the environment has no such file, and can still be founded.
+**Later.** A node that takes its keys from the environment had no such file, and could still be founded. The file has gone: a restored cluster's id now begins with `skald-restored-`.
+The id is in `node.toml` and in the certificates, so no way of shipping a node can leave it behind, and 0.2.0 takes it like any other.
+
+**Cost.** None.
 
 **Test.** `ContainersTest.aRestoredClusterWhoseVolumesWereLeftEmptyIsNotFounded`.

@@ -7,7 +7,7 @@
 **Fix.** The directory sends its own place to every listed node that has missed a report, so drained founders simply rejoin ([oldest-node-cannot-rejoin](oldest-node-cannot-rejoin.md)).
 When every founder looks empty, `found` waits 4 s and asks again. If the first three nodes have all been removed, the directory keeps calling on n1, since founding needs every founder.
 
-**What can't be fixed.** If the living cluster is down or can't reach any founder, nothing distinguishes this from a new cluster.
+**What can't be fixed.** If the living cluster is down or can't reach any founder, nothing on the nodes distinguishes this from a new cluster. The operator's folder [now does](found-again-after-total-loss.md).
 
 **Cost.** Founding takes 4 s longer. The directory sends one small frame a second to each silent node.
 

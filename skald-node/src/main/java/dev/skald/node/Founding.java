@@ -11,7 +11,6 @@ import dev.skald.node.storage.FoundingFile;
 import dev.skald.node.storage.FoundingFile.State;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +28,13 @@ import org.slf4j.LoggerFactory;
  */
 final class Founding {
   private static final String ADVICE =
-      "This node started with an empty disk, and waits to copy its shards from its peers. If the cluster is new, start all its nodes and run: skald found";
+      "This node started with an empty disk, and waits to copy its shards from its peers. Only if the cluster has never run, start all its nodes and run: skald found";
 
   private static final String RESTORED =
       "This cluster was made from a backup, so founding it would hide its data. A node with an empty disk copies its shards from its peers. If they are empty too, give each node the data folder that skald restore wrote for it";
+
+  private static final String LOST =
+      "This cluster has run before, and all its founders now have empty disks. Founding it again would hide that. Mount their volumes, or let them reach the cluster's other nodes. If all data is lost, restore a backup, or make a new cluster with skald init";
 
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
 
@@ -45,14 +47,12 @@ final class Founding {
   private final Node node;
   private final NodeConfig config;
   private final FoundingFile file;
-  private final boolean restored;
 
   /** Make it before the node opens its storage. */
   Founding(Node node, NodeConfig config) {
     this.node = node;
     this.config = config;
     file = FoundingFile.prepare(config.data());
-    restored = Files.exists(config.restoreMark());
     if (waiting()) {
       LOG.warn(advice());
     }
@@ -60,7 +60,7 @@ final class Founding {
 
   /** What an operator should do while this node is {@link #waiting}. */
   String advice() {
-    return restored ? RESTORED : ADVICE;
+    return config.restored() ? RESTORED : ADVICE;
   }
 
   /** Whether this node's disk has been neither founded nor filled from its peers. */
@@ -120,9 +120,13 @@ final class Founding {
     return untouched ? file.state() : new State("", file.state().ticket());
   }
 
-  /** The operator's command. A repeat finishes what an earlier one began, and does no more. */
-  CompletableFuture<Answer> found() {
-    if (restored) {
+  /**
+   * The operator's command. A repeat finishes what an earlier one began, and does no more.
+   *
+   * @param hasRun whether the operator knows that the cluster has run
+   */
+  CompletableFuture<Answer> found(boolean hasRun) {
+    if (config.restored()) {
       return completedFuture(Answer.problem(409, RESTORED));
     }
     if (config.node() >= config.founders()) {
@@ -130,10 +134,12 @@ final class Founding {
     }
     return CompletableFuture.supplyAsync(() -> askAll(""), OffLoop.THREADS)
         .thenCompose(
-            first ->
-                first.stream().allMatch(state -> state.filter(Founding::blank).isPresent())
-                    ? askAgainLater(first)
-                    : CompletableFuture.supplyAsync(() -> conclude(first), OffLoop.THREADS));
+            first -> {
+              if (!first.stream().allMatch(state -> state.filter(Founding::blank).isPresent())) {
+                return CompletableFuture.supplyAsync(() -> conclude(first), OffLoop.THREADS);
+              }
+              return hasRun ? completedFuture(Answer.problem(409, LOST)) : askAgainLater(first);
+            });
   }
 
   private static boolean blank(State state) {

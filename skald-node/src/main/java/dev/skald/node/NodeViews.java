@@ -76,8 +76,8 @@ final class NodeViews implements Views {
   }
 
   @Override
-  public CompletableFuture<Answer> found() {
-    return node.founding.found();
+  public CompletableFuture<Answer> found(boolean hasRun) {
+    return node.founding.found(hasRun);
   }
 
   @Override

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands of the Dockerfile and the StatefulSet, as plain processes with empty volumes. */
 @Timeout(240)
@@ -74,21 +73,24 @@ class ContainersTest {
   }
 
   @Test
-  @ExpectedToFail("With every volume gone, nothing is left to show that the cluster has run")
   void aClusterThatHasLostEveryVolumeIsNotFoundedAgain() throws Exception {
     install();
     for (int index = 1; index <= 3; index++) {
       startPod(index);
       health(index);
     }
-    found(60);
+    assertThat(found(60).exit()).isZero();
     stop();
     for (int index = 1; index <= 3; index++) {
       startPod(index);
       health(index);
     }
 
-    assertThat(found(60).exit()).isNotZero();
+    Cli again = found(60);
+
+    assertThat(again.exit()).isNotZero();
+    assertThat(again.err()).contains("has run before");
+    assertThat(health(1).status()).isEqualTo(503);
   }
 
   @Test
@@ -98,6 +100,9 @@ class ContainersTest {
 
     assertThat(health(1).body().path("detail").asString()).contains("made from a backup");
     assertThat(found(10).err()).contains("made from a backup");
+
+    startWithSecretsInEnvironment(3);
+    assertThat(health(3).body().path("detail").asString()).contains("made from a backup");
   }
 
   @Test

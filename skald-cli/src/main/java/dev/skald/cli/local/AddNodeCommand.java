@@ -5,6 +5,7 @@ import dev.skald.core.directory.Overview;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Endpoint;
 import dev.skald.node.setup.ClusterSetup;
+import dev.skald.node.setup.FoundedMark;
 import dev.skald.node.setup.NodeSetup;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -88,6 +89,7 @@ public final class AddNodeCommand extends FolderCommand {
   private ClusterFile.Node add(ClusterFile cluster, DirectoryClient directory, NodeSetup setup)
       throws IOException {
     List<Overview.Node> listed = directory.list().nodes();
+    FoundedMark.leaveIn(dir);
     Overview.Node last = listed.getLast();
     // An earlier run may have ended between listing its node and writing the folder.
     boolean unfinished =

@@ -7,6 +7,7 @@ import dev.skald.core.directory.Overview;
 import dev.skald.core.wire.Format;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
+import dev.skald.node.setup.FoundedMark;
 import dev.skald.node.storage.StoreCheck;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -78,6 +79,7 @@ public final class BackupCommand extends FolderCommand {
               DirectoryClient.options(cluster, List.copyOf(nodes.values()), plainHttp))) {
         contents = attemptUntilWhole(directory, client, folder);
       }
+      FoundedMark.leaveIn(dir);
       String name = folder.write(Instant.now(), contents);
       List<BackupFolder.Shard> shards = contents.shards();
       long size =

@@ -131,7 +131,7 @@ final class ClusterOptions {
 
   /** As {@link #create}, but the caller adds the data, the cache and {@code cluster.json}. */
   ClusterFile prepareWithoutData(Path folder, Example example) throws IOException {
-    return prepare(folder, example, ClusterSetup::withoutData);
+    return prepare(folder, example, ClusterSetup::forRestore);
   }
 
   private ClusterFile prepare(Path folder, Example example, UnaryOperator<ClusterSetup> adjust)

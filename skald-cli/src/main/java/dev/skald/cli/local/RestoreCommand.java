@@ -150,8 +150,6 @@ public final class RestoreCommand extends FolderCommand {
     for (NodeConfig config : configs) {
       RestoredFolder.claim(config.data(), config.clusterIdentity(), config.node());
       claimed.add(config.data());
-      Files.writeString(config.restoreMark(), "This cluster was made from a backup.\n");
-      Folders.sync(config.restoreMark());
       fill(config, backup.shards(), folder, build);
     }
     cluster = new AotCache(this::say).addTo(cluster);

@@ -57,6 +57,11 @@ final class Connection {
       description = "How long to keep trying (default: 15).")
   private int timeoutSeconds = 15;
 
+  /** The cluster's folder, if it was given. */
+  @Nullable Path dir() {
+    return dir;
+  }
+
   Transport open() {
     return open(urls, Duration.ofSeconds(timeoutSeconds));
   }

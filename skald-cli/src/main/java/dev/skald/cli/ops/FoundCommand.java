@@ -2,6 +2,8 @@ package dev.skald.cli.ops;
 
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
+import dev.skald.node.setup.FoundedMark;
+import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
@@ -18,8 +20,15 @@ final class FoundCommand extends ClusterCommand {
 
   @Override
   JsonNode ask(Transport cluster) {
-    JsonNode answer =
-        cluster.send(HttpCall.of("POST", "v1", "admin", "found").withHold(LISTENING)).join();
+    Path dir = connection.dir();
+    HttpCall found = HttpCall.of("POST", "v1", "admin", "found").withHold(LISTENING);
+    boolean hasRun = dir != null && FoundedMark.isIn(dir);
+    JsonNode answer = cluster.send(hasRun ? found.query("hasRun", "true") : found).join();
+    if (dir == null || !FoundedMark.leaveIn(dir)) {
+      err()
+          .line(
+              "skald: only a --dir that can be written keeps a record of this founding. Without one, never run found again on empty volumes: it would hide their loss");
+    }
     cluster.send(HttpCall.of("GET", "health")).join();
     return answer;
   }

@@ -129,7 +129,7 @@ public final class Api implements Router {
     add(GET, "metrics", METRICS, in -> later(views::metrics));
     add(GET, "v1/admin/node", INSPECT, in -> later(views::node));
     add(GET, "v1/admin/cluster", INSPECT, in -> later(views::cluster));
-    add(POST, "v1/admin/found", ADMIN, in -> later(views::found));
+    add(POST, "v1/admin/found", ADMIN, this::found);
     add(GET, "v1/admin/nodes", INSPECT, in -> directory("list", ""));
     add(PUT, "v1/admin/nodes/*", ADMIN, in -> directory("add", in.segment(3)));
     for (String verb : List.of("drain", "remove", "activate", "lead", "lead-nothing")) {
@@ -306,6 +306,11 @@ public final class Api implements Router {
 
   private Action directory(String verb, String subject) {
     return askWithBody(body -> new Request.Cluster(verb, subject, body));
+  }
+
+  private Action found(Incoming in) throws Rejection {
+    boolean hasRun = in.parameter("hasRun").equals("true");
+    return later(() -> views.found(hasRun));
   }
 
   private Action journal(Incoming in) throws Rejection {

@@ -33,5 +33,5 @@ public interface Views {
 
   CompletableFuture<Answer> assumeLost(String node);
 
-  CompletableFuture<Answer> found();
+  CompletableFuture<Answer> found(boolean hasRun);
 }

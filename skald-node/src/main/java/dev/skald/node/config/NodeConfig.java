@@ -64,14 +64,17 @@ public record NodeConfig(
       Path adminTokens,
       int maxConnections) {}
 
+  /** How the id of a {@linkplain #restored restored} cluster begins. */
+  public static final String RESTORED_PREFIX = "skald-restored-";
+
   /** Throws {@link ConfigException} if the file is missing or wrong. */
   public static NodeConfig load(Path file) {
     return parse(TextFiles.read(file), file);
   }
 
-  /** Exists if the cluster was made from a backup. It is with the keys, so it outlasts a disk. */
-  public Path restoreMark() {
-    return peer.authority().resolveSibling("restored");
+  /** Whether the cluster was made from a backup. Its id says so, since that outlasts any disk. */
+  public boolean restored() {
+    return cluster.startsWith(RESTORED_PREFIX);
   }
 
   /** As {@link #load}, for the node that this process is: its environment overrides the file. */

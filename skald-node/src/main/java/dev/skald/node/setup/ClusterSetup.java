@@ -61,6 +61,7 @@ public final class ClusterSetup {
   private boolean tlsByProxy;
   private boolean containers;
   private boolean withData = true;
+  private String idPrefix = "skald-";
 
   private ClusterSetup(List<String> hosts, int basePort) {
     checkCount(hosts.size());
@@ -103,11 +104,13 @@ public final class ClusterSetup {
     containers = true;
     int port = http.getFirst().port();
     http.replaceAll(endpoint -> new Endpoint(endpoint.host(), port));
-    return withoutData();
+    withData = false;
+    return this;
   }
 
-  /** Makes no data folders, because they are to be filled in another way. */
-  public ClusterSetup withoutData() {
+  /** Makes no data folders, because a backup is to fill them. Such a cluster can't be founded. */
+  public ClusterSetup forRestore() {
+    idPrefix = NodeConfig.RESTORED_PREFIX;
     withData = false;
     return this;
   }
@@ -131,7 +134,7 @@ public final class ClusterSetup {
   /** Writes the cluster into {@code dir}, which may hold other files but no cluster. */
   public Cluster write(Path dir) {
     Path root = dir.toAbsolutePath().normalize();
-    String id = "skald-" + Secrets.randomHex(8);
+    String id = idPrefix + Secrets.randomHex(8);
     NodeConfig.parse(configText(id, 0), Path.of(CONFIG)); // Fails before anything is written.
     requireNoCluster(root);
     try {
