@@ -17,17 +17,24 @@ final class Compactor {
   private final Executor journalThread;
   private final Executor windowThread;
   private final Consumer<RocksDBException> failed;
+  private final Runnable released;
   private final AtomicBoolean journalQueued = new AtomicBoolean();
 
   // These belong to the store's thread.
   private int smallJournalFiles = JournalFiles.FILES_TO_JOIN;
   private long mergedUpTo;
 
-  Compactor(RocksSettings settings, StorageThreads threads, Consumer<RocksDBException> failed) {
+  /** {@code released} runs each time that it stops using a family. */
+  Compactor(
+      RocksSettings settings,
+      StorageThreads threads,
+      Consumer<RocksDBException> failed,
+      Runnable released) {
     this.settings = settings;
     this.journalThread = threads.journalMerger;
     this.windowThread = threads.windowMerger;
     this.failed = failed;
+    this.released = released;
   }
 
   /** Takes note of what a checkpoint has added. */
@@ -107,6 +114,8 @@ final class Compactor {
     } catch (RocksDBException e) {
       failed.accept(e);
       return false;
+    } finally {
+      released.run();
     }
   }
 }

@@ -23,6 +23,7 @@ final class RocksStore implements Store {
   private static final int MOST_COMPACTION_POLLS = 250;
 
   final Upkeep upkeep;
+  final LiveDatabase live;
 
   private final StoreFolder folder;
   private final RocksSettings settings;
@@ -31,7 +32,6 @@ final class RocksStore implements Store {
   private final Executor worker;
   private final boolean onlyCopy;
   private final Reserve reserve;
-  private final LiveDatabase live;
   private final Prefetcher reads;
   private final SnapshotExport.Source exportSource;
 

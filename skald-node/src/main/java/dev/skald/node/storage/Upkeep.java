@@ -53,7 +53,7 @@ final class Upkeep {
     this.reserve = reserve;
     this.worker = worker;
     expiry = new Expiry(live::awaitReads);
-    compactor = new Compactor(settings, threads, this::compactionFailed);
+    compactor = new Compactor(settings, threads, this::compactionFailed, this::familyReleased);
     writer = new CheckpointWriter(folder, settings, threads.builders, expiry, compactor);
   }
 
@@ -170,6 +170,11 @@ final class Upkeep {
       }
       return false;
     }
+  }
+
+  /** Expiry passes over a family that is in use, and time may not move on to bring a new round. */
+  private void familyReleased() {
+    worker.execute(() -> attempt(this::deleteExpired));
   }
 
   private void compactionFailed(RocksDBException failure) {

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
 
 /** What has been deleted, replaced or has expired must leave every file of the data folder. */
 @Timeout(120)
@@ -149,6 +150,22 @@ class ErasureTest {
     for (int batch : distant) {
       assertThat(store.get(journalKey(1, batch))).isEqualTo(Rows.value(1000 * LATER, 8));
     }
+  }
+
+  @Test
+  void whatExpiresWhileItIsInUseIsDeletedAfterwards() throws RocksDBException {
+    save(new Rows().put(key(2, 1), secret(LATER)).put(journalKey(1, 1), secret(LATER)));
+    Database database = ((RocksStore) store).live.current();
+    Family window = database.windows().getFirst().family();
+    Family.Work expire =
+        () -> {
+          store.expire(2 * LATER);
+          save(new Rows()); // The store's thread has then had its round.
+          assertThat(filesWithSecret()).hasSize(2);
+        };
+    database.journal.use(() -> window.use(expire));
+    storage.eraser.pass();
+    await(() -> filesWithSecret().isEmpty());
   }
 
   @Test
