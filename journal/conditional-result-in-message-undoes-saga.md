@@ -7,6 +7,6 @@
 **Fix.** It is stored as `true`, and read back as present. Release 0.2.0 reads anything as null for a `Void`, and so sees the empty `Optional` that it always did.
 Letting it come back empty would have told the later step that the earlier one had not run.
 
-**Cost.** Such a field shows as `true` in journals and in actions' bodies. As a saga's own result it is still null.
+**Cost.** Such a field shows as `true` in journals. [Results and requests](published-void-shows-true.md) have null.
 
 **Test.** `PlansTest.aLaterMessageCanCarryWhetherAConditionalStepRan`, which failed before.

@@ -5,7 +5,7 @@
 **Cause.** JSON has one kind of number, and the round trip let the class go.
 
 **Fix.** Refusing would have failed every `Map<String, Object>` with a `Long` in it. The class is kept in [a mark](sorted-collection-comes-back-unsorted.md) after the number, and the round trip now insists on it.
-Jackson writes a `Byte` as an `int`, so that one is refused.
+It has [since stopped refusing](numbers-refused-after-upgrade.md) a number that no mark can keep.
 
 **Cost.** Two to seven bytes for each such number, and the marks' extra passes. A program that stored a `Double` and cast what came back to `BigDecimal` must read a `Number`.
 

@@ -88,7 +88,6 @@ class LateRepeatsTest {
   }
 
   @Test
-  @ExpectedToFail("The hash of a value holds the name of its class")
   void thoughItsClassHasBeenRenamed() {
     assertThat(repeat(taking(Order.class), FIRST, taking(Renamed.class), TURNED)).isEqualTo(200);
   }
@@ -112,7 +111,6 @@ class LateRepeatsTest {
   }
 
   @Test
-  @ExpectedToFail("A class that is no record is hashed as JSON, where a set has an order")
   void thoughItsSetIsInAnOrdinaryClass() {
     App app = taking(Ordinary.class);
 
@@ -120,7 +118,6 @@ class LateRepeatsTest {
   }
 
   @Test
-  @ExpectedToFail("A value with over 1,000 parts that must be written as JSON gets no hash")
   void thoughItHasVeryManyDates() {
     String days = ",'days':" + Collections.nCopies(1001, "'2030-01-01'") + "}";
     App app = taking(Dated.class);

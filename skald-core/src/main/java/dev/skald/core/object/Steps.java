@@ -13,6 +13,7 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.journal.Entry;
+import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
 import dev.skald.core.object.StepKeys.Taken;
@@ -28,9 +29,8 @@ import dev.skald.core.wire.Output;
  */
 final class Steps {
   /** The most bytes in a step's result. */
-  private static final int MAX_RESULT = 64 << 10;
-
   private final TurnContext context;
+
   private final Turns turns;
   private final Outbox outbox;
   private final StepKeys keys;
@@ -76,7 +76,7 @@ final class Steps {
       }
       Turns.Done done = run(object, step);
       // After the point of no return it could only be refused for ever.
-      int limit = step.undoable() ? MAX_RESULT : Request.MAX_BODY;
+      int limit = step.undoable() ? Json.MAX_STEP_RESULT : Request.MAX_BODY;
       byte[] result = Failure.checkSize("a step's result", done.result(), limit);
       if (step.undoable() && done.turn().deletes()) {
         throw new Failure(

@@ -7,8 +7,12 @@ import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -17,7 +21,15 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.json.JsonReadContext;
 import tools.jackson.core.util.JsonGeneratorDelegate;
+import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.std.DelegatingSerializer;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
@@ -36,7 +48,10 @@ final class ClassMarks {
     BIG_DECIMAL(BigDecimal::new),
     BIG_INTEGER(BigInteger::new),
     FLOAT(Float::valueOf),
-    SHORT(Short::valueOf);
+    SHORT(Short::valueOf),
+    BYTE(Byte::valueOf),
+    ATOMIC_INTEGER(text -> new AtomicInteger(Integer.parseInt(text))),
+    ATOMIC_LONG(text -> new AtomicLong(Long.parseLong(text)));
 
     @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
     private final Function<String, Number> parse;
@@ -52,6 +67,25 @@ final class ClassMarks {
   }
 
   private static final int SORTED = 1;
+
+  private static final ClassValue<Map<String, Field>> BY_JSON_NAME =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Field> computeValue(Class<?> type) {
+          Map<String, Field> byName = new HashMap<>();
+          Fields.stored(type).forEach(field -> byName.putIfAbsent(field.getName(), field));
+          Map<String, Field> byJsonName = new HashMap<>(byName);
+          if (!byName.isEmpty() && !JsonNode.class.isAssignableFrom(type)) {
+            for (BeanPropertyDefinition property : Annotations.describe(type).findProperties()) {
+              Field field = byName.get(property.getInternalName());
+              if (field != null) {
+                byJsonName.put(property.getName(), field);
+              }
+            }
+          }
+          return byJsonName;
+        }
+      };
 
   private final byte[] json;
 
@@ -181,8 +215,55 @@ final class ClassMarks {
     return kept.toBytes();
   }
 
+  /** Tells the {@link Generator} of the numbers that Jackson writes as an int or a long. */
+  static final class Disguises extends ValueSerializerModifier {
+    private static final long serialVersionUID = 1;
+
+    private static final Map<Class<?>, NumberClass> CLASSES =
+        Map.of(
+            Byte.class, NumberClass.BYTE,
+            AtomicInteger.class, NumberClass.ATOMIC_INTEGER,
+            AtomicLong.class, NumberClass.ATOMIC_LONG);
+
+    @Override
+    public ValueSerializer<?> modifySerializer(
+        SerializationConfig config, BeanDescription.Supplier bean, ValueSerializer<?> standard) {
+      NumberClass marked = CLASSES.get(bean.getBeanClass());
+      return marked == null ? standard : new Disguised(standard, marked);
+    }
+  }
+
+  private static final class Disguised extends DelegatingSerializer {
+    private final NumberClass marked;
+
+    Disguised(ValueSerializer<?> standard, NumberClass marked) {
+      super(standard);
+      this.marked = marked;
+    }
+
+    @Override
+    protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> standard) {
+      return new Disguised(standard, marked);
+    }
+
+    @Override
+    public void serialize(Object number, JsonGenerator out, SerializationContext context) {
+      if (out instanceof CarryingGenerator carrying
+          && carrying.delegate() instanceof Generator marks) {
+        marks.disguised = marked;
+        super.serialize(number, out, context);
+        marks.disguised = null;
+      } else {
+        super.serialize(number, out, context);
+      }
+    }
+  }
+
   /** Marks all that it can, since only a reader knows the declared types. */
   static final class Generator extends JsonGeneratorDelegate {
+    /** The class of the number that is being written, if Jackson writes it as another's. */
+    private @Nullable NumberClass disguised;
+
     Generator(JsonGenerator json) {
       super(json, false);
     }
@@ -207,20 +288,23 @@ final class ClassMarks {
     private @Nullable Object field() {
       TokenStreamContext place = streamWriteContext();
       Object owner = place.currentValue();
-      if (owner != null && place.inObject() && !Annotations.isJdk(owner.getClass())) {
-        for (Field field : Fields.stored(owner.getClass())) {
-          if (field.getName().equals(place.currentName())) {
-            return Fields.get(field, owner);
-          }
-        }
+      if (owner == null || !place.inObject() || Annotations.isJdk(owner.getClass())) {
+        return null;
       }
-      return null;
+      Field field = BY_JSON_NAME.get(owner.getClass()).get(place.currentName());
+      return field == null ? null : Fields.get(field, owner);
+    }
+
+    @Override
+    public JsonGenerator writeNumber(int number) {
+      super.writeNumber(number);
+      return disguised == null ? this : mark(disguised.tabs());
     }
 
     @Override
     public JsonGenerator writeNumber(long number) {
       super.writeNumber(number);
-      return mark(NumberClass.LONG.tabs());
+      return mark((disguised == null ? NumberClass.LONG : disguised).tabs());
     }
 
     @Override

@@ -382,10 +382,13 @@ public final class Codec<T> {
 
   /** Writes what a migration has returned, for the next version's codec to read. */
   static byte[] migrated(Object value) {
-    // Only a record's class says enough of its type to read it back.
-    return value instanceof Record && value.getClass().getTypeParameters().length == 0
+    if (!(value instanceof Record)) {
+      return Json.writeExactly(value);
+    }
+    // A generic record's class does not say enough to read it back, so it keeps every mark.
+    return value.getClass().getTypeParameters().length == 0
         ? MIGRATED.get(value.getClass()).toStore(value)
-        : Json.writeExactly(value);
+        : CarryingGenerator.write(Mappers.STORE.writer(), value, Lineage.Bequest.NOTHING, true);
   }
 
   /** Whether {@code stored} is {@code value} to this build. One that it can't read is not. */

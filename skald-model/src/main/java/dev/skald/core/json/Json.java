@@ -38,6 +38,7 @@ public final class Json {
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
   private static final byte[] REPLACEMENT = {'F', 'F', 'F', 'D'};
   private static final ObjectWriter WRITER = Mappers.STORE.writer();
+  private static final ObjectWriter SHOWN = WRITER.withAttribute(NoResult.SHOWN, true);
   private static final ObjectReader TREES = Mappers.TREE.readerFor(JsonNode.class);
 
   private static final ClassValue<ObjectReader> LENIENT =
@@ -57,12 +58,16 @@ public final class Json {
 
   /** Writes a value by the classes that it has, with the type tags that those ask for. */
   public static byte[] write(@Nullable Object value) {
-    return validText(writeExactly(value));
+    return validText(writeExactly(SHOWN, itemsIfContainer(value)));
   }
 
   /** As {@link #write}, but half a character stays, for the reader to keep or refuse. */
   public static byte[] writeExactly(@Nullable Object value) {
-    return writeExactly(WRITER, isContainer(value) ? itemsAsRoots(value) : value);
+    return writeExactly(WRITER, itemsIfContainer(value));
+  }
+
+  private static @Nullable Object itemsIfContainer(@Nullable Object value) {
+    return isContainer(value) ? itemsAsRoots(value) : value;
   }
 
   /** With no declared type to go by, Jackson leaves out the type tags of all but a root. */

@@ -3,18 +3,15 @@ package dev.skald.core.json;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.DeserializationConfig;
-import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.cfg.MapperConfig;
-import tools.jackson.databind.deser.DeserializationProblemHandler;
 import tools.jackson.databind.introspect.Annotated;
-import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
-import tools.jackson.databind.jsontype.TypeIdResolver;
+import tools.jackson.databind.type.TypeFactory;
 import tools.jackson.databind.util.ClassUtil;
 
 /** Hides from Jackson the annotation that has it pass over stored fields unseen. */
@@ -29,8 +26,8 @@ class LosslessAnnotations extends JacksonAnnotationIntrospector {
 
   /**
    * For values that are written back, it also hides those that omit fields, but see {@link
-   * OmittedNulls}, and those that put a fallback in place of a newer build's tag or constant, which
-   * the next write would then erase.
+   * OmittedNulls}, and those that put a fallback in place of a newer build's constant, which the
+   * next write would then erase.
    */
   static final class ForState extends LosslessAnnotations {
     private static final long serialVersionUID = 1;
@@ -42,10 +39,36 @@ class LosslessAnnotations extends JacksonAnnotationIntrospector {
 
     @Override
     public @Nullable Object findDeserializer(MapperConfig<?> config, Annotated annotated) {
-      Object own = super.findDeserializer(config, annotated);
-      return own instanceof Class<?> reader && annotated.getRawType().isEnum()
+      return guarded(super.findDeserializer(config, annotated), typeOf(annotated));
+    }
+
+    @Override
+    public @Nullable Object findContentDeserializer(MapperConfig<?> config, Annotated annotated) {
+      return guarded(
+          super.findContentDeserializer(config, annotated), typeOf(annotated).getContentType());
+    }
+
+    @Override
+    public @Nullable Object findKeyDeserializer(MapperConfig<?> config, Annotated annotated) {
+      Object own = super.findKeyDeserializer(config, annotated);
+      JavaType key = typeOf(annotated).getKeyType();
+      return own instanceof Class<?> reader && key != null && key.isEnumType()
+          ? new OwnFallbacks.KeyReader((KeyDeserializer) ClassUtil.createInstance(reader, true))
+          : own;
+    }
+
+    private static @Nullable Object guarded(@Nullable Object own, @Nullable JavaType type) {
+      return own instanceof Class<?> reader && type != null && type.isEnumType()
           ? new OwnFallbacks.Reader((ValueDeserializer<?>) ClassUtil.createInstance(reader, true))
           : own;
+    }
+
+    private static JavaType typeOf(Annotated annotated) {
+      JavaType type =
+          annotated instanceof AnnotatedMethod setter && setter.getParameterCount() == 1
+              ? setter.getParameterType(0)
+              : annotated.getType();
+      return type == null ? TypeFactory.unknownType() : type;
     }
 
     @Override
@@ -56,30 +79,6 @@ class LosslessAnnotations extends JacksonAnnotationIntrospector {
           : format
               .withoutFeature(JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_AS_NULL)
               .withoutFeature(JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE);
-    }
-
-    @Override
-    public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(
-        MapperConfig<?> config, Annotated annotated) {
-      JsonTypeInfo.Value tag = super.findPolymorphicTypeInfo(config, annotated);
-      return tag != null
-              && tag.getIdType() != JsonTypeInfo.Id.DEDUCTION
-              && config instanceof DeserializationConfig
-              && annotated instanceof AnnotatedClass
-          ? tag.withDefaultImpl(null)
-          : tag;
-    }
-  }
-
-  /** Gives {@code defaultImpl} back its other use: values from before their type had a tag. */
-  static final class Untagged extends DeserializationProblemHandler {
-    @Override
-    public @Nullable JavaType handleMissingTypeId(
-        DeserializationContext context, JavaType base, TypeIdResolver ids, String message) {
-      JsonTypeInfo tag = Annotations.ofClass(base.getRawClass(), JsonTypeInfo.class);
-      return tag != null && base.getRawClass().isAssignableFrom(tag.defaultImpl())
-          ? context.constructSpecializedType(base, tag.defaultImpl())
-          : null;
     }
   }
 }

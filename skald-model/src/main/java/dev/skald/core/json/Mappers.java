@@ -57,21 +57,12 @@ final class Mappers {
 
   /** For what Skald writes and reads back. */
   static final JsonMapper STORE =
-      exact(builder(MAX_DEPTH, Json.MAX_NAME))
-          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .annotationIntrospector(new LosslessAnnotations())
-          .addHandler(new SkippedFields.Collector())
-          .addModule(records(false))
-          .addModule(NoResult.Storage.module())
-          .addModule(new SimpleModule("classes").setSerializerModifier(new WholeClasses()))
-          .build();
+      stored(JsonMapper.builder(factory(MAX_DEPTH, Json.MAX_NAME))).build();
 
   /** As {@link #STORE}, for the values that have a {@link Seal}. */
   static final JsonMapper STATE =
-      STORE
-          .rebuild()
+      stored(KnownTags.builder(factory(MAX_DEPTH, Json.MAX_NAME)))
           .annotationIntrospector(new LosslessAnnotations.ForState())
-          .addHandler(new LosslessAnnotations.Untagged())
           .addModule(new SimpleModule("fallbacks").setDeserializerModifier(new OwnFallbacks()))
           .addModule(new SimpleModule("nulls").setSerializerModifier(new OmittedNulls()))
           .build();
@@ -104,18 +95,35 @@ final class Mappers {
 
   private Mappers() {}
 
+  private static JsonMapper.Builder stored(JsonMapper.Builder builder) {
+    return exact(common(builder))
+        .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .annotationIntrospector(new LosslessAnnotations())
+        .addHandler(new SkippedFields.Collector())
+        .addModule(records(false))
+        .addModule(NoResult.Storage.module())
+        .addModule(new SimpleModule("classes").setSerializerModifier(new WholeClasses()))
+        .addModule(new SimpleModule("numbers").setSerializerModifier(new ClassMarks.Disguises()));
+  }
+
   private static JsonMapper.Builder builder(int maxDepth, int maxName) {
-    JsonFactory factory =
-        new Parsers(
-            JsonFactory.builder()
-                .rootValueSeparator((String) null)
-                .recyclerPool(JsonRecyclerPools.threadLocalPool())
-                .streamReadConstraints(
-                    StreamReadConstraints.builder()
-                        .maxNestingDepth(maxDepth)
-                        .maxNameLength(maxName)
-                        .build()));
-    return JsonMapper.builder(factory)
+    return common(JsonMapper.builder(factory(maxDepth, maxName)));
+  }
+
+  private static JsonFactory factory(int maxDepth, int maxName) {
+    return new Parsers(
+        JsonFactory.builder()
+            .rootValueSeparator((String) null)
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .streamReadConstraints(
+                StreamReadConstraints.builder()
+                    .maxNestingDepth(maxDepth)
+                    .maxNameLength(maxName)
+                    .build()));
+  }
+
+  private static JsonMapper.Builder common(JsonMapper.Builder builder) {
+    return builder
         .accessorNaming(new ComponentsOnly())
         .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)

@@ -21,6 +21,9 @@ import tools.jackson.databind.module.SimpleModule;
 public final class NoResult {
   public static final Object INSTANCE = newVoid();
 
+  /** The attribute that is set while JSON is written for others, who see it as null. */
+  static final Object SHOWN = new Object();
+
   private static final Optional<Object> RAN = Optional.of(INSTANCE);
 
   private NoResult() {}
@@ -37,7 +40,11 @@ public final class NoResult {
                 @Override
                 public void serialize(
                     Void present, JsonGenerator out, SerializationContext context) {
-                  out.writeBoolean(true);
+                  if (context.getAttribute(SHOWN) == null) {
+                    out.writeBoolean(true);
+                  } else {
+                    out.writeNull();
+                  }
                 }
               })
           .addDeserializer(

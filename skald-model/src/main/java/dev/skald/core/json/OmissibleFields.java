@@ -44,6 +44,15 @@ public final class OmissibleFields {
         || !visited.add(new Place(holder, raw))) {
       return;
     }
+    try {
+      addParts(type, holder);
+    } catch (LinkageError | TypeNotPresentException lacksADependency) {
+      // Nor can Jackson look inside it, so only a serializer of the application's writes it.
+    }
+  }
+
+  private void addParts(JavaType type, String holder) {
+    Class<?> raw = type.getRawClass();
     if (raw.isRecord() && Annotations.all(raw).anyMatch(JsonInclude.class::isInstance)) {
       RecordField.of(type).forEach(field -> found.add(Shape.path(holder, field.name())));
     }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
@@ -14,14 +15,18 @@ import tools.jackson.databind.JavaType;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.deser.ContextualKeyDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.bean.BeanDeserializerBase;
+import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.deser.std.StdScalarDeserializer;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
- * Keeps an enum's own creator or deserializer from putting its fallback in place of a newer build's
- * constant, which the next write would erase. The fallback is what it gives for nonsense. Another
- * spelling of any other constant, such as its former name, is still read.
+ * Keeps the creator or deserializer of an enum, or of a class that stands for a text, from putting
+ * its fallback in place of a newer build's constant, which the next write would erase. The fallback
+ * is what it gives for nonsense. Another spelling of any other constant, such as its former name,
+ * is still read.
  */
 final class OwnFallbacks extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
@@ -41,6 +46,16 @@ final class OwnFallbacks extends ValueDeserializerModifier {
   }
 
   @Override
+  public ValueDeserializer<?> modifyDeserializer(
+      DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
+    return standard instanceof BeanDeserializerBase
+            && Annotations.any(bean.getBeanClass())
+            && Annotations.describe(bean.getBeanClass()).findJsonValueAccessor() != null
+        ? new TextReader(standard)
+        : standard;
+  }
+
+  @Override
   public KeyDeserializer modifyKeyDeserializer(
       DeserializationConfig config, JavaType type, KeyDeserializer standard) {
     return type.isEnumType() && Annotations.any(type.getRawClass())
@@ -54,6 +69,16 @@ final class OwnFallbacks extends ValueDeserializerModifier {
             || Mappers.STORE.valueToTree(constant).asString("").equals(stored));
   }
 
+  @SuppressWarnings("EnumOrdinal")
+  private static boolean isIndexOf(@Nullable Object constant, String stored) {
+    return constant instanceof Enum<?> named && Integer.toString(named.ordinal()).equals(stored);
+  }
+
+  /** A field with a serializer of its own does not show how the fallback itself is stored. */
+  private static boolean isRespelt(@Nullable BeanProperty property) {
+    return property != null && property.getAnnotation(JsonSerialize.class) != null;
+  }
+
   private static RuntimeException unknown(JsonParser parser) {
     return Problems.field(parser, "has a constant that this build lacks");
   }
@@ -62,9 +87,17 @@ final class OwnFallbacks extends ValueDeserializerModifier {
   static final class Reader extends StdScalarDeserializer<Object> {
     private final ValueDeserializer<?> own;
 
+    /** Whether its field's format stores a constant's position. */
+    private final boolean byIndex;
+
     Reader(ValueDeserializer<?> own) {
+      this(own, false);
+    }
+
+    private Reader(ValueDeserializer<?> own, boolean byIndex) {
       super(Enum.class);
       this.own = own;
+      this.byIndex = byIndex;
     }
 
     @Override
@@ -76,12 +109,11 @@ final class OwnFallbacks extends ValueDeserializerModifier {
     public ValueDeserializer<?> createContextual(
         DeserializationContext context, @Nullable BeanProperty property) {
       ValueDeserializer<?> reader = own.createContextual(context, property);
-      // A field with a spelling of its own does not show how the fallback itself is stored.
-      boolean respelt =
-          property != null
-              && (property.getAnnotation(JsonSerialize.class) != null
-                  || property.getAnnotation(JsonFormat.class) != null);
-      return respelt ? reader : new Reader(reader);
+      JsonFormat format = property == null ? null : property.getAnnotation(JsonFormat.class);
+      boolean index =
+          format != null
+              && (format.shape().isNumeric() || format.shape() == JsonFormat.Shape.ARRAY);
+      return isRespelt(property) ? reader : new Reader(reader, index);
     }
 
     @Override
@@ -98,31 +130,69 @@ final class OwnFallbacks extends ValueDeserializerModifier {
       String stored = parser.getString();
       Object constant = own.deserialize(parser, context);
       if (!isSpelt(constant, stored)
+          && !(byIndex && isIndexOf(constant, stored))
           && (numeric ? NUMBERS : TEXTS)
-              .stream().anyMatch(text -> gives(constant, text, numeric, context))) {
+              .stream().anyMatch(text -> gives(own, constant, text, numeric, context))) {
         throw unknown(parser);
       }
       return constant;
     }
+  }
 
-    private boolean gives(
-        @Nullable Object constant, String text, boolean numeric, DeserializationContext context) {
-      try (TokenBuffer nonsense = TokenBuffer.forGeneration()) {
-        if (numeric) {
-          nonsense.writeNumber(Integer.parseInt(text));
-        } else {
-          nonsense.writeString(text);
-        }
-        try (JsonParser parser = nonsense.asParserOnFirstToken(context)) {
-          return Objects.equals(constant, own.deserialize(parser, context));
-        }
-      } catch (RuntimeException hasNone) {
-        return false;
+  private static boolean gives(
+      ValueDeserializer<?> own,
+      @Nullable Object constant,
+      String text,
+      boolean numeric,
+      DeserializationContext context) {
+    try (TokenBuffer nonsense = TokenBuffer.forGeneration()) {
+      if (numeric) {
+        nonsense.writeNumber(Integer.parseInt(text));
+      } else {
+        nonsense.writeString(text);
       }
+      try (JsonParser parser = nonsense.asParserOnFirstToken(context)) {
+        return Objects.equals(constant, own.deserialize(parser, context));
+      }
+    } catch (RuntimeException hasNone) {
+      return false;
     }
   }
 
-  private static final class KeyReader extends KeyDeserializer {
+  /** For a class with a {@code @JsonValue}. */
+  private static final class TextReader extends DelegatingDeserializer {
+    TextReader(ValueDeserializer<?> own) {
+      super(own);
+    }
+
+    @Override
+    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> own) {
+      return new TextReader(own);
+    }
+
+    @Override
+    public ValueDeserializer<?> createContextual(
+        DeserializationContext context, @Nullable BeanProperty property) {
+      ValueDeserializer<?> reader = getDelegatee().createContextual(context, property);
+      boolean formatted = property != null && property.getAnnotation(JsonFormat.class) != null;
+      return formatted || isRespelt(property) ? reader : new TextReader(reader);
+    }
+
+    @Override
+    public @Nullable Object deserialize(JsonParser parser, DeserializationContext context) {
+      String stored = parser.hasToken(JsonToken.VALUE_STRING) ? parser.getString() : null;
+      Object value = super.deserialize(parser, context);
+      if (stored != null
+          && value != null
+          && !Mappers.STORE.valueToTree(value).asString("").equals(stored)
+          && gives(getDelegatee(), value, TEXTS.getFirst(), false, context)) {
+        throw unknown(parser);
+      }
+      return value;
+    }
+  }
+
+  static final class KeyReader extends KeyDeserializer implements ContextualKeyDeserializer {
     private final KeyDeserializer own;
 
     KeyReader(KeyDeserializer own) {
@@ -132,6 +202,16 @@ final class OwnFallbacks extends ValueDeserializerModifier {
     @Override
     public void resolve(DeserializationContext context) {
       own.resolve(context);
+    }
+
+    @Override
+    public KeyDeserializer createContextual(
+        DeserializationContext context, @Nullable BeanProperty property) {
+      KeyDeserializer reader =
+          own instanceof ContextualKeyDeserializer contextual
+              ? contextual.createContextual(context, property)
+              : own;
+      return isRespelt(property) ? reader : new KeyReader(reader);
     }
 
     @Override

@@ -11,6 +11,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +30,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
  * Compares a value with what its JSON reads back as. {@code equals} would not do: arrays and many
@@ -61,10 +64,10 @@ final class RoundTrip {
   /** The same pairs, in the order in which they were entered. */
   private final List<Pair> trail = new ArrayList<>();
 
-  /** Whether a number must keep its class, and a sorted map or set must go on sorting. */
+  /** Whether a sorted map or set must go on sorting. */
   private final boolean exact;
 
-  /** Whether one of those has not. */
+  /** Whether one has not, or a number has changed its class. */
   private boolean inexact;
 
   private RoundTrip(boolean exact) {
@@ -129,9 +132,9 @@ final class RoundTrip {
     if (!sameNumber(value, back)) {
       return becomes(value, back);
     }
-    return value.getClass() == back.getClass() || tolerate()
-        ? null
-        : new Change("", becomes(value, back).how() + "; store it as that, or declare its type");
+    // Where no mark can keep its class, it comes back by its size, as a client's number does.
+    inexact |= value.getClass() != back.getClass();
+    return null;
   }
 
   private boolean tolerate() {
@@ -348,12 +351,31 @@ final class RoundTrip {
 
   private @Nullable Change compareEachField(Object value, Object back) {
     for (Field field : Fields.stored(value.getClass())) {
-      Change change = compare(Fields.get(field, value), Fields.get(field, back));
+      Change change = compare(asDeclared(field, Fields.get(field, value)), Fields.get(field, back));
       if (change != null) {
         return change.under("." + field.getName());
       }
     }
     return null;
+  }
+
+  /** A field that names the class to read it as has not asked to go on sorting. */
+  private static @Nullable Object asDeclared(Field field, @Nullable Object value) {
+    if (value == null
+        || !sorts(value)
+        || comparatorOf(value) != null
+        || addsFields(value.getClass())) {
+      return value;
+    }
+    JsonDeserialize read = field.getAnnotation(JsonDeserialize.class);
+    if (read == null || read.as() == Void.class) {
+      return value;
+    }
+    return switch (value) {
+      case Map<?, ?> map -> new LinkedHashMap<>(map);
+      case Set<?> set -> new LinkedHashSet<>(set);
+      default -> value;
+    };
   }
 
   private @Nullable Change compareArrays(Object array, Object back) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigDecimal;
 import java.util.Collections;
@@ -18,7 +19,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonNaming;
 
 /** A mark keeps the class of its own value, through any build, and changes no other's. */
 class ClassMarksTest {
@@ -95,7 +98,6 @@ class ClassMarksTest {
   record Box<T>(T content) {}
 
   @Test
-  @ExpectedToFail("A generic record's class does not say enough to choose its marks")
   void aGenericRecordThatAMigrationReturnsKeepsItsNumbersClasses() {
     assertThat(Codec.of(Box.class).fromStore(Codec.migrated(new Box<>(5L))).content())
         .isEqualTo(5L);
@@ -131,5 +133,31 @@ class ClassMarksTest {
         .isEqualTo(new AddedFirst(2, 1L));
     assertThat(Codec.withoutDefaults(Older.class).fromStore(marked)).isEqualTo(new Older(1L));
     assertThatThrownBy(() -> rewrite(Older.class, marked)).isInstanceOf(UnreadableException.class);
+  }
+
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  static final class Offers {
+    private Map<Long, String> byPrice = new TreeMap<>();
+
+    public Map<Long, String> getByPrice() {
+      return Collections.unmodifiableMap(byPrice);
+    }
+  }
+
+  @Test
+  void aViewGoesOnSortingUnderAnotherName() {
+    assertThat(roundTrip(Offers.class, new Offers()).byPrice).isInstanceOf(TreeMap.class);
+  }
+
+  @Test
+  void aFieldThatStatesItsOwnFormNeedsNoMark() {
+    record Stated(
+        @JsonDeserialize(as = LinkedHashSet.class) Set<String> names,
+        @JsonFormat(shape = JsonFormat.Shape.STRING) Number count) {}
+
+    Stated back = roundTrip(Stated.class, new Stated(new TreeSet<>(Set.of("b", "a")), 5L));
+
+    assertThat(back.names).isInstanceOf(LinkedHashSet.class).containsExactly("a", "b");
+    assertThat(back.count.longValue()).isEqualTo(5);
   }
 }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonKey;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
@@ -13,10 +15,15 @@ import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.KeyDeserializer;
+import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /** An application's fallback reads what 0.2.0 stored, but never a newer build's constant. */
 class FallbacksTest {
@@ -84,7 +91,6 @@ class FallbacksTest {
   }
 
   @Test
-  @ExpectedToFail("A field's deserializer of items or keys is not tried for a fallback")
   void aDeserializerOfItemsTakesNoFallback() {
     record Newer(List<String> tiers) {}
     record Older(@JsonDeserialize(contentUsing = AnyTier.class) List<Tier> tiers) {}
@@ -115,6 +121,98 @@ class FallbacksTest {
     byte[] stored = Codec.withoutDefaults(Newer.class).toStore(new Newer(1));
 
     assertThatThrownBy(() -> Codec.withoutDefaults(Older.class).fromStore(stored))
+        .isInstanceOf(UnreadableException.class);
+  }
+
+  static final class Initial extends ValueSerializer<Tier> {
+    @Override
+    public void serialize(Tier tier, JsonGenerator out, SerializationContext context) {
+      out.writeName(tier == Tier.GOLD ? "gold" : "b");
+    }
+  }
+
+  static final class AnyKey extends KeyDeserializer {
+    @Override
+    public Object deserializeKey(String key, DeserializationContext context) {
+      return Tier.of(key);
+    }
+  }
+
+  enum Rank {
+    NONE;
+
+    @JsonCreator
+    static Rank of(int index) {
+      return NONE;
+    }
+  }
+
+  record Code(@JsonValue String text) {
+    @JsonCreator
+    static Code of(String text) {
+      return new Code(text.length() == 2 ? text : "??");
+    }
+  }
+
+  @Test
+  void theFallbackItselfIsStoredInAnySpelling() {
+    record Spelt(
+        @JsonSerialize(keyUsing = Initial.class) Map<Tier, Integer> respelt,
+        @JsonDeserialize(keyUsing = AnyKey.class) Map<Tier, Integer> keys,
+        @JsonDeserialize(contentUsing = AnyTier.class) List<Tier> items,
+        @JsonFormat(shape = JsonFormat.Shape.NUMBER) Rank rank,
+        List<Code> codes) {}
+    Map<Tier, Integer> basic = Map.of(Tier.BASIC, 1);
+    Spelt spelt =
+        new Spelt(
+            basic, basic, List.of(Tier.BASIC), Rank.NONE, List.of(Code.of("se"), Code.of("")));
+    Codec<Spelt> codec = Codec.withoutDefaults(Spelt.class);
+
+    assertThat(codec.fromStore(codec.toStore(spelt))).isEqualTo(spelt);
+  }
+
+  @Test
+  void aDeserializerOfKeysTakesNoFallback() {
+    record Older(@JsonDeserialize(keyUsing = AnyKey.class) Map<Tier, Integer> counts) {}
+
+    assertThatThrownBy(
+            () -> Codec.withoutDefaults(Older.class).fromStore(json("{'counts':{'PLATINUM':1}} ")))
+        .isInstanceOf(UnreadableException.class);
+  }
+
+  @Test
+  void aFieldsDefaultImplStillReadsAValueWithNoTag() {
+    assertThat(
+            Codec.withoutDefaults(UnknownFieldsTest.Sale.class)
+                .fromStore(json("{'payment':{'cents':1}} "))
+                .payment)
+        .isEqualTo(new UnknownFieldsTest.Coins(1));
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, defaultImpl = Post.class)
+  @JsonSubTypes(@JsonSubTypes.Type(value = Courier.class, name = "courier"))
+  interface Delivery {}
+
+  record Post(int days) implements Delivery {}
+
+  record Courier() implements Delivery {}
+
+  @Test
+  void aDefaultImplNeedNotBeListedAsASubtype() {
+    record Parcel(List<Delivery> legs) {}
+    Codec<Parcel> codec = Codec.withoutDefaults(Parcel.class);
+    Parcel parcel = new Parcel(List.of(new Post(2), new Courier()));
+
+    assertThat(codec.fromStore(codec.toStore(parcel))).isEqualTo(parcel);
+  }
+
+  @Test
+  @ExpectedToFail("A field with a serializer of its own does not show how the fallback is stored")
+  void aFieldWithItsOwnSerializerTakesNoFallback() {
+    record Older(@JsonSerialize(keyUsing = Initial.class) Map<Tier, Integer> counts) {}
+
+    assertThatThrownBy(
+            () -> Codec.withoutDefaults(Older.class).fromStore(json("{'counts':{'p':1}} ")))
         .isInstanceOf(UnreadableException.class);
   }
 }

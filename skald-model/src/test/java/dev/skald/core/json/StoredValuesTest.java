@@ -33,6 +33,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -410,6 +412,7 @@ class StoredValuesTest {
             -0.0,
             0.1f,
             (short) 5,
+            (byte) 5,
             BigInteger.TEN,
             BigDecimal.TEN,
             new BigDecimal("1.50"));
@@ -427,7 +430,10 @@ class StoredValuesTest {
         assertThat(root.fromStore(root.toStore(number))).isEqualTo(number);
       }
     }
-    assertRefused(new Loose((byte) 5, 5, Map.of(), List.of()), "\"one\"", "Byte");
+    Loose atomic =
+        roundTrip(new Loose(new AtomicLong(5), new AtomicInteger(6), Map.of(), List.of()));
+    assertThat(atomic.one).isInstanceOf(AtomicLong.class).hasToString("5");
+    assertThat(atomic.number).isInstanceOf(AtomicInteger.class).hasToString("6");
   }
 
   @JsonTypeInfo(
@@ -441,13 +447,12 @@ class StoredValuesTest {
   record Late(Map<String, Object> before, String kind, Object after) implements TaggedLate {}
 
   @Test
-  void aClassThatCanNotBeKeptBeforeATypesTagIsRefused() {
+  void beforeATypesTagANumberComesBackByItsSizeAndASortedMapIsRefused() {
     record Log(TaggedLate entry) {}
     Log log = new Log(new Late(Map.of("n", 2), "late", 3L));
 
     assertThat(roundTrip(log)).isEqualTo(log);
-    assertRefused(
-        new Log(new Late(Map.of("n", 2L), "late", 3)), "entry.before.n", "declare its type");
+    assertThat(roundTrip(new Log(new Late(Map.of("n", 2L), "late", 3L)))).isEqualTo(log);
     assertRefused(new Log(new Late(new TreeMap<>(), "late", 3)), "entry.before", "TreeMap");
   }
 
@@ -530,5 +535,15 @@ class StoredValuesTest {
       Shelf shelf = new Shelf(Map.of(key, List.of()));
       assertThat(codec.fromStore(codec.toStore(shelf))).isEqualTo(shelf);
     }
+  }
+
+  @Test
+  void thatAStepWithNoResultRanIsStoredButNotShown() {
+    record Outcome(Optional<Void> held) {}
+    Outcome ran = new Outcome(Optional.of((Void) NoResult.INSTANCE));
+
+    assertThat(roundTrip(ran).held).isPresent();
+    assertThat(Json.write(ran)).isEqualTo(json("{'held':null}"));
+    assertThat(Json.write(ran.held)).isEqualTo(json("null"));
   }
 }

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
@@ -284,7 +283,6 @@ class UnknownFieldsTest {
   }
 
   @Test
-  @ExpectedToFail("Only the defaultImpl of a class is hidden from Jackson")
   void norDoesTheDefaultImplOfAField() {
     String known = "{'payment':{'@type':'Coins','cents':1}}";
 
@@ -293,7 +291,6 @@ class UnknownFieldsTest {
   }
 
   @Test
-  @ExpectedToFail("A field with a spelling of its own does not show how the fallback is stored")
   void norAnEnumsFallbackInAFieldWithItsOwnFormat() {
     record Member(@JsonFormat(shape = JsonFormat.Shape.STRING) Tier tier) {}
 
@@ -308,7 +305,6 @@ class UnknownFieldsTest {
   }
 
   @Test
-  @ExpectedToFail("Only an enum's creator is tried for a fallback")
   void norTheFallbackOfATypeThatIsNoEnum() {
     record Member(Grade grade) {}
 

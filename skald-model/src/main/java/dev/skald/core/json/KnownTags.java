@@ -1,0 +1,99 @@
+package dev.skald.core.json;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DatabindContext;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.jsontype.NamedType;
+import tools.jackson.databind.jsontype.PolymorphicTypeValidator;
+import tools.jackson.databind.jsontype.TypeIdResolver;
+import tools.jackson.databind.jsontype.TypeResolverBuilder;
+import tools.jackson.databind.jsontype.TypeResolverProvider;
+import tools.jackson.databind.jsontype.impl.StdTypeResolverBuilder;
+
+/**
+ * Keeps a {@code defaultImpl} from taking the place of a newer build's subtype, which the next
+ * write would erase. It still reads its own tag, and values from before their type had one.
+ */
+final class KnownTags extends TypeResolverProvider {
+  private static final long serialVersionUID = 1;
+
+  /** Only a subclass of the builder may set a provider. */
+  private static final class Builder extends JsonMapper.Builder {
+    Builder(JsonFactory factory) {
+      super(factory);
+      typeResolverProvider(new KnownTags());
+    }
+  }
+
+  static JsonMapper.Builder builder(JsonFactory factory) {
+    return new Builder(factory);
+  }
+
+  @Override
+  protected TypeResolverBuilder<?> _constructStdTypeResolverBuilder(
+      MapperConfig<?> config, JsonTypeInfo.Value tag, JavaType base, JavaType annotated) {
+    return new StdTypeResolverBuilder(tag, annotated) {
+      @Override
+      protected TypeIdResolver idResolver(
+          DatabindContext context,
+          JavaType type,
+          PolymorphicTypeValidator validator,
+          Collection<NamedType> subtypes,
+          boolean writing,
+          boolean reading) {
+        TypeIdResolver ids = super.idResolver(context, type, validator, subtypes, writing, reading);
+        return reading && getDefaultImpl() != null ? new Ids(ids, getDefaultImpl()) : ids;
+      }
+    };
+  }
+
+  private record Ids(TypeIdResolver own, Class<?> fallback) implements TypeIdResolver {
+    /** Null has Jackson take the fallback, which need not be listed as a subtype. */
+    @Override
+    public @Nullable JavaType typeFromId(DatabindContext context, String id) {
+      JavaType type = own.typeFromId(context, id);
+      if (type == null
+          && context instanceof DeserializationContext reading
+          && !id.equals(own.idFromValueAndType(context, null, fallback))) {
+        throw Problems.field(reading.getParser(), "has a type's tag that this build lacks");
+      }
+      return type;
+    }
+
+    @Override
+    public void init(JavaType base) {
+      own.init(base);
+    }
+
+    @Override
+    public String idFromValue(DatabindContext context, Object value) {
+      return own.idFromValue(context, value);
+    }
+
+    @Override
+    public String idFromValueAndType(DatabindContext context, Object value, Class<?> type) {
+      return own.idFromValueAndType(context, value, type);
+    }
+
+    @Override
+    public String idFromBaseType(DatabindContext context) {
+      return own.idFromBaseType(context);
+    }
+
+    @Override
+    public String getDescForKnownTypeIds() {
+      return own.getDescForKnownTypeIds();
+    }
+
+    @Override
+    public JsonTypeInfo.Id getMechanism() {
+      return own.getMechanism();
+    }
+  }
+}
