@@ -14,3 +14,8 @@ and another's clock is slow, and an erasure pass deleted only the expired files 
 
 **What failed.** The race never showed when we repeated the old test, 100 times on idle cores and for four minutes on crowded ones, so the cause was found by reading, and we can't prove that CI met this one and no other.
 Giving the time again and again in the test would have hidden the gap. The new test's first version had a race of its own: it counted the files after letting go, when the fix might already have deleted them.
+
+**Another race in the same class.** Repeating the whole class, eight at a time on four cores, failed `checkpointedEntriesLeaveTheLogAfterTwoPassesThoughAPeerWantsThem` in 9 of 104 runs. We first blamed reused segment files.
+A line printed at each [relocation](waiting-shard-pins-log.md) showed the cause: the test never told the log that its entries were committed, so the log was free to move the last one, with the secret, past the closed segments.
+The test now appends as a replica does, with the index that is committed. On a node, a quiet shard's last entries can be moved like that just after a restart, before the replica has said what its store holds.
+They then leave at the third pass, not the second, which is still within `eraseWithin`.

@@ -206,6 +206,8 @@ class ErasureTest {
       log.trim(log.lastIndex(), log.lastIndex());
     }
     append(secret(0));
+    // This tells the log that the secret is committed. Until then it may be moved to the head.
+    append(Rows.value(1, 100));
     storage.eraser.pass();
     await(log::wantsCheckpoint);
     log.trim(log.lastIndex(), 0);
@@ -216,7 +218,7 @@ class ErasureTest {
     assertThat(storage.erasedBefore()).isPositive();
     append(Rows.value(1, 100));
     restart();
-    assertThat(List.of(log.firstIndex(), log.lastIndex())).containsExactly(403L, 403L);
+    assertThat(List.of(log.firstIndex(), log.lastIndex())).containsExactly(404L, 404L);
   }
 
   @Test
@@ -254,7 +256,7 @@ class ErasureTest {
   private void restart() {
     storage.close();
     start();
-    log.trim(402, 0);
+    log.trim(403, 0);
   }
 
   private void save(Rows rows) {
@@ -262,7 +264,7 @@ class ErasureTest {
   }
 
   private void append(byte[] payload) {
-    log.append(new Log.Entry(log.lastIndex() + 1, 1, 1, payload), 0);
+    log.append(new Log.Entry(log.lastIndex() + 1, 1, 1, payload), log.lastIndex());
     loop.runUntil(() -> log.synced() == log.written());
   }
 
