@@ -24,3 +24,6 @@ Every saga's and keyed request's call was then held for a retention. `release-ca
 
 **Test.** `RestoreTest.aHeldPurchase*`, `theHoldSpares*`, `acceptingNewKeys*`, `aSagaThatWaitsForNoCall*`, and `OpsTest.aReleaseSaysIf*`.
 `aBackupThatIsDaysOld*`, `*SeveralLaterBackups` and `aBackupOfARestoredCluster*` bring back the cases that the hold had displaced.
+
+**On real nodes,** 6,000 purchases were held on three nodes, past their deadline and through a node's restart. All completed within 22 s of the hold's end, each call under one key.
+That run showed a warning that named an era which had not begun: a shard had made its first secret just after another's cut. And with true dates, held calls were at first looked at every second, as if a clock were in doubt. Both are mended, with no test of their own.

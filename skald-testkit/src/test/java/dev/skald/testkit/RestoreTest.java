@@ -678,6 +678,26 @@ class RestoreTest {
   }
 
   @Test
+  @ExpectedToFail("The backup has no trace of an operator's later repeat")
+  void aCallThatAnOperatorRepeatedAfterTheBackupIsNotAppliedAgain() throws IOException {
+    troubles.addAll(Collections.nCopies(1000, new IOException("outage")));
+    press();
+    pass(Duration.ofMinutes(10));
+    Snapshot backup = backUp();
+    String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
+    ask(
+        Request.resolve(
+            "door", "front", call, Json.write(Map.of("applied", false, "repeat", true))));
+    troubles.clear();
+    pass(Duration.ofMinutes(10));
+    assertThat(keys).contains(call + "-r1");
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    pass(Duration.ofMinutes(10));
+
+    assertThat(keys).doesNotContain(call);
+  }
+
+  @Test
   void aHeldCallThatIsTooOldToSendSaysSoAtTheRelease() throws IOException {
     write();
     restore(backUp(), Duration.ofDays(2));

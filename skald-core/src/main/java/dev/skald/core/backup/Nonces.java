@@ -149,7 +149,7 @@ public final class Nonces {
       return null;
     }
     long backupAt = restoration.backupAt();
-    long eraBegan = lasting.from() > backupAt ? lasting.from() : 0;
+    long eraBegan = lasting.isUnsure(lasting.from()) ? lasting.from() : 0;
     return new Unsure(
         lasting.unsureFrom(),
         lasting.unsureUntil(),

@@ -142,8 +142,7 @@ sealed interface Secret extends Row {
       if (!held() || (now < reusable && !isUnsure(backupAt))) {
         return this;
       }
-      long start =
-          unsureUntil < reusable && !isUnsure(backupAt) ? reusable : Math.min(unsureFrom, reusable);
+      long start = unsureUntil <= backupAt ? reusable : Math.min(unsureFrom, reusable);
       return new Lasting(value, from, until, usesExpireAt, oldRetention, start, now + retention);
     }
 

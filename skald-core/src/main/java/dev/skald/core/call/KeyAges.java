@@ -82,6 +82,9 @@ final class KeyAges {
 
   /** When to look again at a call whose key {@link #mayBeForgotten}. */
   long recheckMillis(String service, Call call) {
+    if (mayHaveAnotherKey(call)) {
+      return EXPIRED_RECHECK_MILLIS;
+    }
     long now = context.loop.millis();
     if (now - doubtfulSince >= DOUBTFUL_RECHECK_MILLIS) {
       doubtfulSince = now;
