@@ -17,7 +17,11 @@ there was no time, and would not help one that is already on its way.
 as it does for one whose end was never recorded. It says so too if an attempt that could not begin is counted as a failure, which had made the counts look as if every
 attempt had ended. Blocking code is now waited for as long as its thread is busy.
 
-**What is left,** by reading. A new leader waits for the time-out only, and can't see blocking code that ignores its interrupt on another node, or from before a split. The late request's
+**Later still.** A new leader could not see blocking code that ignored its interrupt on an earlier one. From format 3, a node reports such code each second to whichever leader has its call, which believes that
+for 5 s. A new leader's wait of at least 10 s gives the first report time to come. It costs a small request a second for each such call.
+
+**What is left.** A node that is paused or cut off sends no report, and `norIfThatNodeIsSilent` is expected to fail. Closing that would take a commit before each `blocking`, to record its node, and would then bar
+`--not-applied` for as long as a dead node stayed down. By reading, the late request's
 answer is not read, so one that is sent and answered between the look-up and `resolve` goes unnoticed. `--applied` does not wait: work done by hand is done before Skald hears of it.
 
-**Test.** `EndedAttemptTest`, of which two cases failed before, and two more before the later change. No test covers the counts.
+**Test.** `EndedAttemptTest`, of which two cases failed before, and three more before the later changes. [The counts](put-off-action-gives-up.md) have their own.

@@ -9,6 +9,6 @@ refunded again. 0.2.0 does the same.
 that very key. The call's stored reason names it, so this needs no new field and survives a change of leader.
 
 **Cost.** An action that skips its latest request takes one more attempt, which is neither listed by itself nor counted towards `maxAttempts`. A batch whose look-up gives another first item
-every time stalls. A key that changes slowly, with the date or the configuration, still passes as it did.
+every time stalls. A key that changes slowly, with the date or the configuration, still passes as it did, and `aKeyThatChangesSlowly*` is expected to fail.
 
 **Test.** `RepeatedCallsTest.aRandomKeyIsNotSentAgainThoughItsFirstWasAnswered`, which was expected to fail, and `checkingThatANewKeyStaysTheSameCostsNoAttempt`.

@@ -803,6 +803,24 @@ class RepeatedCallsTest {
     assertThat(stalled().toString()).contains("changes at every attempt");
   }
 
+  @Test
+  @ExpectedToFail("It asks for just what a batch does that has finished one item")
+  void aKeyThatChangesSlowlyIsNotSentAgainEither() {
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenCompose(
+                    token ->
+                        post(attempt, "/refunds", attempt.number() == 1 ? "-monday" : "-tuesday"))
+                .thenCompose(done -> attempt.http(Http.get(REFUNDS), Bank::read));
+    answers(200, 200, 503, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(posts()).hasSize(1);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, " + LOST, "false, 200", "true, " + LOST, "true, 200"})
   void onlyTheBuildThatSentARequestMayLeaveItOut(boolean deploy, int firstAnswer) {

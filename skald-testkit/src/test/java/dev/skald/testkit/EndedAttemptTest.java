@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -145,8 +146,20 @@ class EndedAttemptTest {
   }
 
   @Test
-  @ExpectedToFail("A new leader waits only for the time-out, and can't see another node's threads")
   void norWhileItDoesSoOnAnEarlierLeader() {
+    assertRefusedAfterAChangeOfLeader(Node::resume);
+
+    cluster.time().runFor(6000);
+    assertThat(resolve(false)).isEqualTo(ResultCode.OK);
+  }
+
+  @Test
+  @ExpectedToFail("A node that says nothing can't be told from one that has died")
+  void norIfThatNodeIsSilent() {
+    assertRefusedAfterAChangeOfLeader(stillPaused -> {});
+  }
+
+  private void assertRefusedAfterAChangeOfLeader(Consumer<Node> afterwards) {
     cluster = clusterOf(3);
     asked = cluster.node(0);
     beginARetryOfAListedCall();
@@ -158,10 +171,13 @@ class EndedAttemptTest {
         .blocking(
             () -> {
               leader.pause();
-              cluster.time().runFor(30_000);
+              cluster.time().runFor(5000);
+              leader.host().retire();
+              afterwards.accept(leader);
+              cluster.time().runFor(25_000);
               return answers.add(resolve(false));
             });
-    cluster.time().runFor(1000);
+    cluster.time().runFor(31_000);
 
     assertThat(answers).containsExactly(ResultCode.CONFLICT);
   }

@@ -347,7 +347,12 @@ final class InFlightCall {
       OpenWork work = open;
       Loop clock = loop;
       long until = deadline;
-      env.lingering().add(call.idempotencyKey(), () -> work.any(clock.millis(), until));
+      env.lingering()
+          .add(
+              call.owner(),
+              call.idempotencyKey(),
+              () -> work.any(clock.millis(), until),
+              work::anyThread);
     }
   }
 

@@ -29,8 +29,12 @@ final class OpenWork {
     };
   }
 
+  boolean anyThread() {
+    return threads.get() > 0;
+  }
+
   /** A stage that an abandoned thread asked for never completes, so stages count until then. */
   boolean any(long now, long deadline) {
-    return threads.get() > 0 || (stages.get() > 0 && now <= deadline);
+    return anyThread() || (stages.get() > 0 && now <= deadline);
   }
 }

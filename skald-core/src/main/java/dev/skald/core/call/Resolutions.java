@@ -52,7 +52,7 @@ final class Resolutions {
   private static final Response DONE = Response.ok(new JsonObject().toBytes());
 
   private static final String STILL_OPEN =
-      "nothing was recorded, since a request of an attempt that has ended may still be sent: wait for the action's time-out, look the key up again, and then resolve it. If its blocking code never returns, restart the node that leads its shard";
+      "nothing was recorded, since a request of an attempt that has ended may still be sent: wait for the action's time-out, look the key up again, and then resolve it. If its blocking code never returns, restart the node that runs it, which has led its shard";
 
   /** How long a call rests after an attempt that outlasted an operator's wait. */
   private static final long REST_MILLIS = 60_000;
@@ -218,7 +218,7 @@ final class Resolutions {
 
   /** Turns away the resolutions that have waited as long as their requests may. */
   void tick(long now) {
-    context.env.lingering().forgetEnded();
+    context.env.lingering().forgetEnded(now);
     for (List<Waiter> waiters : waiting.values()) {
       while (!waiters.isEmpty() && waiters.getFirst().until <= now) {
         String why =

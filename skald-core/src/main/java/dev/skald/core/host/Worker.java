@@ -207,6 +207,10 @@ public final class Worker {
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
     router.tick();
     gateway().tick();
+    List<Request> reports = env.lingering().dueReports(env.node(), loop.millis());
+    if (!reports.isEmpty()) {
+      submit(reports, unheard -> {});
+    }
     if (health.stranded()) {
       gateway().stranded();
     }
