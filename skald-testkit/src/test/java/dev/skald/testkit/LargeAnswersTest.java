@@ -10,6 +10,7 @@ import dev.skald.api.Query;
 import dev.skald.api.Reply;
 import dev.skald.api.Turn;
 import dev.skald.api.View;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -181,6 +182,41 @@ class LargeAnswersTest {
     assertThat(answered).hasSize(200);
     assertThat(delivered).hasPositiveValue().hasValue(EXPORTS.get());
     assertThat(mostHeld.get() * (long) TEXT.length()).isLessThan(24 << 20);
+  }
+
+  @Test
+  void batchesWithShortAnswersDoNotWaitForAHandlerThatHasYetToAnswer() {
+    Cluster three =
+        new Cluster(cluster.app(), new Layout(3, 1, 6, cluster.layout().settings()), 1, null);
+    three.time().runUntil(three::healthy, 60_000);
+    three.time().runFor(10_000);
+    List<Request> takes = callsLed(three, "take", true);
+    three.node(0).submit(callsLed(three, "clear", true), answers -> {});
+    three.time().runFor(500);
+    three.node(0).submit(takes, answers -> {});
+    three.node(0).submit(callsLed(three, "clear", false), answers -> {}); // Finds their leaders.
+    three.time().runFor(500);
+    three.network().trap(frame -> frame.kind() == Frames.Kind.RESPONSE && frame.from() != 0);
+    for (int i = 0; i < 3; i++) {
+      three.node(0).submit(callsLed(three, "export", false), answers -> {});
+    }
+
+    List<Response> answers = new ArrayList<>();
+    three.node(0).submit(takes, answers::addAll);
+    three.time().runFor(300);
+
+    assertThat(answers).hasSameSizeAs(takes).allMatch(answer -> answer.code().succeeded());
+  }
+
+  /** Calls without keys, on shards that the first node leads or on the others. */
+  private static List<Request> callsLed(Cluster cluster, String handler, boolean byFirst) {
+    return IntStream.range(0, 60)
+        .<Request>mapToObj(i -> Request.call("doc", "d" + i, handler, Bytes.EMPTY, ""))
+        .filter(
+            call ->
+                (cluster.node(0).host().leaderOf(cluster.topology().shardOf(call.hash()).id()) == 0)
+                    == byFirst)
+        .toList();
   }
 
   private static String objectOf(Request call) {

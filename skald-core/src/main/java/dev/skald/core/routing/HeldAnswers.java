@@ -74,6 +74,11 @@ final class HeldAnswers {
     return Math.min(expected, limit / Pacer.PLACES);
   }
 
+  /** Such answers need no room, so their requests need not wait for what others have reserved. */
+  boolean expectsShortAnswers(List<Request> requests) {
+    return expectedBytes(requests) < Math.min((long) SHORT * requests.size(), limit / Pacer.PLACES);
+  }
+
   void learn(List<Request> requests, List<Response> answers) {
     for (int i = 0; i < requests.size(); i++) {
       Response answer = answers.get(i);

@@ -25,7 +25,11 @@ final class Pacer {
       waiting.add(
           () -> {
             placed = true;
-            held.reservations.await(new Claim(send, refuse));
+            if (held.expectsShortAnswers(group.requests) && !held.full()) {
+              send.run();
+            } else {
+              held.reservations.await(new Claim(send, refuse));
+            }
           });
       fill();
     }
