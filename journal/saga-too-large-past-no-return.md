@@ -11,5 +11,7 @@ After the decision nothing is ever undone in one turn, so the limit on calls no 
 
 **Cost.** Final steps' functions run twice. Work that could not be foreseen still stalls beyond 10,000 pieces or 4 MiB in a stage, as does such a result of over 1 MiB.
 Launching it in parts would need the pieces stored, and that is itself the write that is too large.
+Planning the stage again for each part would avoid that write, but a deploy between two parts could change the list, and the saga's row, which is written whole in each turn, would still hold every piece.
+A higher limit would only move the stall. Neither was built.
 
 **Test.** `PlansTest.aSagaThatWouldPassALimit*` and `moreCallsThan*`, which failed before.

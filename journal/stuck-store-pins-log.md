@@ -14,4 +14,7 @@
 **What remains.** They go in one frame, so stuck stores that together lack over 32 MiB of entries still hold the log. After a restart, the eraser no longer knows of a relocation, so it may report
 those entries' data as erased up to two passes early. They still go once the store has them.
 
+A larger frame would only move that limit, and is held in memory twice over. Several frames need a new kind of record, since an entry replaces all later ones and a crash between two frames would lose the rest.
+That changes the log's recovery and its format, and was not built.
+
 **Tests.** `SharedLogTest.aStoreThatCantBeWrittenKeepsItsEntriesWithoutTheRestOfTheLog`, and `LogRecoveryTest.norDoesThatOfAStuckStoresEntries`.
