@@ -7,6 +7,9 @@
 **Fix.** The command runs the main class for its manifest, and compares that with the history in the directory's restored store. `--force` skips the comparison.
 An independent tester then saw that a build with 0.2.0's jars was taken for a backup of format 3. That is refused, even with `--force`.
 
-**What is left.** It does not count stored work that needs a handler or a plan which the build lacks. That work waits and is listed.
+**Later.** It also took code that lacked a running saga's plan, because only a leader could count what stored work needs. That count reads nothing but rows, so it now takes any `Rows`, and the
+restore runs it on one replica of each shard. It hides what a split has given away, as a leader does. With `--classpath`, a restore thus reads all pending work once more, which was not measured.
 
-**Test.** `FoldersTest.aRestoreRefusesCodeThatLacksAMigrationUnlessItIsForced`.
+**What is left.** Messages in outboxes are not counted, since reading them takes a leader's channels. If only they need what the build lacks, they wait and are listed.
+
+**Test.** `FoldersTest.aRestoreRefusesCodeThatLacksAMigrationUnlessItIsForced` and `aRestoreRefusesCodeThatLacksARunningSagasPlan`.

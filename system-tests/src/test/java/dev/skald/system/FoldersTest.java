@@ -20,7 +20,6 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a command makes is durable and usable, and it harms nothing that it did not make. */
@@ -310,7 +309,6 @@ class FoldersTest {
   }
 
   @Test
-  @ExpectedToFail("Only a running leader counts the code that stored work needs")
   void aRestoreRefusesCodeThatLacksARunningSagasPlan() throws Exception {
     Path backups = temp.resolve("backups");
     try (RealCluster cluster = bank(BankBuild.original())) {
@@ -322,7 +320,11 @@ class FoldersTest {
 
     Cli restore = restore(backups, temp.resolve("restored"), "--classpath=" + code);
 
-    assertThat(restore.out() + restore.err()).contains("plan 1 of wire");
+    assertThat(restore.exit()).isNotZero();
+    assertThat(restore.err()).contains("plan 1 of wire");
+    Path both = BankBuild.original().withNewPlan().compileIn(temp);
+    Cli accepted = restore(backups, temp.resolve("restored"), "--classpath=" + both);
+    assertThat(accepted.exit()).as(accepted.err()).isZero();
   }
 
   @Test

@@ -2,7 +2,6 @@ package dev.skald.cli.local;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.deploy.Manifest;
-import dev.skald.core.deploy.Schema;
 import dev.skald.core.host.Restore;
 import dev.skald.core.json.Json;
 import dev.skald.node.config.ConfigException;
@@ -47,7 +46,8 @@ public final class RestoreCommand extends FolderCommand {
 
   @Option(
       names = "--force",
-      description = "Take a --classpath that can't read all that is stored, or can't be checked.")
+      description =
+          "Take a --classpath that can't read or finish all that is stored, or can't be checked.")
   private boolean force;
 
   @Mixin private ClusterOptions options = new ClusterOptions();
@@ -146,7 +146,7 @@ public final class RestoreCommand extends FolderCommand {
           "These settings give several nodes one data folder here; leave out --set data, and move"
               + " each node's folder afterwards");
     }
-    Schema build = options.namesCode() ? schemaToCheck(cluster, backup.format()) : null;
+    Manifest build = options.namesCode() ? buildToCheck(cluster, backup.format()) : null;
     for (NodeConfig config : configs) {
       RestoredFolder.claim(config.data(), config.clusterIdentity(), config.node());
       claimed.add(config.data());
@@ -158,7 +158,7 @@ public final class RestoreCommand extends FolderCommand {
   }
 
   /** Null with --force, which still takes no release that could not open the data at all. */
-  private @Nullable Schema schemaToCheck(ClusterFile cluster, int format)
+  private @Nullable Manifest buildToCheck(ClusterFile cluster, int format)
       throws IOException, InterruptedException {
     Path home = Path.of(cluster.dir());
     Folders.create(home.resolve("run"));
@@ -179,15 +179,15 @@ public final class RestoreCommand extends FolderCommand {
               + format
               + ". Build it with a later release.");
     }
-    return force ? null : build.schema();
+    return force ? null : build;
   }
 
-  /** Fails if {@code build} is given and can't read the data. */
+  /** Fails if {@code build} is given and can't read the data, or lacks code that its work needs. */
   private static void fill(
       NodeConfig config,
       List<BackupFolder.Shard> saved,
       BackupFolder folder,
-      @Nullable Schema build)
+      @Nullable Manifest build)
       throws IOException, InterruptedException {
     Restore restore =
         new Restore(
@@ -209,16 +209,18 @@ public final class RestoreCommand extends FolderCommand {
               saved.get(i).cut().parts(),
               files,
               (store, done) -> {
-                if (build != null) {
-                  obstacles.addAll(Restore.unreadableBy(build, store));
+                if (build != null && shard.nodes().getFirst() == config.node()) {
+                  obstacles.addAll(Restore.unreadableBy(build.schema(), store));
+                  Restore.lackedBy(build, shard, store)
+                      .forEach(part -> obstacles.add("Stored work needs " + part + "."));
                 }
                 restore.adapt(shard, store, done);
               });
           if (!obstacles.isEmpty()) {
             throw new IOException(
-                "Nothing was restored, since that code can't read the backup. "
+                "Nothing was restored, since that code can't read the backup, or finish its work. "
                     + String.join(" ", obstacles)
-                    + " With --force, work on such values waits for a build that can, and is listed as stalled.");
+                    + " With --force, such work waits for a build that can do it, and is listed as stalled.");
           }
         }
       }

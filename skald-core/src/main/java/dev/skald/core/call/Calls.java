@@ -12,6 +12,7 @@ import dev.skald.core.model.ServiceModel;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import java.util.ArrayDeque;
@@ -413,8 +414,8 @@ public final class Calls implements CallIntake {
   }
 
   /** Names the code that the call in this row needs. */
-  public void partsNeeded(Key row, Consumer<String> needed) {
-    Call call = context.rows.require(row, Call::read);
+  public static void partsNeeded(Rows rows, Key row, Consumer<String> needed) {
+    Call call = rows.require(row, Call::read);
     needed.accept(Parts.action(ServiceQueue.serviceOf(row), call.action()));
     if (call.replyTo() != null) {
       needed.accept(Parts.handler(call.replyTo().object().type(), call.replyTo().handler()));

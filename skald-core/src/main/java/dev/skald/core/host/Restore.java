@@ -8,18 +8,23 @@ import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.deploy.Agreement;
+import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.directory.Builds;
+import dev.skald.core.leader.Needs;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;
+import dev.skald.core.state.Sweep;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Turns the shards of a backup into those of a new cluster, whose nodes have not yet started. */
 public final class Restore {
@@ -67,6 +72,17 @@ public final class Restore {
   /** Why {@code build} could not read the old cluster's data, as far as this store tells. */
   public static List<String> unreadableBy(Schema build, Store store) {
     return Builds.historyIn(new Rows(new CommittedState(store))).unreadableBy(build);
+  }
+
+  /** The handlers, actions and plans that the shard's stored work needs and {@code build} lacks. */
+  public static Set<String> lackedBy(Manifest build, ShardSpec shard, Store store) {
+    CommittedState state = new CommittedState(store);
+    Rows rows = new Rows(state);
+    var unused = new Sweep(rows, state, shard); // Hides what a split has given away.
+    Set<String> parts = new TreeSet<>();
+    Needs.forEach(rows, parts::add);
+    parts.removeAll(build.parts());
+    return parts;
   }
 
   /**

@@ -132,8 +132,7 @@ final class Dispatcher {
           throw new Failure(ResultCode.INVALID, "a backup's request must be sent alone");
       case Request.ReleaseCalls release ->
           answer.accept(callRelease.begin(release.acceptNewKeys()));
-      case Request.ListNeeds page ->
-          answer.accept(new Needs(context, sagas, calls, outbox).page(page.cursor()));
+      case Request.ListNeeds page -> answer.accept(new Needs(context, outbox).page(page.cursor()));
       case Request.Find find -> answer.accept(find(find.search(), find.cursor(), pageSize(find)));
       case Request.ListRunning page ->
           answer.accept(

@@ -10,9 +10,10 @@ import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.saga.SagaEngine;
+import dev.skald.core.saga.SagaNeeds;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
+import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
@@ -27,7 +28,7 @@ import java.util.function.Consumer;
  * Counts the handlers, actions and plans that a shard's stored work refers to, a page of rows at a
  * time. A cursor is the shard's id and a row's key. After a split, some rows may be counted twice.
  */
-final class Needs {
+public final class Needs {
   private static final int ROWS_PER_PAGE = 1000;
 
   private static final Key FIRST = Key.of(Table.META.key());
@@ -43,15 +44,23 @@ final class Needs {
           Table.REFUSED_MESSAGE);
 
   private final Context context;
-  private final SagaEngine sagas;
-  private final Calls calls;
   private final Outbox outbox;
 
-  Needs(Context context, SagaEngine sagas, Calls calls, Outbox outbox) {
+  Needs(Context context, Outbox outbox) {
     this.context = context;
-    this.sagas = sagas;
-    this.calls = calls;
     this.outbox = outbox;
+  }
+
+  /** Reads all of a store that no leader runs. Messages in its outbox are left out. */
+  public static void forEach(Rows rows, Consumer<String> needed) {
+    for (Table table : TABLES) {
+      Key start = Key.of(table.key());
+      for (Key from = start; from != null; ) {
+        KeyPage page = rows.page(from, start.endOfPrefix(), ROWS_PER_PAGE);
+        page.keys().forEach(key -> visit(rows, table, key, needed));
+        from = page.next();
+      }
+    }
   }
 
   Response page(String cursor) throws Failure {
@@ -74,7 +83,7 @@ final class Needs {
         continue;
       }
       KeyPage page = context.rows.page(from.compareTo(start) > 0 ? from : start, end, left);
-      page.keys().forEach(key -> visit(table, key, needed));
+      page.keys().forEach(key -> visit(context.rows, table, key, needed));
       left -= page.keys().size();
       if (page.next() != null) {
         next = new Output(64).i32(context.shard.id()).raw(page.next().bytes()).toBytes();
@@ -97,11 +106,12 @@ final class Needs {
     }
   }
 
-  private void visit(Table table, Key key, Consumer<String> needed) {
+  private static void visit(Rows rows, Table table, Key key, Consumer<String> needed) {
     switch (table) {
-      case SAGA_INPUT -> sagas.partsNeeded(Address.read(key.from(Table.OWNER_AT)), needed);
-      case CALL -> calls.partsNeeded(key, needed);
-      default -> StoredWork.partsNeeded(context.rows, table, key, needed);
+      case SAGA_INPUT ->
+          SagaNeeds.partsNeeded(rows, Address.read(key.from(Table.OWNER_AT)), needed);
+      case CALL -> Calls.partsNeeded(rows, key, needed);
+      default -> StoredWork.partsNeeded(rows, table, key, needed);
     }
   }
 }

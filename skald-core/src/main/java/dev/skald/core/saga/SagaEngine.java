@@ -9,13 +9,11 @@ import dev.skald.core.channel.BadMessageException;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.RefusedMessages;
-import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.RequestBody;
 import dev.skald.core.context.Scan;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
-import dev.skald.core.deploy.Parts;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
@@ -374,30 +372,6 @@ public final class SagaEngine {
         && saga.status != SagaRow.Status.COMPENSATING
         && planner.planOf(saga) == null) {
       wake(saga, false);
-    }
-  }
-
-  /** Names the code that a running saga needs. An object's key tells of a step that it may undo. */
-  public void partsNeeded(Address address, Consumer<String> needed) {
-    SagaRow saga = running(address);
-    if (saga.status != SagaRow.Status.COMPENSATING) {
-      needed.accept(Parts.plan(address.type(), saga.terms.version(), saga.terms.shape()));
-    }
-    for (int i = 0; i < saga.branches.size(); i++) {
-      Branch branch = saga.branches.get(i);
-      if (branch.hasDetail && branch.state != Branch.State.CLOSED) {
-        SagaStore.Detail detail = store.detail(saga, i);
-        boolean finished =
-            saga.status == SagaRow.Status.FINISHING && branch.state == Branch.State.APPLIED;
-        // It may have to be sent again or undone, or the plan may read its result.
-        if (!finished || detail.result().length > 0) {
-          needed.accept(branch.part(detail.name()));
-        }
-      }
-    }
-    ReplyTo callback = saga.hasCallback ? store.origin(saga).replyTo() : null;
-    if (callback != null) {
-      needed.accept(Parts.handler(callback.object().type(), callback.handler()));
     }
   }
 

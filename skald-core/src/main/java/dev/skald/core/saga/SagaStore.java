@@ -75,9 +75,14 @@ final class SagaStore {
   }
 
   @Nullable SagaRow load(Address address) {
-    Key key = Key.of(Table.SAGA.key(address));
-    SagaRow saga = rows.get(key, in -> new SagaRow(address, key).restore(in));
+    SagaRow saga = stored(rows, address);
     return saga == null || context.isForgotten(saga.expiresAt) ? null : saga;
+  }
+
+  /** Its row, even if that has expired. */
+  static @Nullable SagaRow stored(Rows rows, Address address) {
+    Key key = Key.of(Table.SAGA.key(address));
+    return rows.get(key, in -> new SagaRow(address, key).restore(in));
   }
 
   /** A new saga, which is not stored until {@link #begin}. */
@@ -99,6 +104,10 @@ final class SagaStore {
   }
 
   Origin origin(SagaRow saga) {
+    return origin(rows, saga);
+  }
+
+  static Origin origin(Rows rows, SagaRow saga) {
     return rows.require(originKey(saga), Origin::read);
   }
 
@@ -161,6 +170,10 @@ final class SagaStore {
   }
 
   Detail detail(SagaRow saga, int branch) {
+    return detail(rows, saga, branch);
+  }
+
+  static Detail detail(Rows rows, SagaRow saga, int branch) {
     return rows.require(detailKey(saga, false, branch), Detail::read);
   }
 

@@ -1,0 +1,38 @@
+package dev.skald.core.saga;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.core.channel.ReplyTo;
+import dev.skald.core.deploy.Parts;
+import dev.skald.core.model.Address;
+import dev.skald.core.state.Rows;
+import java.util.function.Consumer;
+
+/** Tells from a saga's rows alone which code it will run. */
+public final class SagaNeeds {
+  private SagaNeeds() {}
+
+  /** Names the code that a running saga needs. An object's key tells of a step that it may undo. */
+  public static void partsNeeded(Rows rows, Address address, Consumer<String> needed) {
+    SagaRow saga = requireNonNull(SagaStore.stored(rows, address), "a running saga has no row");
+    if (saga.status != SagaRow.Status.COMPENSATING) {
+      needed.accept(Parts.plan(address.type(), saga.terms.version(), saga.terms.shape()));
+    }
+    for (int i = 0; i < saga.branches.size(); i++) {
+      Branch branch = saga.branches.get(i);
+      if (branch.hasDetail && branch.state != Branch.State.CLOSED) {
+        SagaStore.Detail detail = SagaStore.detail(rows, saga, i);
+        boolean finished =
+            saga.status == SagaRow.Status.FINISHING && branch.state == Branch.State.APPLIED;
+        // It may have to be sent again or undone, or the plan may read its result.
+        if (!finished || detail.result().length > 0) {
+          needed.accept(branch.part(detail.name()));
+        }
+      }
+    }
+    ReplyTo callback = saga.hasCallback ? SagaStore.origin(rows, saga).replyTo() : null;
+    if (callback != null) {
+      needed.accept(Parts.handler(callback.object().type(), callback.handler()));
+    }
+  }
+}
