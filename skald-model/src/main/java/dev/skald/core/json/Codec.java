@@ -195,19 +195,57 @@ public final class Codec<T> {
     }
     T value;
     try {
-      value = fromStoreExactly(json);
+      value = parse(json, null);
       if (place != null) {
         place.readWhole(value);
       }
     } catch (BadJsonException perhapsUnknownFields) {
-      SkippedFields skipped = new SkippedFields();
-      value = read(json, skipped);
-      if (place != null) {
-        place.read(value, skipped);
-      }
+      value = withUnknownFields(json, place);
     }
     requireNoMigratedPart(value);
     return value;
+  }
+
+  /** A field that can't be kept is dropped only where an earlier format would have dropped it. */
+  private T withUnknownFields(byte[] json, UnknownFields.@Nullable Place place) {
+    boolean mayDrop = !Seal.isOn(json) && !Seal.isWithheld(json) && !ClassMarks.anyIn(json);
+    SkippedFields skipped = new SkippedFields();
+    T value;
+    try {
+      value = parse(json, skipped);
+    } catch (BadJsonException bad) {
+      UnreadableException unreadable = new UnreadableException(String.valueOf(bad.getMessage()));
+      if (!mayDrop || skipped.sawRename()) {
+        throw unreadable;
+      }
+      skipped = new SkippedFields();
+      try {
+        value = Json.read(skipping(withInitial(Mappers.IGNORING.readerFor(type)), skipped), json);
+      } catch (BadJsonException notIgnored) {
+        throw unreadable;
+      }
+    }
+    forgetOwn(value, skipped);
+    if (place != null) {
+      if (mayDrop) {
+        skipped.forgetOutside(value);
+      }
+      place.read(value, skipped);
+    }
+    return value;
+  }
+
+  /** A type may write what it does not read, and that is no other build's. */
+  private void forgetOwn(T value, SkippedFields skipped) {
+    if (skipped.mayBeOwn()) {
+      SkippedFields own = new SkippedFields();
+      try {
+        Json.readStored(skipping(store, own), writer.write(value));
+      } catch (BadJsonException unreadable) {
+        own = new SkippedFields();
+      }
+      skipped.forgetOwn(own);
+    }
   }
 
   private byte[] current(byte[] stored) {
@@ -224,15 +262,31 @@ public final class Codec<T> {
 
   private T read(byte[] json, SkippedFields skipped) {
     try {
-      return parse(json, skipped);
+      T value = parse(json, skipped);
+      forgetOwn(value, skipped);
+      return value;
     } catch (BadJsonException bad) {
       throw new UnreadableException(String.valueOf(bad.getMessage()));
     }
   }
 
-  /** Reads JSON that has no version tag. An unknown field fails. */
+  /** Reads JSON that has no version tag. A field that this build would not write fails. */
   public T fromStoreExactly(byte[] json) {
-    return parse(json, null);
+    try {
+      return parse(json, null);
+    } catch (BadJsonException bad) {
+      SkippedFields skipped = new SkippedFields();
+      T value;
+      try {
+        value = read(json, skipped);
+      } catch (UnreadableException still) {
+        throw bad;
+      }
+      if (!skipped.byRecord().isEmpty()) {
+        throw bad;
+      }
+      return value;
+    }
   }
 
   private T parse(byte[] json, @Nullable SkippedFields skipped) {

@@ -1,7 +1,10 @@
 package dev.skald.core.json;
 
+import com.fasterxml.jackson.annotation.JsonTypeId;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.lang.reflect.Field;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DatabindContext;
@@ -48,9 +51,33 @@ final class KnownTags extends TypeResolverProvider {
           boolean writing,
           boolean reading) {
         TypeIdResolver ids = super.idResolver(context, type, validator, subtypes, writing, reading);
-        return reading && getDefaultImpl() != null ? new Ids(ids, getDefaultImpl()) : ids;
+        Class<?> fallback = getDefaultImpl();
+        return reading && fallback != null && !choosesItsTag(fallback, tag, subtypes)
+            ? new Ids(ids, fallback)
+            : ids;
       }
     };
+  }
+
+  /** Whether its values may write any tag, such as the unknown one that they were read with. */
+  private static boolean choosesItsTag(
+      Class<?> fallback, JsonTypeInfo.Value tag, @Nullable Collection<NamedType> subtypes) {
+    if (tag.getInclusionType() != JsonTypeInfo.As.EXISTING_PROPERTY) {
+      return !Annotations.isJdk(fallback)
+          && Annotations.all(fallback).anyMatch(JsonTypeId.class::isInstance);
+    }
+    List<String> fields = Fields.stored(fallback).stream().map(Field::getName).toList();
+    boolean named =
+        subtypes != null
+            && subtypes.stream()
+                .anyMatch(listed -> listed.getType() == fallback && listed.hasName());
+    return !named
+        || (tag.getIdVisible()
+            && Annotations.describe(fallback).findProperties().stream()
+                .anyMatch(
+                    property ->
+                        property.getName().equals(tag.getPropertyName())
+                            && fields.contains(property.getInternalName())));
   }
 
   private record Ids(TypeIdResolver own, Class<?> fallback) implements TypeIdResolver {

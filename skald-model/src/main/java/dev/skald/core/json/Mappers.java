@@ -28,6 +28,7 @@ import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.DefaultAccessorNamingStrategy;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.LogicalType;
@@ -67,7 +68,11 @@ final class Mappers {
           .addModule(new SimpleModule("nulls").setSerializerModifier(new OmittedNulls()))
           .build();
 
-  // As those two, for JSON that has ClassMarks.
+  /** As {@link #STORE}, but {@code ignoreUnknown} has its way, as it had in earlier formats. */
+  static final JsonMapper IGNORING =
+      STORE.rebuild().annotationIntrospector(new JacksonAnnotationIntrospector()).build();
+
+  // As STORE and STATE, for JSON that has ClassMarks.
   static final JsonMapper MARKED_STORE = STORE.rebuild().addModule(MarkedReaders.module()).build();
   static final JsonMapper MARKED_STATE = STATE.rebuild().addModule(MarkedReaders.module()).build();
 
@@ -100,6 +105,7 @@ final class Mappers {
         .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .annotationIntrospector(new LosslessAnnotations())
         .addHandler(new SkippedFields.Collector())
+        .addModule(new SimpleModule("builders").setDeserializerModifier(new BuiltValues()))
         .addModule(records(false))
         .addModule(NoResult.Storage.module())
         .addModule(new SimpleModule("classes").setSerializerModifier(new WholeClasses()))

@@ -287,7 +287,9 @@ class UnknownFieldsTest {
     String known = "{'payment':{'@type':'Coins','cents':1}}";
 
     assertThat(turn(Sale.class, known, same -> same)).isEqualTo(known);
-    assertKept(Sale.class, "{'payment':{'@type':'Voucher','cents':1}}");
+    for (int again = 0; again < 2; again++) { // Jackson remembers what it has taken a tag for.
+      assertKept(Sale.class, "{'payment':{'@type':'Voucher','cents':1}}");
+    }
   }
 
   @Test
