@@ -103,7 +103,6 @@ class LateRepeatsTest {
   }
 
   @Test
-  @ExpectedToFail("An ended saga does not know its version, so the newest plan reads its repeat")
   void thoughANewerPlanTakesAnotherInput() {
     App next = taking(Order.class).saga(plan(2, Migrated.class));
 
@@ -126,6 +125,18 @@ class LateRepeatsTest {
         .isEqualTo(200);
   }
 
+  public record Noted(Set<String> tags, String note) {}
+
+  @Test
+  void thoughItIsWrittenForANewerPlanThatHasAddedAField() {
+    App next = taking(Order.class).saga(plan(2, Noted.class));
+
+    assertThat(repeat(taking(Order.class), FIRST, next, "{'tags':['a','b'],'note':''}"))
+        .isEqualTo(200);
+    assertThat(repeat(taking(Order.class), FIRST, next, "{'tags':['a','b'],'note':'x'}"))
+        .isEqualTo(409);
+  }
+
   private static App awaiting(int version, String signal) {
     return App.named("shop")
         .saga(
@@ -137,7 +148,6 @@ class LateRepeatsTest {
   }
 
   @Test
-  @ExpectedToFail("An ended saga does not know its version, so the newest plan judges a signal")
   void aLateSignalConflictsThoughTheNewestPlanHasDroppedIt() {
     Cluster cluster =
         new Cluster(awaiting(1, "go"), new Layout(1, 1, 1, Settings.DEFAULT), 1, null);

@@ -16,6 +16,8 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.MalformedException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes signals and cancels, from clients and from handlers, or says why it can't. */
@@ -228,7 +230,7 @@ final class Interventions {
       throws Failure {
     SagaRow.Signal earlier = saga.signal(name);
     if (earlier != null) {
-      if (!repeats.ofSignal(body, saga, earlier, planOf(saga), canAskAgain)) {
+      if (!repeats.ofSignal(body, saga, earlier, plansOf(saga), canAskAgain)) {
         throw new Failure(ResultCode.CONFLICT, "that signal has come already, with another body");
       }
       return;
@@ -242,11 +244,15 @@ final class Interventions {
       throw new Failure(ResultCode.UNKNOWN, Planner.lacking(saga));
     }
     int step = plan == null ? -1 : plan.signalStep(name);
-    if (plan == null || step < 0) {
+    // A plan that has been retired may have had that signal.
+    boolean retired =
+        saga.endedVersion != 0
+            && context.catalog.saga(saga.address.type(), saga.endedVersion) == null;
+    if (step < 0 && !retired) {
       throw new Failure(
           ResultCode.NOT_FOUND, saga.address.type() + " waits for no signal \"" + name + "\"");
     }
-    if (saga.ended() || saga.hasPassed(step, plan.step(step).stage())) {
+    if (plan == null || saga.ended() || saga.hasPassed(step, plan.step(step).stage())) {
       throw new Failure(ResultCode.CONFLICT, "the saga has gone on without that signal");
     }
     byte[] stored = value.of(plan, step);
@@ -254,9 +260,21 @@ final class Interventions {
         saga, new SagaRow.Signal(step, name, body.fingerprint(), body.meaning()), stored, sender);
   }
 
-  /** An ended saga no longer knows its version. */
-  @Nullable SagaModel planOf(SagaRow saga) {
-    return saga.ended() ? context.catalog.saga(saga.address.type()) : planner.planOf(saga);
+  /** The newest stands in for an ended saga's own, if that is not known or has been retired. */
+  private @Nullable SagaModel planOf(SagaRow saga) {
+    if (!saga.ended()) {
+      return planner.planOf(saga);
+    }
+    SagaModel own = context.catalog.saga(saga.address.type(), saga.endedVersion);
+    return own != null ? own : context.catalog.saga(saga.address.type());
+  }
+
+  /** What a repeat may have been written for: the saga's plan or, once it has ended, the newest. */
+  List<SagaModel> plansOf(SagaRow saga) {
+    SagaModel newest = saga.ended() ? context.catalog.saga(saga.address.type()) : null;
+    return Stream.concat(Stream.ofNullable(planOf(saga)), Stream.ofNullable(newest))
+        .distinct()
+        .toList();
   }
 
   private void cancel(SagaRow saga, String sender) throws Failure {

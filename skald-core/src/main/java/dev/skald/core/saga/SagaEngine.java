@@ -102,7 +102,7 @@ public final class SagaEngine {
           new SagaStore.Origin(input.json(), null),
           input.value());
 
-    } else if (!repeats.ofStart(body, saga, interventions.planOf(saga))) {
+    } else if (!repeats.ofStart(body, saga, interventions.plansOf(saga))) {
       throw new Failure(ResultCode.CONFLICT, "a saga with that id was started with another body");
     }
     int waitMillis = published.needsAttention(saga) ? 0 : request.waitMillis();

@@ -506,6 +506,7 @@ final class SagaMachine {
   private void end(SagaRow saga, SagaRow.Status status) {
     boolean completed = status == SagaRow.Status.COMPLETED;
     saga.status = status;
+    saga.endedVersion = context.rows.format() >= Format.V3 ? saga.terms.version() : 0;
     journal.ended(saga);
     ReplyTo replyTo = saga.hasCallback ? store.origin(saga).replyTo() : null;
     if (replyTo != null) {

@@ -4,7 +4,9 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.RequestBody;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Journal;
+import dev.skald.core.json.Codec;
 import dev.skald.core.model.SagaModel;
+import dev.skald.core.request.ResultCode;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  * bodies in its rows, and an ended one only in its journal.
  */
 record SagaRepeats(SagaStore store, Journal journal) {
-  boolean ofStart(RequestBody body, SagaRow saga, @Nullable SagaModel plan) throws Failure {
-    return body.repeats(
+  boolean ofStart(RequestBody body, SagaRow saga, List<SagaModel> plans) throws Failure {
+    return repeats(
+        body,
         saga.fingerprint,
         saga.meaning,
-        plan == null ? null : plan.input(),
+        plans.stream().map(SagaModel::input).toList(),
         () ->
             saga.ended()
                 ? inJournal(saga, "", entry -> entry.outcome() == Entry.Verdict.STARTED)
@@ -30,14 +33,17 @@ record SagaRepeats(SagaStore store, Journal journal) {
       RequestBody body,
       SagaRow saga,
       SagaRow.Signal taken,
-      @Nullable SagaModel plan,
+      List<SagaModel> plans,
       boolean canAskAgain)
       throws Failure {
-    int step = plan == null ? -1 : plan.signalStep(taken.name());
-    return body.repeats(
+    return repeats(
+        body,
         taken.fingerprint(),
         taken.meaning(),
-        plan == null || step < 0 ? null : plan.signalCodec(step),
+        plans.stream()
+            .filter(plan -> plan.signalStep(taken.name()) >= 0)
+            .map(plan -> plan.signalCodec(plan.signalStep(taken.name())))
+            .toList(),
         () ->
             saga.ended()
                 ? signalInJournal(saga, taken.name(), canAskAgain)
@@ -54,6 +60,24 @@ record SagaRepeats(SagaStore store, Journal journal) {
         throw unfinished;
       }
       return null; // A handler is answered in order, so the first signal's hash must do.
+    }
+  }
+
+  /** The first of {@code codecs} that can read the body judges it. */
+  private static boolean repeats(
+      RequestBody body,
+      long fingerprint,
+      long meaning,
+      List<Codec<Object>> codecs,
+      RequestBody.FirstBody first)
+      throws Failure {
+    try {
+      return body.repeats(fingerprint, meaning, codecs.isEmpty() ? null : codecs.getFirst(), first);
+    } catch (Failure unread) {
+      if (unread.code() != ResultCode.INVALID || codecs.size() < 2) {
+        throw unread;
+      }
+      return repeats(body, fingerprint, meaning, codecs.subList(1, codecs.size()), first);
     }
   }
 

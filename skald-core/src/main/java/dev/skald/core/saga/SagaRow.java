@@ -85,6 +85,9 @@ final class SagaRow implements Row {
 
   SagaModel.Terms terms = NO_TERMS;
 
+  /** Its plan's version, which outlasts its terms if it ended in format 3, or else 0. */
+  int endedVersion;
+
   /** The hash of the time-outs that its deadline was made of, or 0. It is stored from format 3. */
   long timeOuts;
 
@@ -265,6 +268,7 @@ final class SagaRow implements Row {
       if (in.remaining() > 0) {
         readMeanings(in);
       }
+      endedVersion = in.remaining() > 0 ? in.varint() : 0;
       return this;
     }
     nonce = in.i64();
@@ -315,10 +319,13 @@ final class SagaRow implements Row {
     }
     if (ended()) {
       out.varint(startedAt).varint(phaseAt - startedAt);
-      if (meanings) {
+      if (meanings || endedVersion != 0) {
         writeMeanings(out.bool(purged));
       } else if (purged) {
         out.bool(true);
+      }
+      if (endedVersion != 0) {
+        out.varint(endedVersion);
       }
       return;
     }

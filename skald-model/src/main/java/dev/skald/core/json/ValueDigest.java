@@ -125,6 +125,7 @@ public final class ValueDigest {
         && !Iterable.class.isAssignableFrom(type)
         && !Map.class.isAssignableFrom(type)
         && !Fields.stored(type).isEmpty()
+        && Fields.stored(type).equals(Fields.all(type))
         && !Annotations.any(type);
   }
 

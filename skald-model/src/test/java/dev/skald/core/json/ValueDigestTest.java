@@ -94,4 +94,21 @@ class ValueDigestTest {
 
     assertThat(of(new Priced(new Money()))).isZero();
   }
+
+  static final class Memo {
+    public long cents;
+    private transient String text = "";
+
+    public String getText() {
+      return text;
+    }
+  }
+
+  @Test
+  void aTransientFieldCountsIfJsonHasIt() {
+    Memo other = new Memo();
+    other.text = "rent";
+
+    assertThat(of(other)).isNotEqualTo(of(new Memo()));
+  }
 }
