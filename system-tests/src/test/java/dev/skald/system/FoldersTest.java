@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,50 @@ class FoldersTest {
         assertThat(run.err()).as(command).contains("a node with another data folder holds it");
         assertThat(run.exit()).isNotZero();
       }
+    }
+  }
+
+  @Test
+  void downStopsTheNodesOfAFolderThatHasBeenRenamedButNotThoseOfItsOriginal() throws Exception {
+    Path copy = temp.resolve("copy");
+    Path renamed = temp.resolve("renamed");
+    RealCluster live = RealCluster.up(temp.resolve("live"), "--nodes=1");
+    List<ProcessHandle> started = List.of(live.process("n1"), live.process("provider"));
+    try {
+      Files.createDirectories(copy.resolve("n1"));
+      Files.createDirectories(copy.resolve("run"));
+      for (String file : List.of("cluster.json", "run/n1.pid", "run/n1.mark")) {
+        Files.copy(live.dir().resolve(file), copy.resolve(file));
+      }
+      assertThat(Cli.succeed("down", "--dir", copy).out()).contains("Nothing");
+      assertThat(started).allMatch(ProcessHandle::isAlive);
+
+      Files.move(live.dir(), renamed);
+
+      assertThat(Cli.succeed("down", "--dir", renamed).out()).contains("Stopped", "provider");
+      for (ProcessHandle process : started) {
+        assertThat(process.onExit()).succeedsWithin(Duration.ofSeconds(60));
+      }
+    } finally {
+      started.forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  @Test
+  void aClusterThatHasLostItsFirstNodesFolderCanStillBeLookedAfter() throws Exception {
+    try (RealCluster cluster = RealCluster.up(temp.resolve("live"), "--shards=3")) {
+      Path dir = cluster.dir();
+      String token = Cli.succeed("token", "add", "shop", "metrics", "--dir", dir).out().strip();
+      cluster.kill("n1");
+      Folders.delete(dir.resolve("n1"));
+
+      assertThat(Cli.succeed("token", "revoke", "shop", "--dir", dir).err()).contains("n1");
+      assertThat(dir.resolve("n2/client.tokens")).content().doesNotContain(token);
+      assertThat(Cli.succeed("up", "--dir", dir).err()).contains("n1 is not started");
+      assertThat(Cli.succeed("add-node", "--dir", dir, "--no-start").out()).contains("n4");
+      assertThat(Json.tree(Files.readAllBytes(dir.resolve("cluster.json"))).at("/nodes/3/command"))
+          .asString()
+          .contains("n4/node.toml");
     }
   }
 

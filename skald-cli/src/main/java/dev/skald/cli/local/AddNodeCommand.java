@@ -62,8 +62,7 @@ public final class AddNodeCommand extends FolderCommand {
       if (cluster.separateHosts() != (host != null)) {
         throw new ConfigException("Give --host if, and only if, the cluster was made with --hosts");
       }
-      NodeSetup setup =
-          new NodeSetup(Path.of(cluster.dir()), Path.of(cluster.nodes().getFirst().config()));
+      NodeSetup setup = new NodeSetup(Path.of(cluster.dir()), Path.of(cluster.model().config()));
       List<ClusterFile.Node> added = new ArrayList<>();
       for (int i = 0; i < count; i++) {
         ClusterFile before = cluster;
@@ -115,7 +114,7 @@ public final class AddNodeCommand extends FolderCommand {
     List<Overview.Node> all = directory.add(name, details).nodes();
     int id = all.stream().map(Overview.Node::name).toList().indexOf(name);
     ClusterSetup.Node made = setup.write(all.subList(0, id + 1));
-    ClusterFile.Node model = cluster.nodes().getFirst();
+    ClusterFile.Node model = cluster.model();
     String config = made.config().toString();
     return new ClusterFile.Node(
         name,

@@ -126,6 +126,12 @@ record ClusterFile(
         .orElse(nodes.getFirst());
   }
 
+  /** The nodes whose configuration is gone, as with their folder, unless that is all of them. */
+  List<Node> lost() {
+    List<Node> lost = nodes.stream().filter(node -> Files.notExists(Path.of(node.config))).toList();
+    return lost.size() < nodes.size() ? lost : List.of();
+  }
+
   /** The cluster's identity, which a copy of its folder shares and a restored cluster does not. */
   Optional<String> id() {
     return model().loadConfig().map(NodeConfig::cluster);

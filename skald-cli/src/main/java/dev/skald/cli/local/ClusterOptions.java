@@ -174,7 +174,7 @@ final class ClusterOptions {
 
   /** An option can't change a cluster that exists, so one that disagrees with it is a mistake. */
   void requireMatch(ClusterFile cluster) {
-    ClusterFile.Node first = cluster.nodes().getFirst();
+    ClusterFile.Node first = cluster.model();
     NodeConfig config = NodeConfig.load(Path.of(first.config()));
     match("--nodes", nodes, config.founders());
     match("--port", port, config.nodes().getFirst().http().getPort() - 10);

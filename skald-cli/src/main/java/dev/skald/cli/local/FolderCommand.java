@@ -28,6 +28,10 @@ abstract class FolderCommand implements Callable<Integer> {
     return CommandLine.ExitCode.OK;
   }
 
+  final void warn(String line) {
+    spec.commandLine().getErr().println("skald: " + line);
+  }
+
   final void say(String line) {
     spec.commandLine().getOut().println(line);
   }

@@ -23,6 +23,8 @@ import java.util.UUID;
 final class Launches {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
+  private static final String MARK = "-Dskald.up=";
+
   private final Path run;
 
   Launches(Path run) {
@@ -68,8 +70,8 @@ final class Launches {
     return run.resolve(name + ".stopped");
   }
 
-  /** The process that was started under that name, if it still runs. */
-  Optional<ProcessHandle> find(String name) throws IOException {
+  /** The process that was started under that name and with that log, if it still runs. */
+  Optional<ProcessHandle> find(String name, Path log) throws IOException {
     Path pidFile = run.resolve(name + ".pid");
     Path markFile = run.resolve(name + ".mark");
     if (!Files.exists(pidFile) || !Files.exists(markFile)) {
@@ -79,8 +81,21 @@ final class Launches {
     String mark = mark(Files.readString(markFile));
     return pid.matches("\\d{1,18}")
         ? ProcessHandle.of(Long.parseLong(pid))
-            .filter(process -> process.info().commandLine().orElse("").contains(mark))
+            .filter(
+                process -> {
+                  String line = process.info().commandLine().orElse("");
+                  return line.contains(mark) || (line.contains(MARK) && worksBeside(process, log));
+                })
         : Optional.empty();
+  }
+
+  /** A process's working folder follows a rename, which its mark does not, and never a copy. */
+  private static boolean worksBeside(ProcessHandle process, Path log) {
+    try {
+      return Files.isSameFile(Path.of("/proc/" + process.pid() + "/cwd"), log.resolveSibling("."));
+    } catch (IOException goneOrAnothers) {
+      return false;
+    }
   }
 
   void forget(String name) throws IOException {
@@ -92,6 +107,6 @@ final class Launches {
 
   /** It depends on the folder too, so that a copy of a folder can't stop the original's nodes. */
   private String mark(String id) {
-    return "-Dskald.up=" + UUID.nameUUIDFromBytes((run + id).getBytes(UTF_8));
+    return MARK + UUID.nameUUIDFromBytes((run + id).getBytes(UTF_8));
   }
 }

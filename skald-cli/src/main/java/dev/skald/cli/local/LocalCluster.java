@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A cluster's processes on this machine. Only one command at a time may hold it. */
 final class LocalCluster implements AutoCloseable {
@@ -47,7 +48,11 @@ final class LocalCluster implements AutoCloseable {
   }
 
   boolean startedByUp(Program program) throws IOException {
-    return launches.find(program.name()).isPresent();
+    return find(program).isPresent();
+  }
+
+  private Optional<ProcessHandle> find(Program program) throws IOException {
+    return launches.find(program.name(), program.log(dir));
   }
 
   /** Starts those that aren't running. If one of them exits, stops the others that it started. */
@@ -96,7 +101,7 @@ final class LocalCluster implements AutoCloseable {
   List<String> stop(List<? extends Program> programs) throws IOException, InterruptedException {
     List<String> names = new ArrayList<>();
     for (Program program : programs) {
-      if (launches.find(program.name()).map(ProcessHandle::destroy).isPresent()) {
+      if (find(program).map(ProcessHandle::destroy).isPresent()) {
         names.add(program.name());
       }
     }
@@ -107,7 +112,7 @@ final class LocalCluster implements AutoCloseable {
         if (overdue > GRACE.toNanos()) {
           throw new IOException(program.name() + " can't be stopped; is it another user's?");
         } else if (overdue > 0) {
-          launches.find(program.name()).ifPresent(ProcessHandle::destroyForcibly);
+          find(program).ifPresent(ProcessHandle::destroyForcibly);
         }
         Thread.sleep(POLL);
       }

@@ -88,6 +88,13 @@ public final class TokenCommand {
     @Override
     void run() throws IOException {
       TokenLock.holding(dir, this::revoke);
+      for (ClusterFile.Node lost : ClusterFile.read(dir).lost()) {
+        if (Probe.listens(lost)) {
+          throw new IOException(
+              "%s still runs, and may accept the token, but %s is gone. The other nodes' files have been changed."
+                  .formatted(lost.name(), lost.config()));
+        }
+      }
       say("Revoked " + name + ".");
       remind(this);
     }
@@ -121,19 +128,24 @@ public final class TokenCommand {
 
   private static List<Path> files(Path dir, Function<NodeConfig.Http, Path> which)
       throws IOException {
-    return ClusterFile.read(dir).nodes().stream()
+    ClusterFile cluster = ClusterFile.read(dir);
+    List<ClusterFile.Node> lost = cluster.lost();
+    return cluster.nodes().stream()
+        .filter(node -> !lost.contains(node))
         .map(node -> which.apply(NodeConfig.load(Path.of(node.config())).http()))
         .distinct()
         .toList();
   }
 
   private static void remind(FolderCommand command) throws IOException {
-    if (ClusterFile.read(command.dir).separateHosts()) {
-      command
-          .spec
-          .commandLine()
-          .getErr()
-          .println("skald: this takes effect once you copy each node's *.tokens to its host.");
+    ClusterFile cluster = ClusterFile.read(command.dir);
+    for (ClusterFile.Node lost : cluster.lost()) {
+      command.warn(
+          "%s's tokens are unchanged, since %s is gone. If it comes back, give it another node's *.tokens."
+              .formatted(lost.name(), lost.config()));
+    }
+    if (cluster.separateHosts()) {
+      command.warn("this takes effect once you copy each node's *.tokens to its host.");
     }
   }
 }

@@ -3,6 +3,8 @@ package dev.skald.cli.local;
 import dev.skald.node.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -38,8 +40,15 @@ public final class UpCommand extends FolderCommand {
       if (ClusterFile.hasMoved(dir)) {
         local.file().write();
       }
-      local.start(local.file().programs(), timeoutOption.timeout());
-      for (ClusterFile.Program program : local.file().programs()) {
+      List<ClusterFile.Program> programs = new ArrayList<>(local.file().programs());
+      for (ClusterFile.Node lost : local.file().lost()) {
+        programs.remove(lost);
+        warn(
+            "%s is not started, since %s is gone. Put its folder back, or replace it with add-node and remove-node."
+                .formatted(lost.name(), lost.config()));
+      }
+      local.start(programs, timeoutOption.timeout());
+      for (ClusterFile.Program program : programs) {
         say("%-9s%s".formatted(program.name() + " ", program.http()));
       }
       if (local.file().nodes().size() == 1) {

@@ -98,9 +98,7 @@ public final class UpgradeCommand extends FolderCommand {
       throws IOException, InterruptedException {
     Manifest build;
     try {
-      build =
-          Preflight.manifestOf(
-              after.nodes().getFirst(), Path.of(after.dir()), timeoutOption.timeout());
+      build = Preflight.manifestOf(after.model(), Path.of(after.dir()), timeoutOption.timeout());
     } catch (IOException doesNotStart) {
       if (!force) {
         throw doesNotStart;
