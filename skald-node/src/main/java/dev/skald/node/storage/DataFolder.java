@@ -1,6 +1,7 @@
 package dev.skald.node.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.wire.Format;
 import java.io.Closeable;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The layout of a data folder, whose it is, and the lock that keeps a second process out. */
 final class DataFolder implements AutoCloseable {
@@ -27,6 +29,7 @@ final class DataFolder implements AutoCloseable {
 
   private final Path root;
   private final Closeable lock;
+  private volatile @Nullable PinnedFile identityFile;
 
   private DataFolder(Path root, Closeable lock) {
     this.root = root;
@@ -153,10 +156,34 @@ final class DataFolder implements AutoCloseable {
     Folders.sync(root);
   }
 
+  /** Notes which folder this is, once it has been claimed, since its files are used by path. */
+  void pin() throws IOException {
+    identityFile = new PinnedFile(root.resolve(IDENTITY));
+  }
+
+  /** Whether its path still leads to the folder that was pinned. */
+  boolean isInPlace() {
+    return look() == PinnedFile.Found.SAME;
+  }
+
+  /** Throws if another data folder has taken its path, whose files the node would overwrite. */
+  void requireNotReplaced() {
+    if (look() == PinnedFile.Found.ANOTHER) {
+      throw refusal("is no longer the one that this node opened");
+    }
+  }
+
+  private PinnedFile.Found look() {
+    return requireNonNull(identityFile, "the folder is not pinned").look();
+  }
+
   @Override
   public void close() throws IOException {
-    try {
-      lock.close();
+    try (lock) {
+      PinnedFile pinned = identityFile;
+      if (pinned != null) {
+        pinned.close();
+      }
     } finally {
       IN_USE.remove(root);
     }

@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -134,7 +133,7 @@ final class FileDisk implements Disk {
 
   private static @Nullable Object identityOf(Path file) throws IOException {
     try {
-      return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+      return PinnedFile.keyOf(file);
     } catch (NoSuchFileException e) {
       throw new IOException(file + " has been deleted", e);
     }

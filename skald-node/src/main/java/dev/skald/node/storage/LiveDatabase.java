@@ -71,7 +71,7 @@ final class LiveDatabase {
     try {
       reopen();
     } catch (IOException | RocksDBException e) {
-      if (!empty && !onlyCopy && Database.isDamage(e)) {
+      if (!empty && !onlyCopy && Database.isDamage(e) && folder.isInPlace()) {
         LOG.error(
             "DAMAGE in {}: {}. It is set aside, and peers will supply it",
             folder.path,
@@ -272,15 +272,19 @@ final class LiveDatabase {
 
   /**
    * Notes a failure if it, or a look at the files, proves damage, and says whether it does. A
-   * shortage or an I/O error can strike every node at once, and must not have replicas discarded.
+   * shortage, an I/O error or a renamed folder can strike every node at once, and must not have
+   * replicas discarded.
    */
   boolean noteDamage(Exception failure) {
     Exception proof = Database.isDamage(failure) ? failure : lookForMissingFile();
-    if (proof != null && !damaged) {
+    if (proof == null || !folder.isInPlace()) {
+      return false;
+    }
+    if (!damaged) {
       damaged = true;
       LOG.error("DAMAGE in {}: {}", folder.path, proof.getMessage());
     }
-    return proof != null;
+    return true;
   }
 
   private @Nullable DamagedFilesException lookForMissingFile() {

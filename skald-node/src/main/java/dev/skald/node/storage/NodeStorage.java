@@ -25,6 +25,7 @@ import org.rocksdb.RocksDBException;
 public final class NodeStorage implements Storage, AutoCloseable {
   private static final long FIRST_TOP_UP_MILLIS = 5000;
   private static final long TOP_UP_MILLIS = 60_000;
+  private static final long WATCH_MILLIS = 200;
 
   private final DataFolder folder;
   private final StorageThreads threads;
@@ -69,6 +70,12 @@ public final class NodeStorage implements Storage, AutoCloseable {
     eraser = new Eraser(folder, log, stores.values(), settings, threads);
     eraser.start();
     threads.later(FIRST_TOP_UP_MILLIS, this::topUpReserve);
+    threads.later(WATCH_MILLIS, this::watchFolder);
+  }
+
+  private void watchFolder() {
+    folder.requireNotReplaced();
+    threads.later(WATCH_MILLIS, this::watchFolder);
   }
 
   private void topUpReserve() {
@@ -114,6 +121,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
       DataFolder folder = DataFolder.lock(dataDir);
       try {
         folder.claim(clusterId, node);
+        folder.pin();
         return new NodeStorage(folder, onlyCopy, limits, fatal);
       } catch (IOException | RuntimeException e) {
         folder.close();

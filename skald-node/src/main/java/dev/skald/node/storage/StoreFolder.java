@@ -17,11 +17,21 @@ final class StoreFolder {
   final Path path;
   private final Path scratch;
   private final String name;
+  private final DataFolder data;
+
+  /** Whether any contents in place are an empty store of {@link #makeEmpty}'s. */
+  private boolean madeEmpty;
 
   StoreFolder(DataFolder data, int shard) {
+    this.data = data;
     name = Integer.toUnsignedString(shard);
     path = data.stores().resolve(name);
     scratch = data.scratch();
+  }
+
+  /** While the data folder has been renamed or unmounted, what is at its path proves nothing. */
+  boolean isInPlace() {
+    return data.isInPlace();
   }
 
   /** A path for temporary work, on the same file system. */
@@ -42,14 +52,19 @@ final class StoreFolder {
   }
 
   /**
-   * Puts an empty store in place of a closed one's contents, if any. It is never staged, since one
-   * that a failure left there would be taken for the next snapshot.
+   * Puts an empty store in place. Contents that have turned up there are set aside. It is never
+   * staged, since one that a failure left there would be taken for the next snapshot.
    */
   void makeEmpty(RocksSettings settings) throws IOException, RocksDBException {
     Path empty = newScratchPath();
     try {
       new Database(empty, settings, Database.Mode.CREATE).close();
-      delete();
+      if (madeEmpty) {
+        delete();
+      } else {
+        setAside();
+      }
+      madeEmpty = true;
       Folders.move(empty, path);
     } finally {
       Folders.deleteScratch(empty);
@@ -84,6 +99,7 @@ final class StoreFolder {
 
   /** Moves a closed store out of the way, in place of any set aside before. */
   void setAside() throws IOException {
+    madeEmpty = false;
     Path aside = path.resolveSibling(name + ".damaged");
     for (Path contents : List.of(path, next())) {
       if (Folders.exists(contents)) {
