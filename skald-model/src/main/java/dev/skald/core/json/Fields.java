@@ -1,10 +1,14 @@
 package dev.skald.core.json;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Looks inside the application's values without running any of its code. */
@@ -31,7 +35,9 @@ final class Fields {
       new ClassValue<>() {
         @Override
         protected List<Field> computeValue(Class<?> type) {
-          return all(type).stream().filter(Fields::holdsState).toList();
+          return all(type).stream()
+              .filter(field -> holdsState(field) || holdsAnyProperties(field))
+              .toList();
         }
       };
 
@@ -50,6 +56,24 @@ final class Fields {
     return !field.isSynthetic()
         && !field.isAnnotationPresent(JsonIgnore.class)
         && (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0;
+  }
+
+  /** Generated classes have Jackson ignore the map that their any-getter stores. */
+  private static boolean holdsAnyProperties(Field field) {
+    if (!field.isAnnotationPresent(JsonIgnore.class)
+        || !Map.class.isAssignableFrom(field.getType())) {
+      return false;
+    }
+    List<Method> methods = List.of(field.getDeclaringClass().getDeclaredMethods());
+    return methods.stream().anyMatch(method -> method.isAnnotationPresent(JsonAnySetter.class))
+        && methods.stream()
+            .anyMatch(
+                method ->
+                    method.isAnnotationPresent(JsonAnyGetter.class)
+                        && method
+                            .getName()
+                            .replaceFirst("^get", "")
+                            .equalsIgnoreCase(field.getName()));
   }
 
   static @Nullable Object get(Field field, Object owner) {

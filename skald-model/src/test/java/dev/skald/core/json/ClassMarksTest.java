@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -159,5 +163,31 @@ class ClassMarksTest {
 
     assertThat(back.names).isInstanceOf(LinkedHashSet.class).containsExactly("a", "b");
     assertThat(back.count.longValue()).isEqualTo(5);
+  }
+
+  static final class Generated {
+    @JsonIgnore private Map<String, Object> extras = new LinkedHashMap<>();
+    @JsonIgnore private Map<String, Object> cache = new LinkedHashMap<>();
+
+    @JsonAnyGetter
+    public Map<String, Object> getExtras() {
+      return extras;
+    }
+
+    @JsonAnySetter
+    public void setExtra(String name, Object value) {
+      extras.put(name, value);
+    }
+  }
+
+  @Test
+  void anIgnoredFieldIsCheckedIfAnAnyGetterStoresIt() {
+    Generated value = new Generated();
+    value.setExtra("n", 5L);
+    value.cache.put("at", Instant.EPOCH);
+
+    assertThat(roundTrip(Generated.class, value).extras).containsEntry("n", 5L);
+    value.setExtra("at", Instant.EPOCH);
+    assertThatThrownBy(() -> roundTrip(Generated.class, value)).hasMessageContaining("extras.at");
   }
 }
