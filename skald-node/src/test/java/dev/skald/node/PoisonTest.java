@@ -2,12 +2,14 @@ package dev.skald.node;
 
 import static dev.skald.node.TestLoops.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
+import dev.skald.node.loop.LoopThread;
 import dev.skald.node.setup.ClusterSetup;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -20,15 +22,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** A stored event whose handler misbehaves on whichever of three real processes runs it. */
+/** A stored event whose handler misbehaves on whichever real process runs it. */
 @Timeout(300)
 public class PoisonTest {
   public enum Poison {
@@ -63,8 +62,12 @@ public class PoisonTest {
         switch (poison) {
           case NONE -> {}
           case HANGS -> sleep(Long.MAX_VALUE / 2);
-          case IS_SLOW_ONCE -> sleep(SLOW_RUNS.getAndIncrement() == 0 ? 1_200_000_000 : 0);
-          case IS_ALWAYS_SLOW -> sleep(1_200_000_000);
+          case IS_SLOW_ONCE -> {
+            if (SLOW_RUNS.getAndIncrement() == 0) {
+              returnLate();
+            }
+          }
+          case IS_ALWAYS_SLOW -> returnLate();
           case ASKS_FOR_TOO_MUCH -> held.add(new long[1 << 30]);
           case EXITS -> exit();
           case FILLS_THE_HEAP -> fill(held, 0);
@@ -95,6 +98,14 @@ public class PoisonTest {
         }
       }
 
+      /** A starved watchdog needs more than the time-out to give up on a turn. */
+      private static void returnLate() {
+        while (!LoopThread.callerIsAbandoned()) {
+          sleep(10_000_000);
+        }
+        sleep(100_000_000);
+      }
+
       private static void sleep(long nanos) {
         for (long end = System.nanoTime() + nanos; end - System.nanoTime() > 0; ) {
           Thread.interrupted();
@@ -114,27 +125,30 @@ public class PoisonTest {
   private List<ClusterSetup.Node> nodes;
   private String token;
 
-  @BeforeEach
-  void start(TestInfo test) throws Exception {
+  private void start(int size, String handlerTimeout) throws Exception {
     var cluster =
-        ClusterSetup.onLoopback(3, TestLoops.freePorts())
+        ClusterSetup.onLoopback(size, TestLoops.freePorts())
             .shards(1)
             .set("loops", "1")
             .set("memory", "768MiB")
-            .set("handlerTimeout", test.getTags().contains("patient") ? "30s" : "500ms")
+            .set("handlerTimeout", handlerTimeout)
             .write(dir);
     nodes = cluster.nodes();
     token = cluster.adminToken();
+    launchNodes();
+    serve(Poison.NONE);
+    eventually(() -> assertThat(tastes(Poison.NONE)).isEqualTo(1));
+  }
+
+  private void launchNodes() throws IOException {
     for (var node : nodes) {
       processes.add(
           ProcessTest.launch(PoisonTest.class, node.config(), log(processes.size()), "-Xmx256m"));
     }
-    for (int node = 0; node < 3; node++) {
+    for (int node = 0; node < nodes.size(); node++) {
       int each = node;
       eventually(() -> assertThat(send(each, "GET", "/health", "").statusCode()).isEqualTo(200));
     }
-    serve(Poison.NONE);
-    eventually(() -> assertThat(tastes(Poison.NONE)).isEqualTo(1));
   }
 
   @AfterEach
@@ -145,21 +159,34 @@ public class PoisonTest {
     }
   }
 
+  /**
+   * A busy machine can stretch a stall until the others elect a leader, which runs the event too.
+   * Without an election the counts are exact. {@code HungHandlerTest} shows that a hang alone
+   * causes none.
+   */
   @Test
   void badHandlersAreQuarantinedWhereTheyFirstRunAndStopNoNode() throws Exception {
+    start(3, "500ms");
     serve(Poison.IS_SLOW_ONCE);
     eventually(() -> assertThat(tastes(Poison.IS_SLOW_ONCE)).isEqualTo(1));
+    long firstTerm = term();
     for (Poison poison : List.of(Poison.HANGS, Poison.ASKS_FOR_TOO_MUCH, Poison.IS_ALWAYS_SLOW)) {
       serve(poison);
       eventually(() -> assertThat(quarantined()).contains(poison.name()));
     }
-    eventually(() -> assertThat(runs(Poison.IS_ALWAYS_SLOW)).isEqualTo(2));
+    eventually(() -> assertThat(runs(Poison.IS_ALWAYS_SLOW)).isGreaterThanOrEqualTo(2));
     Thread.sleep(3000); // Time for a second automatic retry, which must not come.
 
-    assertThat(quarantined()).containsOnly("HANGS", "ASKS_FOR_TOO_MUCH", "IS_ALWAYS_SLOW");
-    assertThat(runs(Poison.HANGS)).isEqualTo(1);
-    assertThat(runs(Poison.ASKS_FOR_TOO_MUCH)).isEqualTo(1);
-    assertThat(runs(Poison.IS_ALWAYS_SLOW)).isEqualTo(2);
+    eventually(
+        () ->
+            assertThat(quarantined()).containsOnly("HANGS", "ASKS_FOR_TOO_MUCH", "IS_ALWAYS_SLOW"));
+    long hangs = runs(Poison.HANGS);
+    long asks = runs(Poison.ASKS_FOR_TOO_MUCH);
+    long slow = runs(Poison.IS_ALWAYS_SLOW);
+    long terms = 1 + term() - firstTerm;
+    assertThat(hangs).isBetween(1L, Math.min(terms, 3));
+    assertThat(asks).isBetween(1L, Math.min(terms, 3));
+    assertThat(slow).isBetween(2L, 2 * terms);
     assertThat(processes).allMatch(Process::isAlive);
   }
 
@@ -178,18 +205,23 @@ public class PoisonTest {
     assertThat(printed("The turn has allocated a quarter of the heap")).isPositive();
   }
 
+  /** With peers, a busy machine could make an election come first. */
   @Test
-  @Tag("patient") // It must not depend on the time-out.
   void aHandlerThatCallsExitIsQuarantinedBeforeItsNodeStops() throws Exception {
-    serve(Poison.EXITS);
-    eventually(() -> assertThat(processes).anyMatch(process -> !process.isAlive()));
+    start(1, "30s"); // It must not depend on the time-out.
+    // Whether it answers is a race with the node's end.
+    var unused = catchThrowable(() -> post(Poison.EXITS, "once"));
+    processes.getFirst().waitFor();
 
-    eventually(() -> assertThat(quarantined()).contains("EXITS"));
+    launchNodes();
+
+    assertThat(quarantined()).contains("EXITS");
     assertThat(runs(Poison.EXITS)).isOne();
   }
 
   /** The load makes other threads need memory too. */
-  private void fillTheHeapUnderLoad(Poison poison) throws IOException {
+  private void fillTheHeapUnderLoad(Poison poison) throws Exception {
+    start(3, "500ms");
     serve(poison);
     int tastes = 1;
     for (boolean over = false; !over; tastes++) {
@@ -204,8 +236,12 @@ public class PoisonTest {
 
   private void serve(Poison poison) {
     String key = "k" + System.nanoTime();
+    eventually(() -> post(poison, key));
+  }
+
+  private void post(Poison poison, String key) throws Exception {
     String body = "{\"poison\":\"" + poison + "\"}";
-    eventually(() -> ask("POST", "/v1/objects/taster/cook/serve", body, "Idempotency-Key", key));
+    ask("POST", "/v1/objects/taster/cook/serve", body, "Idempotency-Key", key);
   }
 
   private int tastes(Poison poison) throws Exception {
@@ -221,22 +257,32 @@ public class PoisonTest {
         .toList();
   }
 
+  private long term() throws Exception {
+    long latest = 0;
+    for (int node = 0; node < nodes.size(); node++) {
+      JsonNode status = Json.tree(send(node, "GET", "/v1/admin/node", "").body());
+      latest = Math.max(latest, status.findValue("term").longValue());
+    }
+    return latest;
+  }
+
   private long runs(Poison poison) throws IOException {
     return printed("tasting " + poison);
   }
 
   private long printed(String line) throws IOException {
     long runs = 0;
-    for (int node = 0; node < 3; node++) {
-      runs += Files.readAllLines(log(node)).stream().filter(line::equals).count();
+    for (int process = 0; process < processes.size(); process++) {
+      runs += Files.readAllLines(log(process)).stream().filter(line::equals).count();
     }
     return runs;
   }
 
   private JsonNode ask(String method, String path, String body, String... headers)
       throws Exception {
-    HttpResponse<byte[]> answer =
-        send(processes.get(2).isAlive() ? 2 : 1, method, path, body, headers);
+    int last = nodes.size() - 1;
+    int node = last == 0 || processes.get(last).isAlive() ? last : last - 1;
+    HttpResponse<byte[]> answer = send(node, method, path, body, headers);
     assertThat(answer.statusCode()).isEqualTo(200);
     return Json.tree(answer.body());
   }
@@ -257,7 +303,7 @@ public class PoisonTest {
     }
   }
 
-  private Path log(int node) {
-    return dir.resolve("log" + node);
+  private Path log(int process) {
+    return dir.resolve("log" + process);
   }
 }
