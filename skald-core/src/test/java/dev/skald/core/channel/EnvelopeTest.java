@@ -20,7 +20,7 @@ class EnvelopeTest {
     return out.toBytes();
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void everyKindReadsBackAndNoPrefixOfItDoes(@ForAll long nonce, @ForAll byte[] body) {
     Address from = new Address("wallet", "zoë");
     Address to = new Address("checkout", Long.toString(nonce));

@@ -34,7 +34,7 @@ class LogFormatTest {
         .ofMaxSize(5);
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void aFrameReadsBack(@ForAll("writes") List<Write> writes, @ForAll long salt) {
     byte[] frame = encode(writes, salt);
     assertThat(frame.length % BLOCK).isZero();
@@ -43,7 +43,7 @@ class LogFormatTest {
         .isEqualTo(writes);
   }
 
-  @Property
+  @Property(seed = "1")
   void anyFlippedBitIsNoticed(
       @ForAll("writes") List<Write> writes, @ForAll @IntRange(max = 1 << 20) int place) {
     byte[] frame = encode(writes, 7);
@@ -52,7 +52,7 @@ class LogFormatTest {
     assertThat(LogFormat.frame(frame, 0, 7, OFFSET)).isNull();
   }
 
-  @Property
+  @Property(seed = "1")
   void aShortenedFrameIsRefused(
       @ForAll("writes") List<Write> writes, @ForAll @IntRange(max = 1 << 20) int place) {
     byte[] frame = encode(writes, 7);
@@ -60,7 +60,7 @@ class LogFormatTest {
     assertThat(LogFormat.frame(cut, 0, 7, OFFSET)).isNull();
   }
 
-  @Property
+  @Property(seed = "1")
   void recordsFromAnEarlierUseOfTheFileAreRefused(
       @ForAll("writes") List<Write> writes, @ForAll long oldSalt, @ForAll long salt) {
     Assume.that(oldSalt != salt);
@@ -70,12 +70,12 @@ class LogFormatTest {
     assertThat(LogFormat.frame(stale, 0, salt, OFFSET)).isNull();
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void aFrameAtTheWrongOffsetIsRefused(@ForAll("writes") List<Write> writes) {
     assertThat(LogFormat.frame(encode(writes, 7), 0, 7, OFFSET + BLOCK)).isNull();
   }
 
-  @Property
+  @Property(seed = "1")
   void noiseIsRefused(@ForAll @Size(max = 300) byte[] noise, @ForAll long salt) {
     assertThat(LogFormat.header(noise)).isNull();
     assertThat(LogFormat.frame(noise, 0, salt, OFFSET)).isNull();

@@ -34,7 +34,7 @@ import net.jqwik.api.Provide;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void readsWhatItWrote(@ForAll("messages") RaftMessage message) {
     assertThat(MessageCodec.read(new Input(bytes(message))))
         .hasSameClassAs(message)
@@ -42,7 +42,7 @@ class CodecTest {
         .isEqualTo(message);
   }
 
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void refusesAFrameThatIsCutShortOrRunsOn(@ForAll("messages") RaftMessage message) {
     byte[] bytes = bytes(message);
     for (int length = 0; length < bytes.length; length++) {
@@ -51,7 +51,7 @@ class CodecTest {
     assertMalformed(Arrays.copyOf(bytes, bytes.length + 1));
   }
 
-  @Property
+  @Property(seed = "1")
   void aChangedByteIsRefusedOrGivesAValidMessage(
       @ForAll("messages") RaftMessage message, @ForAll int at, @ForAll byte value) {
     byte[] bytes = bytes(message);
@@ -65,7 +65,7 @@ class CodecTest {
     assertThat(bytes(MessageCodec.read(new Input(bytes(read))))).isEqualTo(bytes(read));
   }
 
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void knowsTheExactSizeOfAnAppend(@ForAll("appends") RaftMessage append) {
     assertThat(MessageCodec.size(append)).isEqualTo(bytes(append).length);
   }

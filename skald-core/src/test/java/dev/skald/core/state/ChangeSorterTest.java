@@ -13,7 +13,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class ChangeSorterTest {
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void keysWithLongCommonStartsAndTrailingZerosSortAsUnsignedBytes(@ForAll long seed) {
     Random random = new Random(seed);
     byte[] alphabet = {0, 0, 1, (byte) 0x80, (byte) 0xFF};

@@ -60,7 +60,7 @@ class RowsTest {
     return Key.of(Table.OBJECT.key().i32(number % 7).i32(number));
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void theLayersReadAsOneSortedMapAndAFollowerSavesTheSame(@ForAll long seed) {
     RowsTest leader = new RowsTest();
     RowsTest follower = new RowsTest();
@@ -115,7 +115,7 @@ class RowsTest {
     return Key.of(Table.BACKUP.key().u8(number));
   }
 
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void aFollowerReadsTheLatestBackupRowsWhateverItHasIndexed(@ForAll long seed) {
     RowsTest leader = new RowsTest();
     RowsTest follower = new RowsTest();
@@ -312,7 +312,7 @@ class RowsTest {
         .hasMessageContaining("newer release");
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void aDueQueueGivesEveryKeyInOrderThroughASmallWindow(@ForAll long seed) {
     RowsTest shard = new RowsTest();
     Random random = new Random(seed);

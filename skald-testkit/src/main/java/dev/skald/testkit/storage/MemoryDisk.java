@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -92,7 +94,7 @@ final class MemoryDisk implements Disk {
     }
   }
 
-  /** Flips one bit of some file, in a part that has been written to. */
+  /** Flips one bit of some file, in a part that has been written to, but never back again. */
   void flipBit(RandomGenerator random) {
     int total = files.values().stream().mapToInt(file -> file.written).sum();
     if (total == 0) {
@@ -101,7 +103,10 @@ final class MemoryDisk implements Disk {
     int at = random.nextInt(total);
     for (MemoryFile file : files.values()) {
       if (at < file.written) {
-        file.bytes[at] = (byte) (file.bytes[at] ^ (1 << random.nextInt(8)));
+        int bit = random.nextInt(8);
+        if (file.flippedBits.add(8L * at + bit)) {
+          file.bytes[at] = (byte) (file.bytes[at] ^ (1 << bit));
+        }
         file.flipped = true;
         return;
       }
@@ -127,6 +132,7 @@ final class MemoryDisk implements Disk {
           twin.size = file.size;
           twin.written = file.written;
           twin.flipped = file.flipped;
+          twin.flippedBits.addAll(file.flippedBits);
           copy.files.put(name, twin);
         });
     return copy;
@@ -135,6 +141,7 @@ final class MemoryDisk implements Disk {
   private final class MemoryFile implements File {
     final List<Overwritten> unsynced = new ArrayList<>();
     final List<Overwritten> onlyCached = new ArrayList<>();
+    final Set<Long> flippedBits = new HashSet<>();
     byte[] bytes = Bytes.EMPTY;
     int size;
     int written;

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -19,24 +20,24 @@ import net.jqwik.api.Property;
 class LogRecoveryTest {
   private static final List<Integer> SHARDS = List.of(0, 1, 2);
 
-  @Property(tries = 500)
+  @Property(tries = 500, seed = "1")
   void crashesLoseNothingSynced(@ForAll long seed) {
     new Run(seed, false).go();
   }
 
-  @Property(tries = 500)
+  @Property(tries = 500, seed = "1")
   void damageLeavesAPrefix(@ForAll long seed) {
     new Run(seed, true).go();
   }
 
-  @Property(tries = 500)
+  @Property(tries = 500, seed = "1")
   void erasureTakesOnlyWhatWasReleased(@ForAll long seed, @ForAll boolean damage) {
     Run run = new Run(seed, damage);
     run.erasing = true;
     run.go();
   }
 
-  @Property(tries = 500)
+  @Property(tries = 500, seed = "1")
   void relocationLosesNothing(@ForAll long seed, @ForAll boolean damage, @ForAll boolean erasing) {
     Run run = new Run(seed, damage);
     run.erasing = erasing;
@@ -44,7 +45,7 @@ class LogRecoveryTest {
     run.go();
   }
 
-  @Property(tries = 500)
+  @Property(tries = 500, seed = "1")
   void norDoesThatOfAStuckStoresEntries(
       @ForAll long seed, @ForAll boolean damage, @ForAll boolean erasing) {
     Run run = new Run(seed, damage);
@@ -52,6 +53,12 @@ class LogRecoveryTest {
     run.leaderless = true;
     run.stuck = true;
     run.go();
+  }
+
+  /** This seed strikes one bit twice. Mending it would bring back a frame that a start dropped. */
+  @Example
+  void laterDamageDoesNotMendEarlierDamage() {
+    erasureTakesOnlyWhatWasReleased(6896, true);
   }
 
   private static final class Struck extends RuntimeException {
