@@ -231,6 +231,25 @@ class FoldersTest {
   }
 
   @Test
+  void aProviderThatHasReplacedTheSimulatedOneIsRestored() throws Exception {
+    Path backups = temp.resolve("backups");
+    String other = "http://127.0.0.1:" + RealCluster.freePorts();
+    try (RealCluster cluster = RealCluster.up(temp.resolve("live"), "--nodes=1")) {
+      Path config = cluster.dir().resolve("n1/node.toml");
+      String simulated = cluster.description().at("/provider/http").asString();
+      Files.writeString(
+          config,
+          Files.readString(config)
+              .replaceFirst("provider = ." + simulated + ".", "provider = '" + other + "'"));
+      Cli.succeed("backup", "--dir", cluster.dir(), "--to", backups);
+    }
+
+    assertThat(restore(backups, temp.resolve("restored"), "--nodes=1").exit()).isZero();
+
+    assertThat(temp.resolve("restored/n1/node.toml")).content().contains("'" + other + "'");
+  }
+
+  @Test
   void aBackupHasTheFormatOfItsClusterAndNotOfTheCommand() throws Exception {
     Path backups = temp.resolve("backups");
     try (RealCluster cluster = bank(BankBuild.original().withNewestFormat(Format.newest() - 1))) {

@@ -126,11 +126,33 @@ class TokenCommandsTest {
         .isEqualTo(moved.resolve("client.tokens"));
   }
 
+  @Test
+  void aRepeatedAddNodeLeavesNoTokenThatWasRevokedMeanwhile() throws IOException {
+    Cli.succeed("token", "add", "shop", "metrics", "--dir", dir);
+    writeFourthNode(); // The command dies before cluster.json lists it.
+    Cli.succeed("token", "revoke", "shop", "--dir", dir);
+
+    Path added = writeFourthNode();
+
+    assertThat(names(NodeConfig.load(added).http().clientTokens())).doesNotContain("shop");
+  }
+
+  @Test
+  void aRenewalNamesTheNodeThatItPassesOver() throws IOException {
+    Files.move(dir.resolve("n2"), temp.resolve("elsewhere"));
+
+    assertThat(Cli.succeed("renew", "--dir", dir).err()).contains("n2's certificate is unchanged");
+  }
+
   /** Has the first node name that file of tokens, and gives the configuration of a fourth. */
   private Path addNode(String shared) throws IOException {
     Path model = dir.resolve("n1/node.toml");
     String http = "[http]\nclientTokens = '" + shared + "'\nmaxConnections = 77\n";
     Files.writeString(model, Files.readString(model).replace("[http]\n", http));
+    return writeFourthNode();
+  }
+
+  private Path writeFourthNode() throws IOException {
     List<Overview.Node> nodes = new ArrayList<>();
     for (int id = 0; id < 4; id++) {
       String node =
@@ -139,7 +161,7 @@ class TokenCommandsTest {
       nodes.add(Json.mapper().treeToValue(RealCluster.json(node), Overview.Node.class));
     }
 
-    return new NodeSetup(dir, model).write(nodes).config();
+    return new NodeSetup(dir, dir.resolve("n1/node.toml")).write(nodes).config();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.skald.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingInt;
 
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Codec;
@@ -130,6 +131,13 @@ record ClusterFile(
   List<Node> lost() {
     List<Node> lost = nodes.stream().filter(node -> Files.notExists(Path.of(node.config))).toList();
     return lost.size() < nodes.size() ? lost : List.of();
+  }
+
+  /** In the middle of an upgrade, the nodes on the older build come first. */
+  List<Node> byBuild() {
+    return nodes.stream()
+        .sorted(comparingInt(node -> Libraries.numberOf(JavaCommand.classpathOf(node.command))))
+        .toList();
   }
 
   /** The cluster's identity, which a copy of its folder shares and a restored cluster does not. */

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,11 +23,7 @@ final class Origins {
    */
   static BackupFolder.Origin save(ClusterFile cluster, BackupFolder folder) throws IOException {
     ClusterFile.Node first = cluster.model();
-    List<String> command =
-        cluster.nodes().stream()
-            .map(ClusterFile.Node::command)
-            .max(Comparator.comparingInt(its -> Libraries.numberOf(JavaCommand.classpathOf(its))))
-            .orElseThrow();
+    List<String> command = cluster.byBuild().getLast().command();
     NodeConfig config = NodeConfig.load(Path.of(first.config()));
     List<String> classpath = new ArrayList<>();
     Map<String, String> code = new TreeMap<>();
@@ -43,7 +38,8 @@ final class Origins {
     }
     Map<String, String> app = new TreeMap<>(config.app());
     if (cluster.provider() != null) {
-      app.remove("provider"); // A restored cluster gets a simulated one of its own.
+      // A restored cluster gets a simulated one of its own, unless this one has been replaced.
+      app.remove("provider", cluster.provider().http().toString());
     }
     return new BackupFolder.Origin(
         config.cluster(),

@@ -68,8 +68,7 @@ final class Preflight implements UpgradeCheck.Cluster {
         || directory.builds().format() >= Format.V3) {
       return;
     }
-    // Nodes are upgraded in order, so the last has the oldest build.
-    Manifest old = manifestOf(running.nodes().getLast(), Path.of(running.dir()), timeout);
+    Manifest old = manifestOf(running.byBuild().getFirst(), Path.of(running.dir()), timeout);
     List<String> misread = build.schema().commandResultsMigratedBeyond(old.schema());
     if (old.format() < Format.V3 && !misread.isEmpty()) {
       throw new UpgradeCheck.Refused(

@@ -18,5 +18,9 @@ public final class RenewCommand extends FolderCommand {
     List<String> members = cluster.nodes().stream().map(ClusterFile.Node::name).toList();
     ClusterSetup.renewCertificates(Path.of(cluster.dir()), members)
         .forEach(file -> say("Renewed " + file));
+    for (ClusterFile.Node lost : cluster.lost()) {
+      warn(
+          "%s's certificate is unchanged, since %s is gone.".formatted(lost.name(), lost.config()));
+    }
   }
 }

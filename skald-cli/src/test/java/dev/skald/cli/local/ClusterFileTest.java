@@ -29,4 +29,18 @@ class ClusterFileTest {
     assertThat(moved.command())
         .containsExactly("-XX:AOTCache=" + to + "/a", to + "/b:" + to + "/c");
   }
+
+  @Test
+  void aNodeThatWasAddedInTheMiddleOfAnUpgradeIsNotTakenForTheOldest() {
+    List<ClusterFile.Node> nodes = List.of(on("n1", 10), on("n2", 9), on("n3", 9), on("n4", 10));
+
+    assertThat(new ClusterFile(1, "/c", "t", "a", "/c/ca", false, nodes, null).byBuild())
+        .extracting(ClusterFile.Node::name)
+        .containsExactly("n2", "n3", "n1", "n4");
+  }
+
+  private static ClusterFile.Node on(String name, int build) {
+    List<String> command = List.of("java", "-cp", "/c/lib/" + build + "/skald/*", "Main");
+    return new ClusterFile.Node(name, URI.create("http://127.0.0.1:1"), "", "", command);
+  }
 }

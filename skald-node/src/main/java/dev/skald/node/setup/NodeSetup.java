@@ -78,8 +78,11 @@ public final class NodeSetup {
     Path file = root.resolve(added.name()).resolve(ClusterSetup.CONFIG);
     String text = text(nodes);
     NodeConfig config = NodeConfig.parse(text, file);
+    Folders.createPrivate(root.resolve(added.name()));
+    // Afresh even after an interrupted run, since tokens may have been revoked meanwhile.
+    copyUnlessShared(model.http().clientTokens(), config.http().clientTokens());
+    copyUnlessShared(model.http().adminTokens(), config.http().adminTokens());
     if (!Files.exists(file)) {
-      Folders.createPrivate(root.resolve(added.name()));
       Files.writeString(config.peer().authority(), TextFiles.read(model.peer().authority()));
       Folders.sync(config.peer().authority());
       try {
@@ -87,8 +90,6 @@ public final class NodeSetup {
       } catch (GeneralSecurityException e) {
         throw new ConfigException("Can't make a certificate for " + added.name() + ": " + e, e);
       }
-      copyUnlessShared(model.http().clientTokens(), config.http().clientTokens());
-      copyUnlessShared(model.http().adminTokens(), config.http().adminTokens());
       Secrets.write(file, text); // Last, so that a folder with this file is whole.
     }
     return new ClusterSetup.Node(added.name(), URI.create(added.http()), file, config.data());
