@@ -1,7 +1,7 @@
 # A node that was added after a copy overwrote the copy's later writes
 
 **Found** while [`add-node` was mended](add-node-reuses-folder-of-later-history.md), and left open then. A stopped cluster of three is copied, grows to four, and is put back to the copy, which takes writes.
-Someone then starts the old n4, or its supervisor does.
+Someone then starts the old n4, or its supervisor does. On real nodes, wallets with a confirmed 101 read 11, and two founders halted. With the fix all twelve kept 101.
 
 **Cause.** A valid certificate counted as membership. n4's map had later epochs and its logs had higher terms, so the founders took its history for their own future.
 
