@@ -6,6 +6,6 @@
 
 **Fix.** A wait that the service or the action asked for counts from a time that is never behind. Skald's own back-off counts as before, since it does no harm by ending early, and would otherwise last as long as the clock's error each time.
 
-**Cost.** While [nothing shows which of two clocks is wrong](now-follows-a-fast-clock.md), a fast one lengthens such a wait by its error.
+**Cost.** While [nothing shows which of two clocks is wrong](now-follows-a-fast-clock.md), a fast one lengthened such a wait by its error. That [could stall the call for good](fast-clock-stretches-retry-after.md), and is mended.
 
 **Test.** `UnknownChargeTest.aSlowClockDoesNotShortenTheWaitThatAServiceAskedFor`.

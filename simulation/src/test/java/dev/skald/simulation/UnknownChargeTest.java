@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -164,6 +165,53 @@ class UnknownChargeTest {
 
           stage.await(() -> times.size() > 1);
           assertThat(times.get(1) - times.get(0)).isBetween(1000L, 3000L);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void aFastClockThatLooksRightDoesNotLengthenTheWaitThatAServiceAskedFor(
+      int fast, boolean leaderChanges) {
+    Stage.play(
+        1,
+        stage -> {
+          leaveTwoClocks(stage, stage.cluster.node(fast), DAY_MILLIS);
+          forgetWhatWasTimed(stage);
+          buy(stage, () -> stage.provider.calls() == 1 ? Mood.BUSY : Mood.NORMAL);
+          stage.await(() -> stage.provider.calls() > 0);
+          stage.time.runFor(300);
+          if (leaderChanges) {
+            stage.cluster.node(fast).setClockError(0);
+            stage.cluster.node(2).start();
+            stage.blackout();
+          }
+
+          stage.time.runFor(5000);
+          assertThat(stage.provider.calls()).isEqualTo(2);
+          assertThat(stage.status(Checkout.SAGA, ID)).isEqualTo("completed");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSlowClockThatLooksRightDoesNotShortenTheWaitThatAServiceAskedFor(int slow) {
+    Stage.play(
+        1,
+        stage -> {
+          stage.provider.setRetryAfter(Duration.ofSeconds(8));
+          List<Long> times = new ArrayList<>();
+          beginAChargeWithASlowClock(
+              stage,
+              stage.cluster.node(slow),
+              () -> {
+                times.add(stage.time.trueMillis());
+                return times.size() == 1 ? Mood.BUSY : Mood.NORMAL;
+              });
+          stage.time.runFor(300);
+          stage.cluster.node(slow).setClockError(0);
+
+          stage.await(() -> times.size() > 1);
+          assertThat(times.get(1) - times.get(0)).isBetween(8000L, 10_000L);
         });
   }
 

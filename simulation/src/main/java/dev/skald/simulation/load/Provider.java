@@ -75,6 +75,7 @@ public final class Provider implements Outside.Server {
   private Supplier<Mood> moods = () -> Mood.NORMAL;
   private long lateMillis = 12_000;
   private long keyLifetimeMillis = Long.MAX_VALUE;
+  private String retryAfter = "1";
   private int calls;
 
   public Provider(Cluster cluster) {
@@ -107,6 +108,10 @@ public final class Provider implements Outside.Server {
     keyLifetimeMillis = lifetime.toMillis();
   }
 
+  public void setRetryAfter(Duration wait) {
+    retryAfter = Long.toString(wait.toSeconds());
+  }
+
   public int calls() {
     return calls;
   }
@@ -137,7 +142,7 @@ public final class Provider implements Outside.Server {
       case SLOW ->
           process(key, request, random.nextLong(1L << random.nextInt(6, 15)), answer::complete);
       case CONFLICT -> answer.complete(FakeResponse.status(409));
-      case BUSY -> answer.complete(FakeResponse.status(429).withHeader("Retry-After", "1"));
+      case BUSY -> answer.complete(FakeResponse.status(429).withHeader("Retry-After", retryAfter));
       case FAIL_BEFORE -> answer.complete(FakeResponse.status(500));
       case FAIL_AFTER -> process(key, request, 1, ok -> answer.complete(FakeResponse.status(500)));
       case DROP_REPLY ->

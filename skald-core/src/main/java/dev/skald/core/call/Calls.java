@@ -243,6 +243,9 @@ public final class Calls implements CallIntake {
         return;
       }
     }
+    if (outcomes.putOffIfEarly(calls, choice.row(), call, listener)) {
+      return;
+    }
     if (ages.mayBeForgotten(calls.name, call)) {
       calls.remove(choice.row());
       holdForItsKey(calls, ages.correct(call), listener);

@@ -24,10 +24,12 @@ final class Outcomes {
 
   private final Context context;
   private final KeyAges ages;
+  private final AskedWaits askedWaits;
 
   Outcomes(Context context, KeyAges ages) {
     this.context = context;
     this.ages = ages;
+    askedWaits = new AskedWaits(context);
   }
 
   /** Any next attempt waits for {@code restMillis} at least. */
@@ -98,8 +100,25 @@ final class Outcomes {
         Math.max(leastWait, context.time.backOff(call.history().failures(), flight.policy()));
     long due = context.time.after(wait);
     if (askedWait > 0) {
-      due = Math.max(due, context.time.latest() + askedWait);
+      due = askedWaits.begin(call, askedWait, due);
     }
+    awaitRetry(calls, due, call, stalled, listener);
+  }
+
+  /** Queues a call again if a clock's leap has made it due within a wait that was asked for. */
+  boolean putOffIfEarly(ServiceQueue calls, Key row, Call call, Calls.Listener listener) {
+    long left = askedWaits.end(call, calls.due(row));
+    if (left == 0) {
+      return false;
+    }
+    calls.remove(row);
+    boolean listed = isListed(ServiceQueue.queueOf(row), call);
+    awaitRetry(calls, askedWaits.begin(call, left, 0), call, listed, listener);
+    return true;
+  }
+
+  private void awaitRetry(
+      ServiceQueue calls, long due, Call call, boolean stalled, Calls.Listener listener) {
     if (stalled) {
       list(calls, CallQueue.FAILING, due, call, call.history().lastFailure(), listener);
     } else {
