@@ -11,3 +11,5 @@ so nothing came free until the slow one ended or they timed out.
 
 **On the way.** Letting the second oldest read too would fail with two slow exports. Passing the turn on every 200 ms, whatever had come, would let hundreds of answers fill up side by side on a distant link,
 which is the halt that the budget is there to prevent. With the floor, passing turns adds at most 320 KiB a second for each service.
+
+**Later.** That estimate was wrong, and [turns were replaced](slow-answers-pass-budget.md). The test is now `AnswerBudgetTest.answersThatFillTheBudgetDoNotWaitForAFewSlowerOnes`.

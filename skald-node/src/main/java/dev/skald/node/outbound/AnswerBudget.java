@@ -1,101 +1,144 @@
 package dev.skald.node.outbound;
 
+import static dev.skald.node.outbound.ResponseReader.MAX_RESPONSE;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
- * Bounds what one loop holds of answers that have partly arrived. Small answers always get through,
- * and so does one large one of each service, so that no service can stop another. That is the
- * oldest, unless it arrives slowly.
+ * Bounds what one loop holds of answers that have partly arrived. A large answer is read only while
+ * there is room for it, and is otherwise left in its socket. Slow answers have room in only three
+ * quarters of the budget, which leaves the rest to quick ones.
  *
- * <p>With half of the budget in use, other HTTP/1.1 answers are left in their sockets. An unread
- * HTTP/2 stream would stop its whole connection, so those go on, and fail once all is in use.
+ * <p>Those that wait may hold all the room, so each service has a few passes, whose holders are
+ * read regardless. A pass is kept until its answer ends, which is what bounds the excess.
+ *
+ * <p>An unread HTTP/2 stream would stop its whole connection, so one that has no room fails. For
+ * that reason those streams may always share half a budget, whatever the others hold.
  */
 final class AnswerBudget {
   private static final int SMALL_BYTES = 16 << 10;
+  private static final int BYTES_A_READ = 64 << 10;
 
-  // An answer that brings less than this in this time lets the next have its turn.
-  private static final int LEAST_BYTES_A_TURN = 64 << 10;
-  private static final long TURN_MILLIS = 200;
+  /** An answer is slow once it has been read for this long. */
+  private static final long QUICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int PASSES = 3;
+
+  /** A further pass is only for an answer that is this many times quicker than every holder. */
+  private static final int QUICKER = 4;
+
+  private static final long REVIEW_MILLIS = 200;
 
   private final long limit;
+  private final LongSupplier nanos;
 
   /** By service. */
-  private final Map<String, Line> large = new HashMap<>();
+  private final Map<String, Set<Meter>> passes = new HashMap<>();
 
   private final Set<Meter> paused = new LinkedHashSet<>();
   private long held;
+  private long heldByStreams;
+  private boolean reviewDue;
 
   AnswerBudget(long limit) {
+    this(limit, System::nanoTime);
+  }
+
+  AnswerBudget(long limit, LongSupplier nanos) {
     this.limit = limit;
+    this.nanos = nanos;
   }
 
   /** Goes just before the handler that gathers a connection's or a stream's answers. */
   ChannelHandler meter(Channel channel, String service) {
-    return new Meter(channel, large.computeIfAbsent(service, unused -> new Line()));
+    return new Meter(channel, passes.computeIfAbsent(service, unused -> new HashSet<>()));
   }
 
-  /** One service's large answers. It is the first one's turn. */
-  private final class Line {
-    final SequencedSet<Meter> answers = new LinkedHashSet<>();
-    private boolean watching;
-
-    /** Those that wait hold the budget, so none of it comes free while a slow one has the turn. */
-    void watch(EventLoop loop) {
-      if (watching) {
-        return;
+  /** Gives what room there is to those that have waited longest, and passes to the quickest. */
+  private void review() {
+    long coming = 0;
+    for (Meter answer : List.copyOf(paused)) {
+      if (paused.contains(answer) && answer.findsRoom(coming)) {
+        coming += BYTES_A_READ;
+        answer.resume();
       }
-      watching = true;
-      Meter first = answers.getFirst();
-      long before = first.own;
-      var unused =
-          loop.schedule(
-              () -> {
-                watching = false;
-                if (answers.stream().noneMatch(paused::contains)) {
-                  return;
-                }
-                if (first.equals(answers.getFirst()) && first.own - before < LEAST_BYTES_A_TURN) {
-                  answers.addLast(first);
-                  answers.getFirst().resume();
-                }
-                watch(loop);
-              },
-              TURN_MILLIS,
-              TimeUnit.MILLISECONDS);
     }
+    for (Meter answer : paused.stream().sorted(Comparator.comparing(Meter::duration)).toList()) {
+      if (paused.contains(answer) && answer.getsPass()) {
+        answer.resume();
+      }
+    }
+  }
+
+  /** The holder of a pass may stall, which no event tells of. */
+  private void reviewSoon(EventLoop loop) {
+    if (reviewDue || paused.isEmpty()) {
+      return;
+    }
+    reviewDue = true;
+    var unused =
+        loop.schedule(
+            () -> {
+              reviewDue = false;
+              review();
+              reviewSoon(loop);
+            },
+            REVIEW_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   private final class Meter extends ChannelDuplexHandler {
     private final Channel channel;
-    private final Line line;
-    private long own;
+    private final boolean stream;
+    private final Set<Meter> passHolders;
+
+    /** What the answer's head declares, or zero. */
+    private long length;
+
+    private long received;
+
+    /** Its part of {@link #held}: what it has received, or its length once that is set aside. */
+    private long charged;
+
+    /** When its body began, moved on by each pause, which is not the service's doing. */
+    private long beganAt;
+
+    private long pausedAt;
     private boolean dropped;
 
-    Meter(Channel channel, Line line) {
+    Meter(Channel channel, Set<Meter> passHolders) {
       this.channel = channel;
-      this.line = line;
+      this.passHolders = passHolders;
+      stream = channel instanceof Http2StreamChannel;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       if (message instanceof LastHttpContent) {
         release();
+      } else if (message instanceof HttpResponse head) {
+        length =
+            Math.clamp(head.headers().getInt(HttpHeaderNames.CONTENT_LENGTH, 0), 0, MAX_RESPONSE);
       } else if (message instanceof HttpContent part && !dropped) {
         add(context, part.content().readableBytes());
       }
@@ -107,25 +150,70 @@ final class AnswerBudget {
     }
 
     private void add(ChannelHandlerContext context, int bytes) {
-      own += bytes;
-      held += bytes;
-      if (own <= SMALL_BYTES) {
+      if (received == 0) {
+        beganAt = nanos.getAsLong();
+      }
+      received += bytes;
+      charge(Math.max(charged, received));
+      if (received <= SMALL_BYTES || paused.contains(this) || findsRoom(0) || getsPass()) {
         return;
       }
-      line.answers.add(this);
-      if (held <= limit / 2 || equals(line.answers.getFirst())) {
-        return;
-      }
-      if (!(channel instanceof Http2StreamChannel)) {
-        paused.add(this);
-        channel.config().setAutoRead(false);
-        line.watch(channel.eventLoop());
-      } else if (held > limit) {
+      if (stream) {
         dropped = true;
         release();
         context.fireExceptionCaught(
             new IOException("its answer was dropped, since too many large ones came at once"));
+      } else {
+        pausedAt = nanos.getAsLong();
+        paused.add(this);
+        channel.config().setAutoRead(false);
+        reviewSoon(channel.eventLoop());
       }
+    }
+
+    /**
+     * A slow answer takes room for its whole length, if it gives one: many that each had a part of
+     * theirs would all have to wait.
+     */
+    private boolean findsRoom(long coming) {
+      if (charged > received) {
+        return true;
+      }
+      if (stream) {
+        return held <= limit || heldByStreams <= limit / 2;
+      }
+      if (nanosRead() < QUICK_NANOS) {
+        return held + coming <= limit;
+      }
+      long whole = Math.max(length, received);
+      if (held + coming + whole - charged > limit / 4 * 3) {
+        return false;
+      }
+      charge(whole);
+      return true;
+    }
+
+    private boolean getsPass() {
+      if (passHolders.size() < PASSES
+          && passHolders.stream().allMatch(other -> other.duration() >= QUICKER * duration())) {
+        passHolders.add(this);
+      }
+      return passHolders.contains(this);
+    }
+
+    /** How long the whole would take at its pace so far. A first burst counts as a second's. */
+    private double duration() {
+      return (double) (QUICK_NANOS + nanosRead()) * (length > 0 ? length : MAX_RESPONSE) / received;
+    }
+
+    private long nanosRead() {
+      return (paused.contains(this) ? pausedAt : nanos.getAsLong()) - beganAt;
+    }
+
+    private void charge(long bytes) {
+      held += bytes - charged;
+      heldByStreams += stream ? bytes - charged : 0;
+      charged = bytes;
     }
 
     /** The handler that gathers the answer would ask for more by itself. */
@@ -142,19 +230,19 @@ final class AnswerBudget {
     }
 
     private void release() {
-      held -= own;
-      own = 0;
-      if (line.answers.remove(this) && !line.answers.isEmpty()) {
-        line.answers.getFirst().resume();
-      }
-      resume();
-      if (held <= limit / 2 && !paused.isEmpty()) {
-        List.copyOf(paused).forEach(Meter::resume);
+      boolean large = received > SMALL_BYTES;
+      charge(0);
+      received = 0;
+      if (large) {
+        passHolders.remove(this);
+        resume();
+        review();
       }
     }
 
     private void resume() {
       if (paused.remove(this)) {
+        beganAt += nanos.getAsLong() - pausedAt;
         channel.config().setAutoRead(true);
       }
     }
