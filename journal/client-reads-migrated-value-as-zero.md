@@ -9,3 +9,5 @@
 **What is left.** A migration that changes a field's meaning and keeps its name can't be seen in an answer. An ended saga's result and a remembered answer are given as they were written, as promised, and carry no version.
 
 **Test.** `OtherBuildsTest`.
+
+**Later.** Borrowing the store's readers for this [broke ordinary results](client-refuses-unwrapped-result.md). The rules are the same, but are now added to plain Jackson.

@@ -186,7 +186,7 @@ public final class AsyncClient {
   }
 
   private static byte[] body(Object value) {
-    byte[] json = Json.writeExactly(value);
+    byte[] json = Json.writeRequest(value);
     if (json.length > Json.MAX_BYTES) {
       throw new IllegalArgumentException(
           "A message may have " + Json.MAX_BYTES + " bytes of JSON, not " + json.length);

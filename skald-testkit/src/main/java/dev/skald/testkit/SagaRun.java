@@ -73,7 +73,7 @@ public final class SagaRun<O> {
    * the saga is being undone, has gone on without it or has had another value.
    */
   public boolean signal(String name, Object value) {
-    return wasInTime(Request.signal(type, id, name, Json.write(value)));
+    return wasInTime(Request.signal(type, id, name, Json.validText(Json.writeRequest(value))));
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.skald.testkit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Event;
@@ -8,6 +10,7 @@ import dev.skald.api.Query;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
+import dev.skald.core.json.AnswerJson;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
@@ -171,13 +174,14 @@ public final class Sim {
 
   /** Runs a command on the object with that key. */
   public <R> R call(Command<?, R> command, String key) throws Refusal {
-    return Json.readAnswer(
-        handle(command, key), Json.typeArgument(command.getClass(), Command.class, 1));
+    return AnswerJson.value(
+        resultOf(command, key), Json.typeArgument(command.getClass(), Command.class, 1));
   }
 
   /** Runs a query on the object with that key. */
   public <R> R call(Query<?, R> query, String key) throws Refusal {
-    return Json.readAnswer(handle(query, key), Json.typeArgument(query.getClass(), Query.class, 1));
+    return AnswerJson.value(
+        resultOf(query, key), Json.typeArgument(query.getClass(), Query.class, 1));
   }
 
   /** The state of the object with that key. */
@@ -185,7 +189,7 @@ public final class Sim {
     JsonNode answer =
         caller.expectSuccess(
             Request.read(find(catalog -> catalog.objectOf(stateType)).name(), key));
-    return Json.readAnswer(Json.write(answer.path("state")), stateType);
+    return AnswerJson.value(answer.path("state"), stateType);
   }
 
   /**
@@ -195,7 +199,8 @@ public final class Sim {
    */
   public <I, O> SagaRun<O> start(Saga<I, O> saga, String id, I input) {
     requireStartable(saga);
-    caller.expectSuccess(Request.start(saga.name(), id, Json.write(input), 0));
+    caller.expectSuccess(
+        Request.start(saga.name(), id, Json.validText(Json.writeRequest(input)), 0));
     return saga(saga, id);
   }
 
@@ -339,10 +344,19 @@ public final class Sim {
     return new AssertionError("Gave up waiting for " + what + ". Stalled: " + stalled);
   }
 
+  private JsonNode resultOf(Message<?> message, String key) throws Refusal {
+    return requireNonNull(AnswerJson.tree(handle(message, key)));
+  }
+
   private byte[] handle(Message<?> message, String key) throws Refusal {
     Handler handler = find(catalog -> catalog.handlerOf(message));
     Request request =
-        Request.call(handler.owner(), key, handler.name(), Json.write(message), "call-" + ++calls);
+        Request.call(
+            handler.owner(),
+            key,
+            handler.name(),
+            Json.validText(Json.writeRequest(message)),
+            "call-" + ++calls);
     Response response = caller.ask(request);
     return switch (response.status()) {
       case 200 -> response.body();

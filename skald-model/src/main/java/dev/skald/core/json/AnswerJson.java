@@ -14,6 +14,7 @@ import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -40,6 +41,8 @@ public final class AnswerJson {
                       .build())
               .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
               .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES));
+
+  private static final JsonMapper VALUES = Mappers.forAnswers(PARSERS);
 
   private final String text;
   private final JsonParser parser;
@@ -68,8 +71,8 @@ public final class AnswerJson {
   public static <T> T value(JsonNode json, Type type) {
     // From a tree, a float would be rounded twice, by way of a double.
     String text = Json.mapper().writeValueAsString(json);
-    try (JsonParser parser = PARSERS.createParser(ObjectReadContext.empty(), text)) {
-      return Json.readAnswer(parser, type);
+    try {
+      return Json.reading(() -> VALUES.<T>readValue(text, VALUES.constructType(type)));
     } catch (BadJsonException other) {
       throw new IllegalStateException(
           "The request succeeded, but this build can't read its answer. " + other.getMessage(),

@@ -345,7 +345,11 @@ public final class Codec<T> {
   public byte[] toStore(@Nullable T value) {
     requireNoMigratedPart(value);
     if (!form.seals()) {
-      return checked(value, false);
+      try {
+        return checked(value, false);
+      } catch (BadJsonException refused) {
+        return withRequiredFields(value).orElseThrow(() -> refused);
+      }
     }
     // A field that is written out may take too much room, or read otherwise than an absent one.
     byte[] full;
@@ -356,6 +360,17 @@ public final class Codec<T> {
     }
     int limit = form == Form.COMMAND_RESULT ? Json.MAX_STEP_RESULT : Json.MAX_BYTES;
     return full.length < limit ? full : sparse(value).orElse(full);
+  }
+
+  /** An empty value that {@code @JsonInclude} omits would be read back as null. */
+  private Optional<byte[]> withRequiredFields(@Nullable T value) {
+    try {
+      byte[] stored = stored(new RootWriter(Mappers.REQUESTS, type).write(value), false);
+      RoundTrip.requireSame(value, readBack(stored));
+      return Optional.of(stored);
+    } catch (BadJsonException refused) {
+      return Optional.empty();
+    }
   }
 
   private Optional<byte[]> sparse(@Nullable T value) {
@@ -466,8 +481,12 @@ public final class Codec<T> {
 
   /** A value that the application may change without changing {@code value}. */
   public T copy(T value) {
-    return Immutability.holds(value)
-        ? value
-        : readBack(form.seals() ? toStore(value) : stored(writer.write(value), false));
+    if (Immutability.holds(value)) {
+      return value;
+    }
+    if (form.seals()) {
+      return readBack(toStore(value));
+    }
+    return readBack(withRequiredFields(value).orElseGet(() -> stored(writer.write(value), false)));
   }
 }

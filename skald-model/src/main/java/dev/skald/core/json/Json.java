@@ -1,6 +1,5 @@
 package dev.skald.core.json;
 
-import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -9,7 +8,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
@@ -39,6 +37,7 @@ public final class Json {
   private static final byte[] REPLACEMENT = {'F', 'F', 'F', 'D'};
   private static final ObjectWriter WRITER = Mappers.STORE.writer();
   private static final ObjectWriter SHOWN = WRITER.withAttribute(NoResult.SHOWN, true);
+  private static final ObjectWriter REQUESTS = Mappers.REQUESTS.writer();
   private static final ObjectReader TREES = Mappers.TREE.readerFor(JsonNode.class);
 
   private static final ClassValue<ObjectReader> LENIENT =
@@ -64,6 +63,11 @@ public final class Json {
   /** As {@link #write}, but half a character stays, for the reader to keep or refuse. */
   public static byte[] writeExactly(@Nullable Object value) {
     return writeExactly(WRITER, itemsIfContainer(value));
+  }
+
+  /** As {@link #writeExactly}, with every field that a node requires of a client. */
+  public static byte[] writeRequest(@Nullable Object value) {
+    return writeExactly(REQUESTS, itemsIfContainer(value));
   }
 
   private static @Nullable Object itemsIfContainer(@Nullable Object value) {
@@ -145,26 +149,6 @@ public final class Json {
     return read(LENIENT.get(type), json);
   }
 
-  /**
-   * Reads a state or a result that Skald has answered with. It may be of another build, so fields
-   * may be unknown or missing as in a stored message. Both at once is a rename, and fails.
-   */
-  @SuppressWarnings("TypeParameterUnusedInFormals") // The caller's signature ties T to the type.
-  public static <T> T readAnswer(JsonParser json, Type type) {
-    ObjectReader reader =
-        Mappers.ANSWERS
-            .readerFor(Mappers.ANSWERS.constructType(type))
-            .withAttribute(SkippedFields.class, new SkippedFields());
-    return reading(() -> reader.readValue(json));
-  }
-
-  @SuppressWarnings("TypeParameterUnusedInFormals")
-  public static <T> T readAnswer(byte[] json, Type type) {
-    try (JsonParser parser = Mappers.ANSWERS.createParser(orEmptyObject(json))) {
-      return readAnswer(parser, type);
-    }
-  }
-
   @SuppressWarnings("TypeParameterUnusedInFormals") // The reader was made for T.
   static <T> T read(ObjectReader reader, byte[] json) {
     return reading(() -> reader.readValue(orEmptyObject(json)));
@@ -176,7 +160,7 @@ public final class Json {
     return reading(() -> ReusedParser.read(reader, orEmptyObject(json)));
   }
 
-  private static <T> T reading(Supplier<T> read) {
+  static <T> T reading(Supplier<T> read) {
     try {
       return read.get();
     } catch (JacksonException e) {

@@ -76,13 +76,9 @@ final class Mappers {
   static final JsonMapper MARKED_STORE = STORE.rebuild().addModule(MarkedReaders.module()).build();
   static final JsonMapper MARKED_STATE = STATE.rebuild().addModule(MarkedReaders.module()).build();
 
-  /** For Skald's answers, which another build may have written. */
-  static final JsonMapper ANSWERS =
-      STORE
-          .rebuild()
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-          .build();
+  /** For what Skald's own client sends. */
+  static final JsonMapper REQUESTS =
+      STORE.rebuild().annotationIntrospector(new RequiredFields()).build();
 
   /** For JSON that is passed on: a fraction keeps its digits. */
   static final JsonMapper TREE =
@@ -99,6 +95,16 @@ final class Mappers {
           .build();
 
   private Mappers() {}
+
+  /**
+   * For Skald's answers. A result need not be storable, so it is left to Jackson's own readers, and
+   * not to the store's.
+   */
+  static JsonMapper forAnswers(JsonFactory parsers) {
+    return AnswerRecords.addTo(exact(common(JsonMapper.builder(parsers))))
+        .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+        .build();
+  }
 
   private static JsonMapper.Builder stored(JsonMapper.Builder builder) {
     return exact(common(builder))

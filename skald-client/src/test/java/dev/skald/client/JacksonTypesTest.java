@@ -1,0 +1,308 @@
+package dev.skald.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.skald.core.json.AnswerJson;
+import dev.skald.core.json.Codec;
+import dev.skald.core.json.Json;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZonedDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonNaming;
+import tools.jackson.databind.annotation.JsonPOJOBuilder;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.ser.std.ToStringSerializer;
+
+/** The client reads whatever plain Jackson reads, as the client of 0.2.0 did. */
+class JacksonTypesTest {
+  record Address(String city, int zip) {}
+
+  record Nothing() {}
+
+  record Times(Instant at, LocalDate day, Duration span, ZonedDateTime zoned, UUID id) {}
+
+  record Containers(
+      List<Address> list, Map<Integer, Set<String>> map, Optional<String> text, OptionalInt n) {}
+
+  record Box<T>(T item) {}
+
+  record Boxes(Box<Address> one, Box<List<Long>> many, Object any) {}
+
+  record Unwrapped(String name, @JsonUnwrapped Address address) {}
+
+  record Prefixed(
+      @JsonUnwrapped(prefix = "from_") Address from, @JsonUnwrapped(prefix = "to_") Address to) {}
+
+  record Card(String last4) {}
+
+  record TaggedField(
+      @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
+          @JsonSubTypes(@JsonSubTypes.Type(value = Card.class, name = "card"))
+          Object payload) {}
+
+  record TagBeside(
+      @JsonTypeInfo(
+              use = JsonTypeInfo.Id.NAME,
+              include = JsonTypeInfo.As.EXTERNAL_PROPERTY,
+              property = "kind")
+          @JsonSubTypes(@JsonSubTypes.Type(value = Card.class, name = "card"))
+          Object payload) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind", visible = true)
+  sealed interface Shape {}
+
+  record Circle(int radius) implements Shape {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.DEDUCTION)
+  sealed interface Deduced {}
+
+  record Left(int left) implements Deduced {}
+
+  record Right(int right) implements Deduced {}
+
+  record Shapes(List<Shape> shapes, Deduced deduced) {}
+
+  record Constructed(String name) {
+    Constructed(@JsonProperty("full_name") String name) {
+      this.name = name.strip();
+    }
+  }
+
+  record Factored(long cents) {
+    @JsonCreator
+    static Factored of(@JsonProperty("cents") long cents) {
+      return new Factored(cents);
+    }
+  }
+
+  record AsArray(@JsonFormat(shape = JsonFormat.Shape.ARRAY) Address address) {}
+
+  record Formatted(
+      @JsonFormat(pattern = "dd.MM.yyyy") LocalDate day,
+      @JsonFormat(shape = JsonFormat.Shape.STRING) BigDecimal price,
+      @JsonSerialize(using = ToStringSerializer.class) Long id) {}
+
+  record Id(@JsonValue String text) {}
+
+  record Keyed(Map<Id, Id> ids) {}
+
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  record Named(String firstName, @JsonProperty("n") @JsonAlias("number") int count) {}
+
+  record Hidden(
+      int n,
+      @JsonIgnore String cache,
+      @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) String secret) {
+    @JsonProperty("twice")
+    int twice() {
+      return 2 * n;
+    }
+  }
+
+  @JsonIgnoreProperties("city")
+  record Ignoring(String city, int zip) {}
+
+  @JsonIncludeProperties("zip")
+  record Including(String city, int zip) {}
+
+  record IgnoringInside(
+      @JsonIgnoreProperties("zip") Address one, @JsonIncludeProperties("city") Address two) {}
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Sparse(String text, @Nullable List<String> list, int n) {
+    @JsonProperty("twice")
+    int twice() {
+      return 2 * n;
+    }
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record Defaults(int n, boolean flag, @Nullable String text, Optional<String> maybe) {}
+
+  record Open(int n, @JsonAnyGetter @JsonAnySetter Map<String, Object> rest) {}
+
+  @JsonDeserialize(using = FromTree.class)
+  record Money(long cents) {}
+
+  static final class FromTree extends ValueDeserializer<Money> {
+    @Override
+    public Money deserialize(JsonParser parser, DeserializationContext context) {
+      JsonNode tree = parser.readValueAsTree();
+      return new Money(tree.path("cents").asLong());
+    }
+  }
+
+  static final class FromValue extends ValueDeserializer<Address> {
+    @Override
+    public Address deserialize(JsonParser parser, DeserializationContext context) {
+      return parser.readValueAs(Address.class);
+    }
+  }
+
+  record OwnReaders(Money money, @JsonDeserialize(using = FromValue.class) Address address) {}
+
+  @JsonDeserialize(builder = Built.Builder.class)
+  record Built(int n) {
+    @JsonPOJOBuilder(withPrefix = "")
+    static final class Builder {
+      private int n;
+
+      public Builder n(int n) {
+        this.n = n;
+        return this;
+      }
+
+      public Built build() {
+        return new Built(n);
+      }
+    }
+  }
+
+  public static final class Bean {
+    public int n = 1;
+    public final String kind = "bean";
+
+    public boolean isEmpty() {
+      return n == 0;
+    }
+  }
+
+  enum Level {
+    @JsonProperty("low")
+    LOW,
+    HIGH
+  }
+
+  record Levels(Level named, @JsonFormat(shape = JsonFormat.Shape.NUMBER) Level numbered) {}
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record Cart(List<String> lines, Map<String, Long> sums, String note, @Nullable String gift) {}
+
+  static Stream<Object> values() {
+    Address lisbon = new Address("Lisbon", 1);
+    Address noCity = new Address(null, 1);
+    Bean bean = new Bean();
+    bean.n = 5;
+    return Stream.of(
+        "text",
+        7L,
+        new BigDecimal("1.50"),
+        lisbon,
+        noCity,
+        new Nothing(),
+        new Times(
+            Instant.EPOCH,
+            LocalDate.EPOCH,
+            Duration.ofMillis(5),
+            ZonedDateTime.parse("2020-01-01T00:00+01:00[Europe/Paris]"),
+            new UUID(1, 2)),
+        new Containers(
+            List.of(lisbon), Map.of(1, Set.of("a")), Optional.empty(), OptionalInt.empty()),
+        new Boxes(new Box<>(lisbon), new Box<>(List.of(1L)), Map.of("a", new BigDecimal("0.10"))),
+        new Unwrapped("Ada", lisbon),
+        new Prefixed(lisbon, new Address("Oslo", 2)),
+        new TaggedField(new Card("4242")),
+        new TagBeside(new Card("4242")),
+        new Shapes(List.of(new Circle(1)), new Right(2)),
+        new Constructed("Ada"),
+        new Factored(5),
+        new AsArray(lisbon),
+        new Formatted(LocalDate.EPOCH, new BigDecimal("1.50"), 5L),
+        new Keyed(Map.of(new Id("a"), new Id("b"))),
+        new Named("Ada", 1),
+        new Hidden(1, null, null),
+        new Ignoring(null, 1),
+        new Including(null, 1),
+        new IgnoringInside(new Address("Oslo", 0), new Address("Oslo", 0)),
+        new Sparse(null, null, 1),
+        new Defaults(0, false, null, Optional.empty()),
+        new Open(1, Map.of("more", "text")),
+        new Money(5),
+        new OwnReaders(new Money(5), lisbon),
+        new Built(5),
+        bean,
+        new Levels(Level.LOW, Level.HIGH));
+  }
+
+  @ParameterizedTest
+  @MethodSource("values")
+  void whatPlainJacksonReadsIsRead(Object value) {
+    JsonNode answer = requireNonNull(AnswerJson.tree(Json.write(value)));
+    Object plain = Json.mapper().treeToValue(answer, value.getClass());
+    Object read = AnswerJson.value(answer, value.getClass());
+
+    assertThat(plain).usingRecursiveComparison().isEqualTo(value);
+    assertThat(read).usingRecursiveComparison().isEqualTo(value);
+  }
+
+  @Test
+  void anOmittedEmptyValueIsReadAsEmptyAndIsSent() {
+    Cart empty = new Cart(List.of(), Map.of(), "", null);
+
+    assertThat(read("{}", Cart.class)).isEqualTo(empty);
+    assertThat(new String(Json.writeRequest(empty), UTF_8))
+        .isEqualTo("{\"lines\":[],\"sums\":{},\"note\":\"\"}");
+    assertThat(new String(Json.writeRequest(new Defaults(0, false, null, Optional.empty())), UTF_8))
+        .isEqualTo("{\"n\":0,\"flag\":false}");
+  }
+
+  @Test
+  void aMessageWithAnEmptyValueThatItWouldOmitIsStored() {
+    Codec<Cart> codec = Codec.of(Cart.class);
+    Cart empty = new Cart(List.of(), Map.of(), "", null);
+
+    Cart sent = codec.fromClient(Json.writeRequest(empty));
+
+    assertThat(codec.fromStore(codec.toStore(sent))).isEqualTo(empty);
+    assertThat(codec.copy(sent)).isEqualTo(empty);
+  }
+
+  @Test
+  void aRenameIsNoticedInAnAnnotatedOrNestedRecord() {
+    assertThat(read("{'first_name':'Ada','number':1}", Named.class)).isEqualTo(new Named("Ada", 1));
+    assertThatThrownBy(() -> read("{'given':'Ada','n':1}", Named.class))
+        .hasMessageContainingAll("first_name", "given");
+    assertThatThrownBy(() -> read("{'one':{'item':{'city':'Oslo','code':1}}}", Boxes.class))
+        .hasMessageContainingAll("zip", "code");
+  }
+
+  private static <T> T read(String json, Class<T> type) {
+    return AnswerJson.value(Json.tree(json.replace('\'', '"').getBytes(UTF_8)), type);
+  }
+}

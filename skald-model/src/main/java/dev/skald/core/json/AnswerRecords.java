@@ -1,0 +1,162 @@
+package dev.skald.core.json;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.BeanDeserializerBuilder;
+import tools.jackson.databind.deser.DeserializationProblemHandler;
+import tools.jackson.databind.deser.SettableBeanProperty;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.ValueInstantiator;
+import tools.jackson.databind.deser.bean.PropertyValueBuffer;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+
+/**
+ * All that a client adds to Jackson's reading of a record, which another build may have written. An
+ * absent field gets the value that it was omitted for, or that of an added field. A field that this
+ * build would have written, absent beside one that it would not, is a rename and fails.
+ */
+final class AnswerRecords extends ValueInstantiator.Delegating {
+  private static final long serialVersionUID = 1;
+
+  private final JavaType type;
+
+  /** The components that this build writes under their own names. */
+  private final transient Map<String, RecordField> fields = new HashMap<>();
+
+  private final transient Set<String> written = new HashSet<>();
+
+  private AnswerRecords(ValueInstantiator standard, JavaType type) {
+    super(standard);
+    this.type = type;
+    for (BeanPropertyDefinition property :
+        Annotations.describe(type.getRawClass()).findProperties()) {
+      if (property.couldSerialize() && !property.getAccessor().hasAnnotation(JsonUnwrapped.class)) {
+        written.add(property.getName());
+      }
+    }
+    RecordField.of(type).stream()
+        .filter(field -> written.contains(field.name()))
+        .forEach(field -> fields.put(field.name(), field));
+  }
+
+  static JsonMapper.Builder addTo(JsonMapper.Builder mapper) {
+    return mapper
+        .addModule(new SimpleModule("answers").setDeserializerModifier(new Installer()))
+        .addHandler(new Renames());
+  }
+
+  @Override
+  public ValueInstantiator createContextual(
+      DeserializationContext context, BeanDescription.Supplier bean) {
+    return new AnswerRecords(delegate().createContextual(context, bean), type);
+  }
+
+  @Override
+  public Object createFromObjectWith(
+      DeserializationContext context,
+      SettableBeanProperty[] properties,
+      PropertyValueBuffer given) {
+    String missing = null;
+    for (SettableBeanProperty property : properties) {
+      RecordField field = fields.get(property.getName());
+      if (field == null
+          || given.hasParameter(property)
+          || property.isIgnorable()
+          || property.getInjectableValueId() != null
+          || !field.type().hasRawClass(property.getType().getRawClass())) {
+        continue;
+      }
+      Omission omission =
+          Omission.of(
+              field,
+              property.getAnnotation(JsonInclude.class),
+              property.getContextAnnotation(JsonInclude.class));
+      Object value =
+          switch (omission) {
+            case NEVER -> MissingFields.valueFor(type, field, context);
+            case OF_A_STRAY_NULL -> MissingFields.statedValue(type, field, context);
+            case OF_A_VALUE -> field.optional() ? null : emptyValue(field.type(), context);
+          };
+      if (value != null) {
+        given.assignParameter(property, value);
+      }
+      if (omission == Omission.NEVER && missing == null) {
+        missing = field.name();
+      }
+    }
+    Object record = delegate().createFromObjectWith(context, properties, given);
+    if (missing != null) {
+      Gaps.of(context).byRecord.put(record, new Gap(missing, written));
+    }
+    return record;
+  }
+
+  private static @Nullable Object emptyValue(JavaType type, DeserializationContext context) {
+    return type.isContainerType() || type.hasRawClass(String.class)
+        ? context.findRootValueDeserializer(type).getEmptyValue(context)
+        : null;
+  }
+
+  private record Gap(String missing, Set<String> written) {}
+
+  /** The records of one read that lacked a field. */
+  private static final class Gaps {
+    final IdentityHashMap<Object, Gap> byRecord = new IdentityHashMap<>();
+
+    static Gaps of(DeserializationContext context) {
+      if (context.getAttribute(Gaps.class) instanceof Gaps known) {
+        return known;
+      }
+      Gaps gaps = new Gaps();
+      context.setAttribute(Gaps.class, gaps);
+      return gaps;
+    }
+  }
+
+  /** Jackson tells of a record's unknown fields once it has made the record. */
+  private static final class Renames extends DeserializationProblemHandler {
+    @Override
+    public boolean handleUnknownProperty(
+        DeserializationContext context,
+        JsonParser parser,
+        ValueDeserializer<?> reader,
+        Object owner,
+        String name) {
+      Gap gap = Gaps.of(context).byRecord.get(owner);
+      if (gap != null && !gap.written().contains(name)) {
+        throw SkippedFields.renamed(parser, owner.getClass(), gap.missing(), name);
+      }
+      return false;
+    }
+  }
+
+  private static final class Installer extends ValueDeserializerModifier {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public BeanDeserializerBuilder updateBuilder(
+        DeserializationConfig config,
+        BeanDescription.Supplier bean,
+        BeanDeserializerBuilder builder) {
+      if (bean.getBeanClass().isRecord()) {
+        builder.setValueInstantiator(
+            new AnswerRecords(builder.getValueInstantiator(), bean.getType()));
+      }
+      return builder;
+    }
+  }
+}
