@@ -56,6 +56,7 @@ final class AnswerBudget {
   private final Map<String, Set<Meter>> passes = new HashMap<>();
 
   private final Set<Meter> paused = new LinkedHashSet<>();
+  private final Set<Meter> largeStreams = new LinkedHashSet<>();
   private long held;
   private long heldByStreams;
   private boolean reviewDue;
@@ -83,11 +84,16 @@ final class AnswerBudget {
         answer.resume();
       }
     }
-    for (Meter answer : paused.stream().sorted(Comparator.comparing(Meter::duration)).toList()) {
+    for (Meter answer : byDuration(paused)) {
       if (paused.contains(answer) && answer.getsPass()) {
         answer.resume();
       }
     }
+  }
+
+  private List<Meter> byDuration(Set<Meter> answers) {
+    long now = nanos.getAsLong();
+    return answers.stream().sorted(Comparator.comparingDouble(one -> one.duration(now))).toList();
   }
 
   /** The holder of a pass may stall, which no event tells of. */
@@ -155,7 +161,19 @@ final class AnswerBudget {
       }
       received += bytes;
       charge(Math.max(charged, received));
-      if (received <= SMALL_BYTES || paused.contains(this) || findsRoom(0) || getsPass()) {
+      if (received <= SMALL_BYTES || paused.contains(this)) {
+        return;
+      }
+      if (stream) {
+        largeStreams.add(this);
+      }
+      if (findsRoom(0) || passHolders.contains(this)) {
+        return;
+      }
+      if (stream) { // The one that is furthest on should not be the one to fail.
+        byDuration(largeStreams).forEach(Meter::getsPass);
+      }
+      if (getsPass()) {
         return;
       }
       if (stream) {
@@ -182,7 +200,7 @@ final class AnswerBudget {
       if (stream) {
         return held <= limit || heldByStreams <= limit / 2;
       }
-      if (nanosRead() < QUICK_NANOS) {
+      if (nanosRead(nanos.getAsLong()) < QUICK_NANOS) {
         return held + coming <= limit;
       }
       long whole = Math.max(length, received);
@@ -194,20 +212,24 @@ final class AnswerBudget {
     }
 
     private boolean getsPass() {
+      long now = nanos.getAsLong();
       if (passHolders.size() < PASSES
-          && passHolders.stream().allMatch(other -> other.duration() >= QUICKER * duration())) {
+          && passHolders.stream()
+              .allMatch(other -> other.duration(now) >= QUICKER * duration(now))) {
         passHolders.add(this);
       }
       return passHolders.contains(this);
     }
 
     /** How long the whole would take at its pace so far. A first burst counts as a second's. */
-    private double duration() {
-      return (double) (QUICK_NANOS + nanosRead()) * (length > 0 ? length : MAX_RESPONSE) / received;
+    private double duration(long now) {
+      return (double) (QUICK_NANOS + nanosRead(now))
+          * (length > 0 ? length : MAX_RESPONSE)
+          / received;
     }
 
-    private long nanosRead() {
-      return (paused.contains(this) ? pausedAt : nanos.getAsLong()) - beganAt;
+    private long nanosRead(long now) {
+      return (paused.contains(this) ? pausedAt : now) - beganAt;
     }
 
     private void charge(long bytes) {
@@ -235,6 +257,7 @@ final class AnswerBudget {
       received = 0;
       if (large) {
         passHolders.remove(this);
+        largeStreams.remove(this);
         resume();
         review();
       }
