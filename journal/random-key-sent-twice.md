@@ -8,6 +8,8 @@ refunded again. 0.2.0 does the same.
 **Fix.** Two attempts can: the next item is asked for again, and a random key never is. If the latest saved request is left out, a new key is sent only if the attempt before was stopped at
 that very key. The call's stored reason names it, so this needs no new field and survives a change of leader.
 
+It first missed [a key that is used beside another request](random-key-beside-another-request.md).
+
 **Cost.** An action that skips its latest request takes one more attempt, which is neither listed by itself nor counted towards `maxAttempts`. A batch whose look-up gives another first item
 every time stalls. A key that changes slowly, with the date or the configuration, still passes as it did, and `aKeyThatChangesSlowly*` is expected to fail.
 

@@ -597,6 +597,90 @@ class RepeatedCallsTest {
   }
 
   @Test
+  void aChargeInDoubtThatFollowedAFailureIsNotMadeAgainUnderAnotherKey() {
+    bank.run =
+        (unused, attempt) ->
+            post(attempt, "/coupons", "-coupon")
+                .handle((done, failure) -> failure == null ? "-reduced" : "-full")
+                .thenCompose(price -> post(attempt, "/charges", price));
+    answers(503, 503, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(posts()).filteredOn(sent -> sent.path().equals("/charges")).hasSize(1);
+    assertThat(stalled().toString()).contains("still in doubt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anActionMayEndWithTheResultOfAnEarlierRequestWhoseBodyVaries(boolean thenLooksUp) {
+    bank.run =
+        (unused, attempt) -> {
+          CompletionStage<String> charge = post(attempt, "/charges", "-charge");
+          return charge
+              .thenCompose(
+                  id ->
+                      thenLooksUp
+                          ? attempt.http(Http.get(CHARGES), Bank::read)
+                          : post(attempt, "/mail", "-receipt"))
+              .thenCompose(sent -> charge);
+        };
+    answers(200, 503, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(seen).hasSize(4);
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void orLeaveOutTheReceiptThatFollowedIt() {
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenCompose(
+                    mailed -> {
+                      CompletionStage<String> charge = post(attempt, "/charges", "-charge");
+                      return attempt.number() > 1
+                          ? charge
+                          : charge.thenCompose(id -> post(attempt, "/mail", "-receipt"));
+                    });
+    answers(200, 200, 503, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(posts()).hasSize(3);
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void aRandomKeyIsNotSentAgainBesideAnotherRequest() {
+    bank.run =
+        (unused, attempt) ->
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenCompose(
+                    token ->
+                        post(attempt, "/refunds", "-" + attempt.number())
+                            .thenCombine(post(attempt, "/mail", "-notice"), String::concat));
+    cluster
+        .outside()
+        .serve(
+            "bank.test",
+            request -> {
+              answers(request.uri().getPath().equals("/mail") ? 503 : 200);
+              return answer(request);
+            });
+    sell(false);
+    pass(5);
+
+    assertThat(posts()).filteredOn(sent -> sent.path().equals("/refunds")).hasSize(1);
+    assertThat(stalled().toString()).contains("changes at every attempt");
+  }
+
+  @Test
+  @ExpectedToFail("It asks for just what a charge does that had fallen back on another price")
   void aReceiptIsSentThoughTheAlertOfAnEarlierAttemptIsInDoubt() {
     bank.run =
         (unused, attempt) ->

@@ -258,13 +258,10 @@ final class AttemptHandle implements Attempt {
         (answer, thrown) -> {
           Throwable cause = Ending.unwrap(thrown);
           note(neverLeft, answer, cause);
-          boolean failed =
-              cause != null
-                  || (answer instanceof Http.Response response && response.status() >= 400);
           flight.continueInTurn(
               () -> {
                 try {
-                  requests.answered(neverLeft != null && failed);
+                  requests.answered();
                   return cause != null
                       ? watched.completeExceptionally(cause)
                       : watched.complete(converter.convert(answer));

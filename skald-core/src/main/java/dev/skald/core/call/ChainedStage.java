@@ -33,19 +33,31 @@ final class ChainedStage<T> extends CompletableFuture<T> {
     private volatile @Nullable String requestKey;
     private volatile @Nullable Source source;
 
+    /** Whether a function has been given its request's answer, to go on to another stage. */
+    private volatile boolean followed;
+
     @Nullable Awaited awaited() {
-      Position position = Position.LAST;
+      Source request = request();
+      String key = request == null ? null : request.link.requestKey;
+      return request == null || key == null
+          ? null
+          : new Awaited(
+              key, request.goesOn || request.link.followed ? Position.FOLLOWED : Position.LAST);
+    }
+
+    /** The request's stage at the start of its chain. */
+    private @Nullable Source request() {
+      boolean goesOn = false;
       Link link = this;
       for (int i = 0; i < MOST_LINKS; i++) {
-        String key = link.requestKey;
-        if (key != null) {
-          return new Awaited(key, position);
+        if (link.requestKey != null) {
+          return new Source(link, goesOn);
         }
         Source source = link.source;
         if (source == null) {
           return null;
         }
-        position = source.goesOn ? Position.FOLLOWED : position;
+        goesOn |= source.goesOn;
         link = source.link;
       }
       return null;
@@ -83,6 +95,10 @@ final class ChainedStage<T> extends CompletableFuture<T> {
         super.thenCompose(
             value -> {
               CompletionStage<U> next = function.apply(value);
+              Source request = link.request();
+              if (request != null) {
+                request.link.followed = true;
+              }
               step.takeFrom(linkOf(next), false);
               return next;
             }));

@@ -59,7 +59,7 @@ final class Requests {
    *
    * @param unkeyed whether it has no key of its own
    * @param afterAnswer whether the action had heard what became of an earlier one
-   * @param afterFailure whether it had heard that an earlier change had failed
+   * @param beforeLatest whether it had yet to ask for the latest saved request
    */
   record Asked(
       Http.Request request,
@@ -67,7 +67,7 @@ final class Requests {
       boolean unkeyed,
       Place place,
       boolean afterAnswer,
-      boolean afterFailure) {}
+      boolean beforeLatest) {}
 
   private final String callKey;
   private final int number;
@@ -81,9 +81,6 @@ final class Requests {
 
   /** The keys of the requests that this attempt has finished. */
   private final Set<String> finished = new HashSet<>(0);
-
-  /** The keys that this attempt has saved after a failure. */
-  private final Set<String> savedAfterFailure = new HashSet<>(0);
 
   /** Where this attempt's requests were seen to come, by key. */
   private final Map<String, Position> positions = new HashMap<>(2);
@@ -103,7 +100,6 @@ final class Requests {
   private boolean lookedUp;
 
   private boolean answered;
-  private boolean changeFailed;
 
   /** Whether the action has made one request and returned its stage, so that none follows it. */
   private boolean single;
@@ -134,9 +130,8 @@ final class Requests {
   }
 
   /** The action is about to hear what became of a request, and may choose its next by that. */
-  synchronized void answered(boolean failedChange) {
+  synchronized void answered() {
     answered = true;
-    changeFailed |= failedChange;
   }
 
   synchronized void returned(ChainedStage.@Nullable Link stage) {
@@ -202,15 +197,21 @@ final class Requests {
     }
     Set<String> keys = new HashSet<>(0);
     Set<String> targetsLeftOut = new HashSet<>(0);
+    Set<String> ourTargetsLeftOut = new HashSet<>(0);
     for (SavedRequest sent : saved.reversed()) {
       SavedRequest asked = given.get(sent.key());
       if (asked == null) {
-        if (!isOurs(sent)) {
-          targetsLeftOut.add(sent.target());
-        }
+        (isOurs(sent) ? ourTargetsLeftOut : targetsLeftOut).add(sent.target());
       } else if (!sent.sameAs(asked)) {
         boolean endsHere = declarative || positions.get(sent.key()) == Position.LAST;
-        if ((endsHere && sent.notes().position() == Position.FOLLOWED)
+        // What came after it is known, and went to other addresses.
+        boolean itself =
+            isOurs(sent)
+                && !isBare(sent)
+                && sent.sameTarget(asked)
+                && !ourTargetsLeftOut.isEmpty()
+                && !ourTargetsLeftOut.contains(asked.target());
+        if ((endsHere && sent.notes().position() == Position.FOLLOWED && !itself)
             || targetsLeftOut.contains(asked.target())) {
           keys.add(sent.key());
         }
@@ -245,8 +246,7 @@ final class Requests {
         false,
         build,
         old.finished() || finished.contains(key),
-        placed ? old.position() : positions.getOrDefault(key, Position.UNKNOWN),
-        old.afterFailure() || savedAfterFailure.contains(key));
+        placed ? old.position() : positions.getOrDefault(key, Position.UNKNOWN));
   }
 
   private boolean isOurs(SavedRequest request) {
@@ -276,7 +276,7 @@ final class Requests {
     String ownKey = header(request, KEY);
     SavedRequest fresh = describe(request, ownKey == null ? callKey : ownKey);
     synchronized (this) {
-      return new Asked(request, fresh, ownKey == null, place, answered, changeFailed);
+      return new Asked(request, fresh, ownKey == null, place, answered, !hasAskedForLatest());
     }
   }
 
@@ -316,9 +316,6 @@ final class Requests {
     }
     if (earlier == null) {
       save(fresh);
-      if (asked.afterFailure) {
-        savedAfterFailure.add(fresh.key());
-      }
     }
     if (sibling == null) {
       given.put(fresh.key(), fresh);
@@ -333,6 +330,7 @@ final class Requests {
    */
   private @Nullable String whyNotNew(Asked asked, boolean informed) {
     SavedRequest fresh = asked.fresh;
+    boolean anyLeftOut = false;
     boolean sameTargetLeftOut = false;
     SavedRequest unfinished = null;
     for (SavedRequest old : saved) {
@@ -350,16 +348,15 @@ final class Requests {
       if (why != null) {
         return newKey(old.key(), why);
       }
+      anyLeftOut = true;
       sameTargetLeftOut |= old.sameTarget(fresh);
-      // What an action did about a failure, it need not do once that failure is gone.
-      boolean needless = old.notes().afterFailure() && !asked.afterFailure;
-      unfinished = old.notes().finished() || needless ? unfinished : old;
+      unfinished = old.notes().finished() ? unfinished : old;
     }
     if (sameTargetLeftOut && unfinished != null) {
       return newKey(unfinished.key(), "which is still in doubt");
     }
     // Until the action is past the saved requests, this may be one of them under a random key.
-    if (saved.isEmpty() || given.containsKey(saved.getLast().key())) {
+    if (!anyLeftOut || (!asked.beforeLatest && hasAskedForLatest())) {
       return null;
     }
     byte[] key = fresh.key().getBytes(UTF_8);
@@ -367,6 +364,10 @@ final class Requests {
         Failure.shorten(
             UNCONFIRMED + Long.toHexString(Bytes.hash(key, 0, key.length)) + " " + fresh.key());
     return unconfirmed.equals(lastFailure) ? null : unconfirmed;
+  }
+
+  private boolean hasAskedForLatest() {
+    return saved.isEmpty() || given.containsKey(saved.getLast().key());
   }
 
   /**

@@ -28,12 +28,10 @@ public record SavedRequest(
    *     HttpAction}'s or is all that its action does under the call's key
    * @param finished whether it has had a 2xx answer that the action accepted
    * @param position its place in the attempt that asked for it as it is saved
-   * @param afterFailure whether that attempt had heard that another of its changes had failed
    */
-  public record Notes(
-      boolean keyShared, long build, boolean finished, Position position, boolean afterFailure) {
-    static final Notes NONE = new Notes(false, 0, false, Position.UNKNOWN, false);
-    static final Notes SHARED = new Notes(true, 0, false, Position.UNKNOWN, false);
+  public record Notes(boolean keyShared, long build, boolean finished, Position position) {
+    static final Notes NONE = new Notes(false, 0, false, Position.UNKNOWN);
+    static final Notes SHARED = new Notes(true, 0, false, Position.UNKNOWN);
   }
 
   /** What an action would do with a request's answer. */
@@ -51,7 +49,6 @@ public record SavedRequest(
   private static final int FINISHED = 8;
   private static final int LAST = 16;
   private static final int FOLLOWED = 32;
-  private static final int AFTER_FAILURE = 64;
 
   /** Most bodies are the action itself, which the call's row holds already. */
   static SavedRequest read(Input in, byte[] actionBody) {
@@ -66,13 +63,7 @@ public record SavedRequest(
         (flags & LAST) != 0
             ? Position.LAST
             : (flags & FOLLOWED) != 0 ? Position.FOLLOWED : Position.UNKNOWN;
-    Notes notes =
-        new Notes(
-            (flags & KEY_SHARED) != 0,
-            build,
-            (flags & FINISHED) != 0,
-            position,
-            (flags & AFTER_FAILURE) != 0);
+    Notes notes = new Notes((flags & KEY_SHARED) != 0, build, (flags & FINISHED) != 0, position);
     return new SavedRequest(key, method, path, contentType, body, (flags & DIGESTED) != 0, notes);
   }
 
@@ -88,8 +79,7 @@ public record SavedRequest(
             | (notes.build != 0 ? HAS_BUILD : 0)
             | (notes.finished ? FINISHED : 0)
             | (notes.position == Position.LAST ? LAST : 0)
-            | (notes.position == Position.FOLLOWED ? FOLLOWED : 0)
-            | (notes.afterFailure ? AFTER_FAILURE : 0));
+            | (notes.position == Position.FOLLOWED ? FOLLOWED : 0));
     if (notes.build != 0) {
       out.i64(notes.build);
     }
