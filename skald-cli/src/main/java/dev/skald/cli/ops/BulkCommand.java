@@ -7,7 +7,6 @@ import dev.skald.client.HttpCall;
 import dev.skald.client.SkaldException;
 import dev.skald.client.Transport;
 import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Json;
 import dev.skald.node.config.TextFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -194,7 +193,7 @@ final class BulkCommand extends ClusterCommand {
         continue;
       }
       try {
-        JsonNode line = Json.tree(lines.get(i).getBytes(UTF_8));
+        JsonNode line = ResolveCommand.exactTree(lines.get(i));
         for (String name : List.of("type", "key", "call")) {
           require(!line.path(name).stringValue("").isEmpty(), "\"" + name + "\" must be a string");
         }

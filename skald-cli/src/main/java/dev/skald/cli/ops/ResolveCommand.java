@@ -1,9 +1,11 @@
 package dev.skald.cli.ops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
+import dev.skald.core.json.AnswerJson;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
@@ -65,13 +67,20 @@ final class ResolveCommand extends ClusterCommand {
     }
     if (result != null) {
       try {
-        outcome.set("result", Json.tree(result.getBytes(UTF_8)));
+        outcome.set("result", exactTree(result));
       } catch (BadJsonException e) {
         throw new IllegalArgumentException(
             "--result must be JSON; a string needs its quotes, as in '\"ch_17\"'", e);
       }
     }
     return cluster.send(request(owner.type(), owner.key(), call, Json.write(outcome))).join();
+  }
+
+  /** Checked as {@link Json#tree} checks, which would itself drop the sign of a zero. */
+  static JsonNode exactTree(String json) {
+    byte[] bytes = json.getBytes(UTF_8);
+    JsonNode checked = Json.tree(bytes);
+    return requireNonNullElse(AnswerJson.tree(bytes), checked);
   }
 
   static HttpCall request(String type, String key, String call, byte[] outcome) {

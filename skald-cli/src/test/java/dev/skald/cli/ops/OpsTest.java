@@ -211,6 +211,19 @@ class OpsTest {
   }
 
   @Test
+  void aResolutionsNumbersAreSentAsTheyWereGiven() throws IOException {
+    answer(200, "{}");
+    String outcome = "\"applied\":true,\"result\":[-0.0,12.50]}";
+    Path file = dir.resolve("outcomes.jsonl");
+    Files.writeString(file, "{\"type\":\"t\",\"key\":\"k\",\"call\":\"c\"," + outcome);
+
+    assertThat(run("resolve", "t/k", "c", "--applied", "--result=[-0.0,12.50]").exit()).isZero();
+    assertThat(run("bulk", "resolve", "--file=" + file, "--yes").exit()).isZero();
+
+    assertThat(requests).hasSize(2).containsOnly("POST /v1/admin/resolve/t/k/c {" + outcome);
+  }
+
+  @Test
   void aTokenFileReadsTheSameHoweverItWasSaved() throws IOException {
     answer(200, "{'state': {}}");
     Path file = Files.writeString(dir.resolve("token"), "\uFEFF# admin\r\n\r\n other \r\n");

@@ -9,6 +9,7 @@ import dev.skald.core.backup.Restoration;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
+import dev.skald.core.json.AnswerJson;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
@@ -248,7 +249,8 @@ final class Resolutions {
     }
     Codec<Object> codec =
         new ActionCode(context.env.catalog(), service, call).model().resultCodec();
-    byte[] result = Json.write(finding.result());
+    JsonNode exact = AnswerJson.tree(body); // The finding's own tree has no negative zero.
+    byte[] result = Json.write(exact == null ? finding.result() : exact.get("result"));
     return new Resolution(
         true, false, context.user.parse(reader, codec, result, Call.MAX_RESULT).json());
   }
