@@ -141,7 +141,15 @@ class TokenCommandsTest {
   void aRenewalNamesTheNodeThatItPassesOver() throws IOException {
     Files.move(dir.resolve("n2"), temp.resolve("elsewhere"));
 
-    assertThat(Cli.succeed("renew", "--dir", dir).err()).contains("n2's certificate is unchanged");
+    Cli partial = Cli.run("renew", "--dir", dir);
+
+    assertThat(partial.exit()).isOne();
+    assertThat(partial.out()).contains("n1/node.crt", "n3/node.crt");
+    assertThat(partial.err()).contains("n2: not renewed");
+
+    Files.move(dir.resolve("n1"), temp.resolve("first"));
+    Files.move(dir.resolve("n3"), temp.resolve("third"));
+    assertThat(Cli.run("renew", "--dir", dir).err()).contains("n1, n2, n3: not renewed");
   }
 
   /** Has the first node name that file of tokens, and gives the configuration of a fourth. */

@@ -2,6 +2,7 @@ package dev.skald.cli.local;
 
 import dev.skald.node.setup.ClusterSetup;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -18,9 +19,14 @@ public final class RenewCommand extends FolderCommand {
     List<String> members = cluster.nodes().stream().map(ClusterFile.Node::name).toList();
     ClusterSetup.renewCertificates(Path.of(cluster.dir()), members)
         .forEach(file -> say("Renewed " + file));
-    for (ClusterFile.Node lost : cluster.lost()) {
-      warn(
-          "%s's certificate is unchanged, since %s is gone.".formatted(lost.name(), lost.config()));
+    List<String> absent =
+        members.stream()
+            .filter(name -> !Files.exists(Path.of(cluster.dir(), name, ClusterSetup.CONFIG)))
+            .toList();
+    if (!absent.isEmpty()) {
+      throw new IOException(
+          "%s: not renewed, for lack of a %s in %s. Put each such node's folder there, or remove the node."
+              .formatted(String.join(", ", absent), ClusterSetup.CONFIG, cluster.dir()));
     }
   }
 }

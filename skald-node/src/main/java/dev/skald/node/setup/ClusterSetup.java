@@ -41,7 +41,7 @@ public final class ClusterSetup {
   /** One node's folder. The paths are absolute. */
   public record Node(String name, URI http, Path config, Path dataDir) {}
 
-  static final String CONFIG = "node.toml";
+  public static final String CONFIG = "node.toml";
   static final String AUTHORITY = "authority";
   static final String HEADING =
       """
