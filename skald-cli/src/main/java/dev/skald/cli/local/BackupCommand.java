@@ -70,32 +70,52 @@ public final class BackupCommand extends FolderCommand {
     try (BackupFolder folder = BackupFolder.forWriting(to);
         DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
       requireSameCluster(folder, cluster);
-      Map<Integer, URI> nodes = addresses(cluster, directory);
-      BackupFolder.Contents contents;
-      try (CutClient client =
-          new CutClient(
-              directory,
-              nodes,
-              DirectoryClient.options(cluster, List.copyOf(nodes.values()), plainHttp))) {
-        contents = attemptUntilWhole(directory, client, folder);
+      sweep(folder);
+      try {
+        take(cluster, directory, folder);
+      } catch (IOException failure) {
+        sweep(folder);
+        throw failure;
       }
-      FoundedMark.leaveIn(dir);
-      String name = folder.write(Instant.now(), contents);
-      List<BackupFolder.Shard> shards = contents.shards();
-      long size =
-          shards.stream()
-              .flatMap(shard -> shard.cut().parts().stream())
-              .mapToLong(part -> part.size())
-              .sum();
-      say(
-          String.format(
-              Locale.ROOT,
-              "Backup %s has %d shards and %.1f MB, of which %.1f MB were copied.",
-              name,
-              shards.size(),
-              size / 1e6,
-              copied.get() / 1e6));
-      folder.prune(keep);
+      folder.prune(keep, this::warn);
+    }
+  }
+
+  private void take(ClusterFile cluster, DirectoryClient directory, BackupFolder folder)
+      throws IOException, InterruptedException {
+    Map<Integer, URI> nodes = addresses(cluster, directory);
+    BackupFolder.Contents contents;
+    try (CutClient client =
+        new CutClient(
+            directory,
+            nodes,
+            DirectoryClient.options(cluster, List.copyOf(nodes.values()), plainHttp))) {
+      contents = attemptUntilWhole(directory, client, folder);
+    }
+    FoundedMark.leaveIn(dir);
+    String name = folder.write(Instant.now(), contents);
+    List<BackupFolder.Shard> shards = contents.shards();
+    long size =
+        shards.stream()
+            .flatMap(shard -> shard.cut().parts().stream())
+            .mapToLong(part -> part.size())
+            .sum();
+    say(
+        String.format(
+            Locale.ROOT,
+            "Backup %s has %d shards and %.1f MB, of which %.1f MB were copied.",
+            name,
+            shards.size(),
+            size / 1e6,
+            copied.get() / 1e6));
+  }
+
+  /** Frees room, which may be what a backup lacks. A failure here must not prevent one. */
+  private void sweep(BackupFolder folder) {
+    try {
+      folder.sweep();
+    } catch (IOException | ConfigException e) {
+      warn("the files that no backup needs were not deleted: " + e.getMessage());
     }
   }
 

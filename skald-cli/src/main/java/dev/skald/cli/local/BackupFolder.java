@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -30,8 +31,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A folder of backups. Each backup is one JSON file in {@code backups}, which is written last and
@@ -40,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class BackupFolder implements AutoCloseable {
   private static final DateTimeFormatter NAMES =
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+  private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{64}");
 
   /** All that is needed to make the cluster again, but for its secrets. */
   record Contents(int format, Origin origin, List<Shard> shards) {}
@@ -144,10 +149,20 @@ final class BackupFolder implements AutoCloseable {
   }
 
   Contents read(String name) throws IOException {
-    Path file = root.resolve("backups").resolve(name + ".json");
+    return parse(listOf(name), Files.readAllBytes(listOf(name)));
+  }
+
+  private Path listOf(String name) {
+    return root.resolve("backups").resolve(name + ".json");
+  }
+
+  private static Contents parse(Path file, byte[] json) throws IOException {
     try {
-      byte[] json = Files.readAllBytes(file);
-      int format = Json.tree(json).path("format").asInt(0);
+      JsonNode tree = Json.tree(json);
+      int format = tree.path("format").asInt(0);
+      if (format < 1 || !tree.has("checksum")) {
+        throw new BadJsonException("it is not the list of a backup");
+      }
       if (!Format.isReadable(format)) {
         throw new ConfigException(
             file + " has format " + format + ", which this release can't read");
@@ -174,7 +189,7 @@ final class BackupFolder implements AutoCloseable {
     String name = nextName(time);
     Signed signed = new Signed(contents.format(), checksum(contents), contents);
     Secrets.write(
-        root.resolve("backups").resolve(name + ".json"),
+        listOf(name),
         Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsString(signed) + "\n");
     return name;
   }
@@ -194,7 +209,7 @@ final class BackupFolder implements AutoCloseable {
   }
 
   Path file(String name) {
-    if (!name.matches("[0-9a-f]{64}")) {
+    if (!FILE_NAME.matcher(name).matches()) {
       throw new ConfigException(
           "A backup in " + root + " names a file that can't be one of its own");
     }
@@ -252,26 +267,48 @@ final class BackupFolder implements AutoCloseable {
   }
 
   /**
-   * Deletes all but the latest {@code keep} backups, and every file that none of the rest needs.
+   * Deletes all but the latest {@code keep} backups, and every file that none of the rest needs. A
+   * damaged list does not count as one of those, and keeps whichever files it still names. If a
+   * list can't be read at all, nothing is deleted.
    */
-  void prune(int keep) throws IOException {
-    List<String> own = ownNames();
-    List<String> old = own.subList(0, Math.max(0, own.size() - keep));
+  void prune(int keep, Consumer<String> warn) throws IOException {
+    Set<String> own = new HashSet<>(ownNames());
+    List<String> old = new ArrayList<>();
     Set<String> needed = new HashSet<>();
-    for (String name : names().stream().filter(name -> !old.contains(name)).toList()) {
-      Contents contents = read(name);
-      needed.addAll(contents.origin().code().values());
-      contents.shards().forEach(shard -> needed.addAll(shard.files()));
+    int kept = 0;
+    for (String name : names().reversed()) {
+      if (own.contains(name) && kept == keep) {
+        old.add(name);
+        continue;
+      }
+      byte[] json = Files.readAllBytes(listOf(name));
+      try {
+        Contents contents = parse(listOf(name), json);
+        needed.addAll(contents.origin().code().values());
+        contents.shards().forEach(shard -> needed.addAll(shard.files()));
+        kept += own.contains(name) ? 1 : 0;
+      } catch (IOException damaged) {
+        warn.accept(damaged.getMessage() + ". It can't be restored; delete it or move it away.");
+        FILE_NAME
+            .matcher(new String(json, ISO_8859_1))
+            .results()
+            .forEach(found -> needed.add(found.group()));
+      }
     }
     for (String name : old) {
-      Files.delete(root.resolve("backups").resolve(name + ".json"));
+      Files.delete(listOf(name));
     }
     Folders.sync(root.resolve("backups"));
     for (String name : list("files")) {
-      if (!needed.contains(name) && name.matches("[0-9a-f]{64}|draft-[0-9]+")) {
+      if (!needed.contains(name) && name.matches(FILE_NAME + "|draft-[0-9]+")) {
         Files.delete(root.resolve("files").resolve(name));
       }
     }
+  }
+
+  /** Deletes the files that no list names, which failed runs and deleted backups have left. */
+  void sweep() throws IOException {
+    prune(Integer.MAX_VALUE, damaged -> {});
   }
 
   private List<String> list(String folder) throws IOException {

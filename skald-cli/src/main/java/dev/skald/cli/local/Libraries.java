@@ -81,6 +81,22 @@ final class Libraries {
       number = 1 + earlier.mapToInt(Libraries::numberOf).max().orElse(0);
     }
     Path home = Files.createDirectory(lib.resolve(String.valueOf(number)));
+    try {
+      String classpath = copyInto(home);
+      Folders.syncAll(home);
+      Folders.sync(lib);
+      return classpath;
+    } catch (IOException | RuntimeException failure) {
+      try {
+        Folders.delete(home); // It may be what has filled the disk.
+      } catch (IOException stays) {
+        failure.addSuppressed(stays);
+      }
+      throw failure;
+    }
+  }
+
+  private String copyInto(Path home) throws IOException {
     Path shared = Files.createDirectory(home.resolve("skald"));
     List<String> classpath = new ArrayList<>();
     for (Path entry : application) {
@@ -94,8 +110,6 @@ final class Libraries {
       }
     }
     classpath.add(shared + File.separator + "*");
-    Folders.syncAll(home);
-    Folders.sync(lib);
     return String.join(File.pathSeparator, classpath);
   }
 

@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.cli.ops.StandardOutput;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.config.TextFiles;
@@ -49,7 +50,6 @@ public final class TokenCommand {
               new Caller(name, scopes.stream().map(Scope::parse).toList()));
       Credential added = Credential.parse(draft + " " + draft.token(), Caller.ADMIN);
       TokenLock.holding(dir, () -> add(added));
-      say(added.token());
       remind(this);
     }
 
@@ -59,6 +59,11 @@ public final class TokenCommand {
           files(dir, admin ? NodeConfig.Http::adminTokens : NodeConfig.Http::clientTokens);
       files.forEach(
           admin ? TokenFile::ofAdmins : TokenFile::ofClients); // A wrong one adds nothing.
+      // It is printed first, so that no token works which nobody has been told.
+      say(added.token());
+      if (spec.commandLine().getOut().checkError()) {
+        throw new IOException("the output could not be written, so no token was added");
+      }
       for (Path file : files) {
         Secrets.write(
             file, TextFiles.readSecret(file).stripTrailing() + "\n" + added.line() + "\n");
@@ -77,6 +82,9 @@ public final class TokenCommand {
           .filter(credential -> !credential.caller().name().isEmpty())
           .distinct()
           .forEach(credential -> say(credential.toString()));
+      if (StandardOutput.isLost(spec.commandLine().getOut())) {
+        throw new IOException("the output could not be written");
+      }
     }
   }
 

@@ -3,7 +3,9 @@ package dev.skald.cli.local;
 import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.UpgradeCheck;
+import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
+import dev.skald.node.storage.Folders;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -50,18 +52,42 @@ public final class UpgradeCommand extends FolderCommand {
       Libraries libraries = new Libraries(classpath);
       libraries.requireClass(JavaCommand.mainClassOf(before.nodes().getFirst().command()));
       String installed = libraries.installIn(Path.of(before.dir()));
-      ClusterFile after = new AotCache(this::say).addTo(before.withClasspath(installed));
-      if (isRunning(local)) {
-        deploy(local, after);
-      } else if (before.separateHosts() && !force) {
-        throw new IOException(
-            "No node can be reached from here, so the new code was not checked. If the cluster is"
-                + " stopped, --force installs it unchecked.");
-      } else {
-        say("No node is running, so the new code is not checked against the stored work.");
+      try {
+        switchTo(local, installed);
+      } catch (IOException | RuntimeException failure) {
+        removeUnlessNamed(Path.of(before.dir()), installed);
+        throw failure;
       }
-      after.write();
       say("Installed. From now on the nodes' class path is " + installed);
+    }
+  }
+
+  private void switchTo(LocalCluster local, String installed)
+      throws IOException, InterruptedException {
+    ClusterFile before = local.file();
+    ClusterFile after = new AotCache(this::say).addTo(before.withClasspath(installed));
+    if (isRunning(local)) {
+      deploy(local, after);
+    } else if (before.separateHosts() && !force) {
+      throw new IOException(
+          "No node can be reached from here, so the new code was not checked. If the cluster is"
+              + " stopped, --force installs it unchecked.");
+    } else {
+      say("No node is running, so the new code is not checked against the stored work.");
+    }
+    after.write();
+  }
+
+  /** The cluster's file names any code that a node has kept, or that a backup may save. */
+  private void removeUnlessNamed(Path cluster, String installed) {
+    try {
+      if (ClusterFile.read(cluster).programs().stream()
+          .noneMatch(program -> JavaCommand.classpathOf(program.command()).equals(installed))) {
+        Folders.sync(cluster); // A power cut must not bring back a file that does name it.
+        Folders.delete(Libraries.homeOf(installed));
+      }
+    } catch (IOException | ConfigException e) {
+      warn(Libraries.homeOf(installed) + " was not deleted: " + e.getMessage());
     }
   }
 

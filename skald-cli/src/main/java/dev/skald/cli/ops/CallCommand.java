@@ -34,7 +34,7 @@ final class CallCommand extends ClusterCommand {
       names = "--idempotency-key",
       paramLabel = "KEY",
       description = "Makes a repeat of this command harmless (default: a new key).")
-  private @Nullable String idempotencyKey;
+  private String idempotencyKey = UUID.randomUUID().toString();
 
   @Override
   JsonNode ask(Transport cluster) {
@@ -42,10 +42,18 @@ final class CallCommand extends ClusterCommand {
       throw new IllegalArgumentException("Give the body as an argument or with --file, not both");
     }
     String json = file != null ? TextFiles.read(file) : body != null ? body : "{}";
-    String key = idempotencyKey != null ? idempotencyKey : UUID.randomUUID().toString();
     return cluster
-        .send(object.object("POST", handler).withBody(json.getBytes(UTF_8)).withIdempotencyKey(key))
+        .send(
+            object
+                .object("POST", handler)
+                .withBody(json.getBytes(UTF_8))
+                .withIdempotencyKey(idempotencyKey))
         .join();
+  }
+
+  @Override
+  String advice() {
+    return ". To see the result, repeat the call with --idempotency-key=" + idempotencyKey;
   }
 
   @Override

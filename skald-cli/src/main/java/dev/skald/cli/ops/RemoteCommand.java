@@ -32,10 +32,21 @@ abstract class RemoteCommand implements Callable<Integer> {
   /** Returns the exit code. */
   abstract int run(Transport cluster) throws IOException;
 
+  /** Ends the message that an answer could not be printed. */
+  String advice() {
+    return "";
+  }
+
   @Override
   public final Integer call() throws IOException {
     try (Transport cluster = connection.open()) {
-      return run(cluster);
+      int exitCode = run(cluster);
+      if (exitCode == OK && StandardOutput.isLost(spec.commandLine().getOut())) {
+        // Not FAILED, since whatever was asked for has been done.
+        err().line("skald: the cluster answered, but the output could not be written" + advice());
+        return UNKNOWN;
+      }
+      return exitCode;
     } catch (IllegalArgumentException | BadJsonException e) {
       return fail(BAD_USAGE, 400, String.valueOf(e.getMessage()));
     } catch (Refused e) {

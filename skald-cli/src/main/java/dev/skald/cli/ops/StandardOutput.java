@@ -13,9 +13,24 @@ import java.nio.file.Path;
  */
 public final class StandardOutput extends PrintWriter implements Screen.Lasting {
   private static final Path ITSELF = Path.of("/dev/stdout");
+  private static final int FILE_TYPE = 0xF000;
+  private static final int PIPE = 0x1000;
 
   public StandardOutput() {
     super(System.out, true, System.out.charset());
+  }
+
+  /**
+   * Whether something that was printed is missing, as on a full disk. A pipe fails only once its
+   * reader has gone, as {@code head} does when it has had enough, and that is no loss.
+   */
+  public static boolean isLost(PrintWriter out) throws IOException {
+    return out.checkError() && !(out instanceof StandardOutput && isPipe());
+  }
+
+  private static boolean isPipe() throws IOException {
+    return Files.exists(ITSELF)
+        && ((int) Files.getAttribute(ITSELF, "unix:mode") & FILE_TYPE) == PIPE;
   }
 
   @Override

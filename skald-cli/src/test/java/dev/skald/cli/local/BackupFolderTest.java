@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,8 @@ class BackupFolderTest {
           new BackupFolder.Origin("c", 3, 6, Map.of(), Map.of(), null, List.of(), Map.of()),
           List.of());
 
+  private final List<String> warnings = new ArrayList<>();
+
   @Test
   void theLastBackupIsTheLatestEvenIfTheClockWentBack(@TempDir Path dir) throws IOException {
     Instant now = Instant.parse("2030-01-31T09:00:00Z");
@@ -29,23 +32,52 @@ class BackupFolderTest {
       String third = folder.write(now, EMPTY);
       assertThat(folder.names()).containsExactly(first, second, third);
 
-      folder.prune(1);
+      folder.prune(1, warnings::add);
 
       assertThat(folder.names()).containsExactly(third);
     }
   }
 
   @Test
-  void aDamagedListStopsPruningButNotTheNextBackup(@TempDir Path dir) throws IOException {
+  void aDamagedListIsNotCountedAndKeepsItsFilesUntilItIsOld(@TempDir Path dir) throws IOException {
     try (BackupFolder folder = BackupFolder.forWriting(dir)) {
       folder.write(Instant.EPOCH, EMPTY);
-      String damaged = folder.write(Instant.EPOCH, EMPTY);
-      Files.writeString(dir.resolve("backups/" + damaged + ".json"), "{");
+      String good = folder.write(Instant.EPOCH, EMPTY);
+      String file = folder.add(Files.writeString(dir.resolve("table"), "rows"));
+      BackupFolder.Shard shard =
+          new BackupFolder.Shard(new ShardCut(1, 0, 1, 0, 0, List.of()), List.of(file));
+      String damaged =
+          folder.write(Instant.EPOCH, new BackupFolder.Contents(2, EMPTY.origin(), List.of(shard)));
+      Path list = dir.resolve("backups/" + damaged + ".json");
+      Files.writeString(list, Files.readString(list).substring(1));
 
       assertThat(folder.cluster()).contains("c");
+      String next = folder.write(Instant.EPOCH, EMPTY);
+      folder.prune(2, warnings::add);
+
+      assertThat(warnings).singleElement().asString().contains(damaged + ".json is damaged");
+      assertThat(folder.names()).containsExactly(good, damaged, next);
+      assertThat(folder.file(file)).exists();
+
+      folder.prune(1, warnings::add);
+
+      assertThat(folder.names()).containsExactly(next);
+      assertThat(folder.file(file)).doesNotExist();
+    }
+  }
+
+  @Test
+  void aListThatCannotBeReadStopsPruning(@TempDir Path dir) throws IOException {
+    try (BackupFolder folder = BackupFolder.forWriting(dir)) {
+      String file = folder.add(Files.writeString(dir.resolve("table"), "rows"));
       folder.write(Instant.EPOCH, EMPTY);
-      assertThatThrownBy(() -> folder.prune(2)).hasMessageContaining(damaged + ".json is damaged");
+      folder.write(Instant.EPOCH, EMPTY);
+      Files.createSymbolicLink(dir.resolve("backups/0-kept.json"), dir.resolve("unmounted"));
+
+      assertThatThrownBy(() -> folder.prune(1, warnings::add)).hasMessageContaining("0-kept.json");
+
       assertThat(folder.names()).hasSize(3);
+      assertThat(folder.file(file)).exists();
     }
   }
 
@@ -83,7 +115,7 @@ class BackupFolderTest {
       Files.move(dir.resolve("backups/" + first + ".json"), dir.resolve("backups/0-keep.json"));
       String second = folder.write(Instant.EPOCH, EMPTY);
 
-      folder.prune(1);
+      folder.prune(1, warnings::add);
 
       assertThat(folder.names()).containsExactly("0-keep", second);
     }
