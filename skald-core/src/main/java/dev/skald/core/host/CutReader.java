@@ -3,10 +3,10 @@ package dev.skald.core.host;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.shard.RetainedCut;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 
 /**
  * Gives a backup the cuts that a node's replicas keep. Any thread may use it. A future fails with
@@ -16,12 +16,10 @@ public final class CutReader {
   /** The most bytes in one read, so that a loop is never long in sending them. */
   public static final int MAX_READ = 256 << 10;
 
-  private final Host host;
-  private final List<Worker> workers;
+  private final IntFunction<Worker> workerOfShard;
 
-  CutReader(Host host, List<Worker> workers) {
-    this.host = host;
-    this.workers = workers;
+  CutReader(IntFunction<Worker> workerOfShard) {
+    this.workerOfShard = workerOfShard;
   }
 
   /** Empty while the cut is still being saved. */
@@ -63,8 +61,7 @@ public final class CutReader {
   private <T> CompletableFuture<T> ask(
       int shard, long number, BiConsumer<RetainedCut, CompletableFuture<T>> question) {
     CompletableFuture<T> answer = new CompletableFuture<>();
-    Worker worker =
-        workers.get(host.clusterMap().topology().shardOf(shard).slot() % workers.size());
+    Worker worker = workerOfShard.apply(shard);
     worker.execute(
         () -> {
           if (!worker.shards().withCut(shard, number, kept -> question.accept(kept, answer))) {

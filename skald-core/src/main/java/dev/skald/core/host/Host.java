@@ -100,7 +100,7 @@ public final class Host {
       RoutedLoop routed = routedLoops.get(i);
       ShardRunner shards =
           new ShardRunner(
-              env, routed, storage, slot -> slot % shardLoops == loop, map::saved, this::deliver);
+              env, routed, storage, slot -> loopOf(slot) == loop, map::saved, this::deliver);
       workers.add(
           new Worker(env, routed, i, routed.router(), shards, health, heartbeater, strangers));
     }
@@ -112,7 +112,7 @@ public final class Host {
   }
 
   public CutReader cuts() {
-    return new CutReader(this, workers);
+    return new CutReader(this::workerOf);
   }
 
   public Worker worker(int loop) {
@@ -126,7 +126,16 @@ public final class Host {
     int target = in.i32();
     return forLoop
         ? Math.floorMod(target, workers.size())
-        : Math.floorMod(env.topology().shardOf(target).slot(), shardLoops);
+        : loopOf(env.topology().shardOf(target).slot());
+  }
+
+  /** The loop that holds the shards in that slot. */
+  private int loopOf(int slot) {
+    return Math.floorMod(slot, shardLoops);
+  }
+
+  private Worker workerOf(int shard) {
+    return workers.get(loopOf(env.topology().shardOf(shard).slot()));
   }
 
   public NodeHealth health() {
@@ -181,7 +190,7 @@ public final class Host {
 
   /** Acts on an order, if this node leads its shard. */
   public void carryOut(Order order) {
-    Worker worker = workers.get(env.topology().shardOf(order.shard()).slot() % shardLoops);
+    Worker worker = workerOf(order.shard());
     worker.execute(() -> worker.shards().carryOut(order));
   }
 
@@ -206,7 +215,7 @@ public final class Host {
   }
 
   private void deliver(SplitChild splitChild, Store.@Nullable Export copy) {
-    Worker worker = workers.get(splitChild.child.slot() % shardLoops);
+    Worker worker = workers.get(loopOf(splitChild.child.slot()));
     worker.execute(() -> worker.shards().adopt(splitChild, copy));
   }
 

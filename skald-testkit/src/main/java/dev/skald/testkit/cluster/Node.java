@@ -44,6 +44,7 @@ public final class Node {
   private long clockError;
   private Costs costs = Costs.NONE;
   private int starts;
+  private int clientLoops;
 
   Node(Cluster cluster, int index, SplittableRandom random) {
     this.cluster = cluster;
@@ -129,6 +130,11 @@ public final class Node {
     settings = changed;
   }
 
+  /** From its next start, it has this many more loops, which hold no shards. */
+  public void setClientLoops(int count) {
+    clientLoops = count;
+  }
+
   /** Starts the process, unless it is running. */
   public void start() {
     if (host != null) {
@@ -140,7 +146,7 @@ public final class Node {
     Storage storage = disk.start(layout.nodes() == 1);
     loops = new ArrayList<>();
     long originNanos = random.nextLong(-1L << 60, 1L << 60);
-    for (int i = 0; i < layout.loops(); i++) {
+    for (int i = 0; i < layout.loops() + clientLoops; i++) {
       loops.add(new SimLoop(cluster, this, originNanos, random.split()));
     }
     host =
@@ -153,7 +159,7 @@ public final class Node {
             layout.growth(),
             storage,
             loops,
-            loops.size(),
+            layout.loops(),
             Observer.NONE);
     for (int i = 0; i < loops.size(); i++) {
       loops.get(i).start(host.worker(i));
