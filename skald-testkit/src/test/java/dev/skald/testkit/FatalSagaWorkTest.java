@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
+import dev.skald.api.Callback;
+import dev.skald.api.Command;
+import dev.skald.api.Exposed;
 import dev.skald.api.ExternalStep;
+import dev.skald.api.Outcome;
 import dev.skald.api.Refusal;
+import dev.skald.api.Reply;
+import dev.skald.api.Result;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.api.Step;
@@ -62,6 +68,25 @@ class FatalSagaWorkTest {
     }
   }
 
+  public record Till(int settled) {
+    @Exposed
+    public record Sell(String id, boolean deliverable) implements Command<Till, Integer> {
+      @Override
+      public Reply<Till, Integer> apply(Till till, Turn<Till> turn) {
+        turn.start(BUY, id, new Order(deliverable), new Sold());
+        return turn.reply(till, till.settled);
+      }
+    }
+
+    public record Sold() implements Callback<Till, Void> {
+      @Override
+      public Till apply(Till till, Outcome<Void> outcome, Turn<Till> turn) {
+        onRun.accept(outcome instanceof Outcome.Refused ? "not sold" : "sold");
+        return new Till(till.settled + 1);
+      }
+    }
+  }
+
   public record Order(boolean deliverable) {}
 
   private static final Saga<Order, Void> BUY =
@@ -80,12 +105,31 @@ class FatalSagaWorkTest {
                 });
           });
 
+  private static final Saga<Order, Void> SETTLE =
+      Saga.of(
+          "settle",
+          Order.class,
+          plan -> {
+            plan.deadline(Duration.ofDays(1));
+            Result<String> charge =
+                plan.step("charge", (order, done) -> new Bank.Charge(done.id()));
+            plan.pointOfNoReturn();
+            return plan.finish(
+                "ship",
+                (order, done) -> {
+                  onRun.accept("plan once " + done.get(charge));
+                  return new Stock.Take("ship").to("van");
+                });
+          });
+
   private final Cluster cluster =
       new Cluster(
           App.named("shop")
               .object("stock", new Stock(0))
+              .object("till", new Till(0))
               .service(Service.of("bank", Bank.class, new Bank()))
-              .saga(BUY),
+              .saga(BUY)
+              .saga(SETTLE),
           new Layout(1, 1, 1, Settings.DEFAULT),
           1,
           null);
@@ -107,8 +151,7 @@ class FatalSagaWorkTest {
     buy("sound", true);
     cluster.time().runFor(2000);
 
-    Response sound = cluster.ask(node, Request.inspect("buy", "sound"));
-    assertThat(Json.tree(sound.body()).path("status").asString()).isEqualTo("completed");
+    assertThat(statusOf("buy", "sound")).isEqualTo("completed");
   }
 
   @Test
@@ -136,6 +179,46 @@ class FatalSagaWorkTest {
     }
 
     assertThat(deaths).isEqualTo(2);
+  }
+
+  @Test
+  void aCallbackThatIsFatalOnOneOutcomeHoldsUpNoOther() {
+    dieIn("not sold");
+    sell("refused", false);
+    cluster.time().runFor(15_000);
+    assertThat(deaths).isEqualTo(2);
+
+    sell("sound", true);
+    cluster.time().runFor(2000);
+
+    Response till = cluster.ask(node, Request.read("till", "t"));
+    assertThat(Json.tree(till.body()).findValue("settled").asInt()).isEqualTo(1);
+    assertThat(deaths).isEqualTo(2);
+  }
+
+  @Test
+  void aSagaWhoseLookAheadIsPutOffStaysShortOfItsPointOfNoReturn() {
+    dieIn("plan once charged");
+    cluster.ask(node, Request.start("settle", "odd", Json.write(new Order(true)), 0));
+    cluster.time().runFor(15_000);
+    assertThat(deaths).isEqualTo(2);
+    assertThat(statusOf("settle", "odd")).isEqualTo("running");
+
+    onRun = part -> {};
+    cluster.time().runFor(120_000);
+    assertThat(statusOf("settle", "odd")).isEqualTo("completed");
+  }
+
+  private String statusOf(String saga, String id) {
+    return Json.tree(cluster.ask(node, Request.inspect(saga, id)).body()).path("status").asString();
+  }
+
+  private void sell(String id, boolean deliverable) {
+    Response sold =
+        cluster.ask(
+            node,
+            Request.call("till", "t", "sell", Json.write(new Till.Sell(id, deliverable)), id));
+    assertThat(sold.code().succeeded()).isTrue();
   }
 
   private void dieIn(String fatal) {

@@ -13,6 +13,7 @@ import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.context.UserCode;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
@@ -130,7 +131,7 @@ final class Events {
     return turns.run(
         object,
         handler,
-        event.body(),
+        UserCode.inputOf(event.refused() ? "refused" : "done", event.body(), event.outcome()),
         (state, turn) -> {
           // Not by its outcome, which may differ when its request is repeated after a restore.
           turn.causedBy(event.cause(), "callback", event.unsureAt());

@@ -163,8 +163,9 @@ final class Planner {
   /**
    * Why a saga that has come to its point of no return could never finish, or null. It looks at all
    * the work that needs no result of a final step. A function that throws is left for its own time.
+   * It fails only if the node can't look just now.
    */
-  @Nullable String whyNotFinish(SagaRow saga, SagaModel model) {
+  @Nullable String whyNotFinish(SagaRow saga, SagaModel model) throws Failure {
     UserCode.Code<byte[]> lookAhead =
         () -> {
           List<Piece> pieces = new ArrayList<>();
@@ -182,6 +183,9 @@ final class Planner {
       context.user.runFirmly(saga.address, stageOf(saga), lookAhead);
       return null;
     } catch (Failure failure) {
+      if (failure.code() == ResultCode.BUSY) {
+        throw failure;
+      }
       return failure.code() == ResultCode.TOO_LARGE ? failure.reason() : null;
     }
   }

@@ -296,7 +296,13 @@ final class SagaMachine {
         return;
       }
       if (saga.stages == model.saga().firstFinalStage() && saga.status == SagaRow.Status.RUNNING) {
-        String obstacle = planner.whyNotFinish(saga, model);
+        String obstacle;
+        try {
+          obstacle = planner.whyNotFinish(saga, model);
+        } catch (Failure notNow) {
+          stall(saga, notNow.reason());
+          return;
+        }
         if (obstacle != null) {
           decideToUndo(saga, "", "its plan failed: " + obstacle);
           return;
