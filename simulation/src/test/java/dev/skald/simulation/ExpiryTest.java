@@ -2,6 +2,7 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.frame.Frames;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -97,16 +98,80 @@ class ExpiryTest {
     int leader = cluster.leaders().get(0).leader();
     restart(cluster.node((leader + 1) % 3), 5 * RETENTION_MILLIS);
     cluster.time().runFor(2 * RETENTION_MILLIS);
-    assertThat(cluster.nodes())
-        .allMatch(
-            node ->
-                node.disk().rows(0).keySet().stream()
-                    .anyMatch(key -> key[0] == Table.CLIENT_KEY.id()));
+    assertThat(cluster.nodes()).allMatch(ExpiryTest::hasKey);
 
     restart(cluster.node(leader), RETENTION_MILLIS);
     cluster.node((leader + 1) % 3).crash();
     cluster.time().runFor(5000);
     assertThat(balanceAfterRepeat()).isEqualTo(1);
+  }
+
+  @Test
+  void norOnANodeThatWasDownDuringARaise() {
+    Node absent = cluster.node(2);
+    absent.crash();
+    raiseWithoutNode2();
+    cluster.network().trap(frame -> frame.to() == 2 && frame.kind() == Frames.Kind.HEARTBEAT_REPLY);
+    absent.start();
+    assertKeepsItsKey(absent);
+  }
+
+  @Test
+  void norOnANodeThatWasPausedDuringARaise() {
+    Node absent = cluster.node(2);
+    absent.pause();
+    raiseWithoutNode2();
+    absent.resume();
+    assertKeepsItsKey(absent);
+  }
+
+  @Test
+  void norOnANodeThatWasCutOffDuringARaise() {
+    Runnable heal = cluster.network().isolate(List.of(2));
+    raiseWithoutNode2();
+    heal.run();
+    assertKeepsItsKey(cluster.node(2));
+  }
+
+  @Test
+  void norOnANodeThatMissedARaiseAndFindsNobodyLeading() {
+    cluster.node(2).crash();
+    raiseWithoutNode2();
+    cluster.nodes().forEach(node -> node.disk().setFull(true));
+    cluster.node(0).submit(List.of(deposit("second")), answers -> {});
+    cluster.time().runFor(5000);
+    cluster.node(2).start();
+    assertKeepsItsKey(cluster.node(2));
+
+    cluster.nodes().forEach(node -> node.disk().setFull(false));
+    cluster.time().runFor(5 * RETENTION_MILLIS);
+    assertThat(cluster.nodes()).noneMatch(ExpiryTest::hasKey);
+  }
+
+  @Test
+  void norWhileARaiseWaitsForALeader() {
+    cluster.nodes().forEach(node -> node.disk().setFull(true));
+    restart(cluster.node(0), 5 * RETENTION_MILLIS);
+    restart(cluster.node(1), 5 * RETENTION_MILLIS);
+    cluster.time().runFor(2 * RETENTION_MILLIS);
+    assertKeepsItsKey(cluster.node(2));
+  }
+
+  /** Returns well after the key would have expired by the old retention. */
+  private void raiseWithoutNode2() {
+    cluster.time().runFor(5000); // The other two leave it out, and so can restart without it.
+    restart(cluster.node(0), 5 * RETENTION_MILLIS);
+    restart(cluster.node(1), 5 * RETENTION_MILLIS);
+    cluster.time().runFor(2 * RETENTION_MILLIS);
+  }
+
+  private void assertKeepsItsKey(Node node) {
+    cluster.time().runFor(15_000);
+    assertThat(hasKey(node)).isTrue();
+  }
+
+  private static boolean hasKey(Node node) {
+    return node.disk().rows(0).keySet().stream().anyMatch(key -> key[0] == Table.CLIENT_KEY.id());
   }
 
   @Test

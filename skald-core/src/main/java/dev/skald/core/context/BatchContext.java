@@ -17,6 +17,7 @@ import dev.skald.core.state.Sweep;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -40,6 +41,7 @@ public sealed class BatchContext permits TurnContext {
 
   private final CommittedState state;
   private final LongSupplier retentionMillis;
+  private final BooleanSupplier retentionIsCurrent;
   private final LastSeen lastSeen;
   private Retention retention;
   private final List<Runnable> beforeSplit = new ArrayList<>();
@@ -49,6 +51,7 @@ public sealed class BatchContext permits TurnContext {
    *
    * @param format gives the version in which rows may be written
    * @param retentionMillis gives the longest retention of any node
+   * @param retentionIsCurrent is false while the node may have missed a change to that
    */
   public record Replica(
       ShardSpec shard,
@@ -57,7 +60,8 @@ public sealed class BatchContext permits TurnContext {
       ShardClock clock,
       Settings settings,
       IntSupplier format,
-      LongSupplier retentionMillis) {}
+      LongSupplier retentionMillis,
+      BooleanSupplier retentionIsCurrent) {}
 
   public BatchContext(Replica replica) {
     loop = replica.loop();
@@ -73,7 +77,8 @@ public sealed class BatchContext permits TurnContext {
     stalledWork = new StalledWork(rows, time::now);
     cuts = new Cuts(rows, this::beginCut);
     retentionMillis = replica.retentionMillis();
-    retention = Retention.load(rows, retentionMillis());
+    retentionIsCurrent = replica.retentionIsCurrent();
+    retention = Retention.load(rows, retentionMillis.getAsLong());
     nonces = new Nonces(rows, retentionMillis, () -> loop.random().nextLong(), cuts.stamp() > 0);
     nonces.catchUpWith(Restoration.load(rows), time.passed());
   }
@@ -89,10 +94,12 @@ public sealed class BatchContext permits TurnContext {
   }
 
   /**
-   * For how long clients' keys and ended sagas are remembered. It may exceed this node's setting.
+   * For how long clients' keys and ended sagas are remembered. It may exceed this node's setting. A
+   * node that may have missed a raise goes by no less than the shard's last leader did.
    */
   public long retentionMillis() {
-    return retentionMillis.getAsLong();
+    boolean current = retentionIsCurrent.getAsBoolean();
+    return Math.max(retentionMillis.getAsLong(), current ? 0 : retention.inForce());
   }
 
   /** When a client's key or a saga that ends now may be forgotten. */

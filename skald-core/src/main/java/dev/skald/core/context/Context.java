@@ -1,5 +1,6 @@
 package dev.skald.core.context;
 
+import dev.skald.core.cluster.Moment;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
 import dev.skald.core.state.CommittedState;
@@ -26,7 +27,9 @@ public final class Context extends TurnContext {
             clock,
             env.settings(),
             () -> env.clusterMap().agreement().format(),
-            () -> env.clusterMap().agreement().retentionOr(env.settings().retention())),
+            () -> env.clusterMap().agreement().retentionOr(env.settings().retention()),
+            () ->
+                env.clusterMap().agreementIsCurrent(new Moment(loop.millis(), loop.wallMillis()))),
         env.catalog(),
         () -> env.clusterMap().agreement(),
         env.slowCode(),

@@ -1,11 +1,14 @@
 package dev.skald.core.directory;
 
+import dev.skald.core.cluster.Moment;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.context.Environment;
+import dev.skald.core.deploy.Agreement;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +60,7 @@ public final class Heartbeater {
   private List<Integer> peers = List.of();
   private long version;
   private final LeaderClient directory;
+  private final Witnesses witnesses = new Witnesses();
   private int unanswered;
   private int firstHeartbeats = MOST_FIRST_HEARTBEATS;
   private volatile boolean vouched;
@@ -76,6 +80,9 @@ public final class Heartbeater {
     this.loop = loop;
     this.owner = owner;
     directory = new LeaderClient(env.leaders());
+    if (holders().size() > 1) {
+      env.clusterMap().requireConfirmation();
+    }
   }
 
   /** A cluster of one node has no use for a directory. */
@@ -132,6 +139,9 @@ public final class Heartbeater {
       if (!all.isEmpty()) {
         heartbeat(all.get(loop.random().nextInt(all.size())).id());
       }
+      if (firstHeartbeats == 0) {
+        holders().forEach(this::heartbeat); // They can confirm the agreement without a leader.
+      }
     }
   }
 
@@ -172,7 +182,13 @@ public final class Heartbeater {
   }
 
   /** Answers a {@link Heartbeat} that came to this node though it does not lead the directory. */
-  public void redirect(int node) {
+  public void redirect(int node, Input frame) {
+    Agreement known = env.clusterMap().agreement();
+    // Sending it denies that the sender's is current, as does a raise that waits for a leader.
+    boolean outdated =
+        Heartbeat.read(frame).build().revision() < known.revision()
+            || (known.format() >= Format.V3
+                && known.retentionMillis() < env.settings().retention().toMillis());
     int leader = env.leaders().of(Directory.SHARD);
     int other = leader == env.node() ? Leaders.NOBODY : leader;
     loop.send(
@@ -184,7 +200,7 @@ public final class Heartbeater {
                 0,
                 env.clusterMap().about(Directory.SHARD),
                 List.of(),
-                BuildReport.Reply.NOTHING,
+                new BuildReport.Reply(false, outdated ? known : null),
                 null)
             .toFrame());
   }
@@ -192,6 +208,7 @@ public final class Heartbeater {
   public void receive(int node, Input frame) {
     HeartbeatReply heartbeatReply = HeartbeatReply.read(frame);
     env.clusterMap().learn(heartbeatReply.update());
+    Moment now = new Moment(loop.millis(), loop.wallMillis());
     if (heartbeatReply.leader() == node) {
       env.leaders().answered(Directory.SHARD, node);
       unanswered = 0;
@@ -202,6 +219,9 @@ public final class Heartbeater {
       manifestWanted = heartbeatReply.builds().wantsManifest();
       if (heartbeatReply.builds().agreement() != null) {
         env.clusterMap().learn(heartbeatReply.builds().agreement());
+      }
+      if (witnesses.leaderAnswered(now)) {
+        env.clusterMap().confirmAgreement(now);
       }
       if (heartbeatReply.after() <= version) {
         version = Math.max(version, heartbeatReply.upTo());
@@ -214,6 +234,10 @@ public final class Heartbeater {
       heartbeatReply.orders().forEach(owner::carryOut);
     } else {
       env.leaders().doubt(Directory.SHARD, node, heartbeatReply.leader());
+      if (heartbeatReply.builds().agreement() == null
+          && witnesses.knowsNoLater(node, holders(), now)) {
+        env.clusterMap().confirmAgreement(now);
+      }
     }
   }
 

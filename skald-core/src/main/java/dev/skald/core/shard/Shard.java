@@ -90,13 +90,7 @@ final class Shard implements Replica.Owner {
     placement = new LeaderPlacement(env, loop);
     retainedCut = new RetainedCut(env.node(), loop, store);
     clock = new ShardClock(loop, spec, env.node());
-    expiry =
-        new ExpiryClock(
-            env.node(),
-            () -> env.clusterMap().agreement().retentionOr(env.settings().retention()),
-            loop,
-            log,
-            store);
+    expiry = new ExpiryClock(env, loop, log, store);
     state = new CommittedState(store);
     checkpoints = newCheckpointPolicy(state);
     replica = new RaftReplica(env.node(), spec, loop, log, store, this);

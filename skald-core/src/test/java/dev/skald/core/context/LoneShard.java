@@ -58,7 +58,8 @@ public final class LoneShard implements Loop {
         new ShardClock(this, shard, 0),
         Settings.DEFAULT,
         Format::oldestWritten,
-        Settings.DEFAULT.retention()::toMillis);
+        Settings.DEFAULT.retention()::toMillis,
+        () -> true);
   }
 
   /** As {@link #replica}, for the whole of a leader, with an application that has nothing. */
