@@ -111,7 +111,7 @@ class ExpiryTest {
     Node absent = cluster.node(2);
     absent.crash();
     raiseWithoutNode2();
-    cluster.network().trap(frame -> frame.to() == 2 && frame.kind() == Frames.Kind.HEARTBEAT_REPLY);
+    keepDirectoryFromNode2();
     absent.start();
     assertKeepsItsKey(absent);
   }
@@ -121,6 +121,7 @@ class ExpiryTest {
     Node absent = cluster.node(2);
     absent.pause();
     raiseWithoutNode2();
+    keepDirectoryFromNode2();
     absent.resume();
     assertKeepsItsKey(absent);
   }
@@ -129,6 +130,7 @@ class ExpiryTest {
   void norOnANodeThatWasCutOffDuringARaise() {
     Runnable heal = cluster.network().isolate(List.of(2));
     raiseWithoutNode2();
+    keepDirectoryFromNode2();
     heal.run();
     assertKeepsItsKey(cluster.node(2));
   }
@@ -163,6 +165,11 @@ class ExpiryTest {
     restart(cluster.node(0), 5 * RETENTION_MILLIS);
     restart(cluster.node(1), 5 * RETENTION_MILLIS);
     cluster.time().runFor(2 * RETENTION_MILLIS);
+  }
+
+  /** Its peers' clocks then reach it before the raise does. */
+  private void keepDirectoryFromNode2() {
+    cluster.network().trap(frame -> frame.to() == 2 && frame.kind() == Frames.Kind.HEARTBEAT_REPLY);
   }
 
   private void assertKeepsItsKey(Node node) {

@@ -202,7 +202,8 @@ class FatalSagaWorkTest {
     cluster.ask(node, Request.start("settle", "odd", Json.write(new Order(true)), 0));
     cluster.time().runFor(15_000);
     assertThat(deaths).isEqualTo(2);
-    assertThat(statusOf("settle", "odd")).isEqualTo("running");
+    Response waiting = cluster.ask(node, Request.inspect("settle", "odd"));
+    assertThat(Json.tree(waiting.body()).has("decided")).isFalse();
 
     onRun = part -> {};
     cluster.time().runFor(120_000);
