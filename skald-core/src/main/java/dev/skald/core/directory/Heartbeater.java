@@ -51,6 +51,9 @@ public final class Heartbeater {
    */
   private static final int MOST_EXTRA_REPORTS = 2;
 
+  /** Much longer than an election. */
+  private static final long LEADERLESS_MILLIS = 10_000;
+
   private static final long INFORMED_MILLIS = 10_000;
 
   private final Environment env;
@@ -139,7 +142,7 @@ public final class Heartbeater {
       if (!all.isEmpty()) {
         heartbeat(all.get(loop.random().nextInt(all.size())).id());
       }
-      if (firstHeartbeats == 0) {
+      if (unansweredMillis.get() > LEADERLESS_MILLIS) {
         holders().forEach(this::heartbeat); // They can confirm the agreement without a leader.
       }
     }
