@@ -173,8 +173,9 @@ final class SegmentCatalog {
     List<Segment> trimmed = new ArrayList<>();
     while (segments.size() > 1
         && (mustGo(segments.getFirst())
-            ? canGo(segments.getFirst(), false)
-            : weight > allowance && canGo(segments.getFirst(), weight <= wantedAllowance))) {
+            ? canGo(segments.getFirst(), false, false)
+            : weight > allowance
+                && canGo(segments.getFirst(), weight <= wantedAllowance, weight <= room / 2))) {
       Segment oldest = segments.removeFirst();
       for (ShardIndex shard : shards.values()) {
         shard.dropBefore(shard.lastIn(oldest) + 1);
@@ -242,10 +243,11 @@ final class SegmentCatalog {
     return segments.peekLast();
   }
 
-  private boolean canGo(Segment oldest, boolean keepWanted) {
+  private boolean canGo(Segment oldest, boolean keepWanted, boolean keepForOutrun) {
     for (ShardIndex shard : shards.values()) {
       long last = shard.lastIn(oldest);
-      if (last > shard.checkpointed || (keepWanted && last > shard.wanted)) {
+      boolean keep = keepWanted || (keepForOutrun && shard.peerOutrun);
+      if (last > shard.checkpointed || (keep && last > shard.wanted)) {
         return false;
       }
     }

@@ -48,6 +48,7 @@ final class ShardIndex {
   volatile long syncedWrites;
   volatile boolean holdsBackTrimming;
   volatile boolean storeStuck;
+  volatile boolean peerOutrun;
 
   private final ArrayDeque<Run> runs = new ArrayDeque<>();
 

@@ -182,6 +182,11 @@ final class ShardLog implements Log {
   }
 
   @Override
+  public void setPeerOutrun(boolean outrun) {
+    durable.peerOutrun = outrun;
+  }
+
+  @Override
   public void setStoreStuck(boolean stuck) {
     durable.storeStuck = stuck;
   }

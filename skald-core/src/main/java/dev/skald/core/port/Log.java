@@ -72,6 +72,12 @@ public interface Log {
    */
   void trim(long checkpointed, long wanted);
 
+  /**
+   * Says whether a peer's snapshots are being outrun by the writes. The entries that are wanted are
+   * then kept for as long as the disk has ample room.
+   */
+  default void setPeerOutrun(boolean outrun) {}
+
   /** Whether this replica's entries hold back the trimming of the shared log. */
   boolean wantsCheckpoint();
 

@@ -36,6 +36,9 @@ final class FollowerProgress {
   /** A follower that fetches more snapshots than this in a row is getting nowhere. */
   private static final int MOST_SNAPSHOTS = 3;
 
+  /** Time enough to install a snapshot. A follower that takes nothing for longer is stuck. */
+  private static final long STUCK_MILLIS = 60_000;
+
   /** A message that awaits its answer. A heartbeat's {@code lastIndex} is 0. */
   private record Sent(long round, long lastIndex, long nanos) {}
 
@@ -69,6 +72,7 @@ final class FollowerProgress {
   private long timedRoundSentAt;
   private long confirmedAt;
   private long gainedAt;
+  private long tookAt;
   private long foundAt;
   private int snapshotsFetched;
   private int appendsInFlight;
@@ -193,6 +197,11 @@ final class FollowerProgress {
     return !level() && context.now() - gainedAt < COPYING_MILLIS;
   }
 
+  /** Whether one snapshot has not been enough to make it level, though it takes what it is sent. */
+  boolean outrun() {
+    return snapshotsFetched > 1 && context.now() - tookAt < STUCK_MILLIS;
+  }
+
   private void gained() {
     if (snapshotsFetched <= MOST_SNAPSHOTS) {
       gainedAt = context.now();
@@ -225,6 +234,7 @@ final class FollowerProgress {
     reluctant = reply.reluctant();
     if (index > match) {
       match = index;
+      tookAt = context.now();
       lastHint = -1;
       gained();
     }
@@ -282,6 +292,7 @@ final class FollowerProgress {
     if (snapshot != null) {
       snapshotsFetched += snapshot.pulled() ? 0 : 1;
       snapshot.serve(pull);
+      tookAt = context.now();
       gained();
     }
   }

@@ -343,6 +343,10 @@ final class LeaderState {
         .orElse(Long.MAX_VALUE);
   }
 
+  boolean outrunsAPeer() {
+    return all().anyMatch(progress -> progress.heardWithin(PIN_MILLIS) && progress.outrun());
+  }
+
   void close() {
     all().forEach(FollowerProgress::close);
   }

@@ -409,6 +409,7 @@ public final class RaftReplica implements Replica {
 
   private void trimLog() {
     LeaderState leading = leaderState();
+    context.log.setPeerOutrun(leading != null && leading.outrunsAPeer());
     long needed = leading == null ? checkpointed : Math.min(checkpointed, leading.wanted());
     if (needed != wanted) {
       wanted = needed;

@@ -99,6 +99,21 @@ class CatchUpTest {
   }
 
   @Test
+  void aFollowerCatchesUpThoughTheLogTurnsOverDuringEachSnapshot() {
+    group.pinnedEntries = 1;
+    trimWhileNode2IsAway();
+    group.lose = packet -> packet.message() instanceof Chunk && group.random.nextInt(10) == 0;
+
+    for (int i = 0; i < 600; i++) {
+      group.commit(20, 8);
+      group.pass(10);
+    }
+
+    assertThat(group.run(2).restores).isEqualTo(2);
+    group.await(500, group::level);
+  }
+
+  @Test
   void aFollowerThatAwaitsASnapshotCannotStandInForAnother() {
     trimWhileNode2IsAway();
     group.lose = packet -> packet.message() instanceof Chunk;

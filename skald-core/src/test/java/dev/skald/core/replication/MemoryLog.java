@@ -41,6 +41,7 @@ final class MemoryLog implements Log {
   }
 
   private final Run run;
+  private boolean peerOutrun;
   private final Contents durable;
   private final Contents current;
   private final ArrayDeque<Consumer<Contents>> unsynced = new ArrayDeque<>();
@@ -148,9 +149,15 @@ final class MemoryLog implements Log {
   public void trim(long checkpointed, long wanted) {
     assertThat(checkpointed).isLessThanOrEqualTo(run.store.position().index());
     long keptAfter = checkpointed - run.group.retainedEntries;
-    long upTo = Math.max(Math.min(keptAfter, wanted), keptAfter - run.group.pinnedEntries);
+    long pinned = peerOutrun ? keptAfter : run.group.pinnedEntries;
+    long upTo = Math.max(Math.min(keptAfter, wanted), keptAfter - pinned);
     current.entries.headMap(upTo, true).clear();
     durable.entries.headMap(upTo, true).clear();
+  }
+
+  @Override
+  public void setPeerOutrun(boolean outrun) {
+    peerOutrun = outrun;
   }
 
   @Override

@@ -139,6 +139,18 @@ class SharedLogTest {
   }
 
   @Test
+  void allThatAnOutrunPeerWantsIsKeptUntilItIsLevel() throws IOException {
+    idle.trim(1, 1);
+    busy.setPeerOutrun(true);
+    appendAndRelease(1000, 0);
+    assertThat(busy.firstIndex()).isOne();
+
+    busy.setPeerOutrun(false);
+    appendAndRelease(100, Long.MAX_VALUE);
+    assertThat(bytesOnDisk()).isLessThan(2 * RETAINED);
+  }
+
+  @Test
   void aFullDiskStallsWritesUntilThereIsRoom() {
     append(busy, 3);
     disk.setFull(true);
