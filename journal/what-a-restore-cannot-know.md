@@ -1,9 +1,8 @@
-# Four repeated effects that a restore still allows
+# Three repeated effects that a restore still allows
 
 **Found by** us and by independent testers. **All are open**, and each has a test that is expected to fail. The remedies below were weighed, not built. Each trades a rare double charge for a common stall or another wrong key.
 
-**A late repeat meets an outage** (`RestoreTest.aRepeatIsNotSentOnce*`). Its first may be a retention older than it, and by default that is the key's whole lifetime. Dating only its retries from the backup would be safe.
-But from 21.6 hours after the backup until a day after the release, every new purchase whose first attempt failed would then wait for an operator. Any later date is a guess.
+A fourth, a late repeat that meets an outage, [has been fixed](accepted-hold-sends-forgotten-key.md).
 
 **A set in another order** (`aHandlersCallsKeepTheirKeys*`, `soDoThoseOfAStepThatUses*`). Such calls are numbered as they are made, so two items swap keys. Numbering them by their bodies mends that, but swaps the keys of
 an identical repeat whose bodies hold a counter or an earlier result, and identical repeats are the usual kind. Holding them would hold every new basket of two items for a day after any restore.

@@ -192,6 +192,21 @@ class RestoreTest {
       }
     }
 
+    /** It succeeds at its second attempt, some minutes after its first. */
+    record Peek() implements Action<Till, String> {
+      @Override
+      public CompletionStage<String> run(Till till, Attempt attempt) {
+        return attempt.number() == 1
+            ? CompletableFuture.failedStage(new IOException("not yet"))
+            : till.note(attempt);
+      }
+
+      @Override
+      public Retry retry(Retry usual) {
+        return new Retry(Duration.ofMinutes(5), Duration.ofMinutes(5), usual.timeout());
+      }
+    }
+
     /** No service answers at its host, so it never leaves. */
     record Post() implements HttpAction<Till, String> {
       @Override
@@ -318,6 +333,22 @@ class RestoreTest {
         turn.start(VISIT, "visitor", true, new Rung());
         turn.cancel(BUY, "absent", new Heard());
         return door;
+      }
+    }
+
+    @Exposed
+    record Poll() implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.call(new Till.Peek(), new Polled());
+        return door;
+      }
+    }
+
+    record Polled() implements Callback<Door, String> {
+      @Override
+      public Door apply(Door door, Outcome<String> outcome, Turn<Door> turn) {
+        return new Poll().apply(door, turn);
       }
     }
 
@@ -611,7 +642,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail("A repeat's key is taken to be as young as the repeat")
   void aRepeatIsNotSentOnceTheServiceMayHaveForgottenItsFirst() throws IOException {
     Snapshot backup = backUp();
     buy("lost");
@@ -909,10 +939,14 @@ class RestoreTest {
   }
 
   private int applyHeldCalls() {
+    return applyCalls("under another key");
+  }
+
+  private int applyCalls(String reason) {
     JsonNode held = ask(new Request.ListStalled(0, "", 10)).path("stalled");
     byte[] applied = Json.write(Map.of("applied", true, "result", "ok"));
     for (JsonNode call : held) {
-      assertThat(call.path("reason").asString()).contains("under another key");
+      assertThat(call.path("reason").asString()).contains(reason);
       ask(
           Request.resolve(
               call.path("type").asString(),
@@ -934,7 +968,7 @@ class RestoreTest {
     JsonNode release = ask(new Request.ReleaseCalls(0));
     buy("lost");
     press();
-    pass(Duration.ofHours(1));
+    pass(Duration.ofMinutes(8));
 
     assertThat(release.path("heldUntil").asLong(0) - release.path("heldFrom").asLong(0))
         .isBetween(Duration.ofHours(25).toMillis(), Duration.ofHours(25).plusMinutes(1).toMillis());
@@ -970,15 +1004,85 @@ class RestoreTest {
     assertThat(status("buy", "idle")).isEqualTo("compensated");
   }
 
-  @Test
-  void theHoldSparesTheStepsOfASagaThatTheBackupHas() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 25})
+  void theStepsOfASagaThatTheBackupHasCallOutOnlyIfItIsYoungerThanTheirKeys(int hours)
+      throws IOException {
     ask(Request.start("knock", "k", Json.write(true), 0));
-    restore(backUp(), RETENTION.plusHours(1));
-    ask(new Request.ReleaseCalls(0));
+    restoreAndRelease(backUp(), Duration.ofHours(hours));
     pass(Duration.ofMinutes(10));
 
     assertThat(status("knock", "k")).isEqualTo("compensated");
-    assertThat(keys).as("the calls of its undos").hasSize(2);
+    assertThat(keys).as("the calls of its undos").hasSize(hours == 1 ? 2 : 0);
+    assertThat(applyCalls("forget its key")).isEqualTo(2 - keys.size());
+  }
+
+  @Test
+  void soDoItsCallbacksAndTheSagasThatTheyStart() throws IOException {
+    troubles.addAll(Collections.nCopies(1000, new IOException("outage")));
+    tell("ask", "k");
+    Snapshot backup = backUp();
+    troubles.clear();
+    restoreAndRelease(backup, RETENTION.plusHours(1));
+    pass(Duration.ofMinutes(2));
+
+    assertThat(applyCalls("forget its key")).as("the backup's own call").isOne();
+    ask(new Request.ReleaseCalls(0, true));
+    assertThat(applyCalls("forget its key")).as("the saga's, and the cancel's").isEqualTo(2);
+    assertThat(applyCalls("forget its key")).as("that of the saga's callback").isOne();
+    assertThat(keys).isEmpty();
+  }
+
+  @Test
+  void anEndlessChainOfCallbacksOutlivesTheBackupsKeys() throws IOException {
+    tell("poll", "k");
+    restoreAndRelease(backUp(), Duration.ofHours(1));
+    pass(RETENTION.plusHours(3));
+
+    assertThat(stalled()).doesNotContain("forget its key");
+    assertThat(keys).hasSizeGreaterThan(40);
+  }
+
+  @Test
+  void aNewPurchaseOutlastsAShortOutageThoughTheBackupIsOlderThanItsKeys() throws IOException {
+    restoreAndRelease(backUp(), Duration.ofHours(23));
+    troubles.addAll(Collections.nCopies(1000, new IOException("outage")));
+    tell("ask", "k");
+    pass(Duration.ofMinutes(5));
+    troubles.clear();
+    pass(Duration.ofMinutes(5));
+
+    assertThat(status("visit", "visitor")).isEqualTo("completed");
+    assertThat(Set.copyOf(keys)).hasSize(4);
+  }
+
+  @Test
+  void endingTheHoldSendsNoCallWhoseKeyMayHaveBeenForgottenMeanwhile() throws IOException {
+    Snapshot backup = backUp();
+    pass(Duration.ofHours(14));
+    tell("ask", "k");
+    restoreAndRelease(backup, Duration.ofHours(11));
+    tell("ask", "k");
+    pass(Duration.ofHours(14));
+    ask(new Request.ReleaseCalls(0, true));
+
+    assertThat(applyCalls("forget its key")).as("the request's own call").isOne();
+    assertThat(applyCalls("forget its key")).as("those that it leads to").isEqualTo(2);
+    assertThat(keys).isEmpty();
+  }
+
+  @Test
+  void aStartsCallbackKeepsItsKeysWhetherOrNotItIsRefused() throws IOException {
+    Snapshot backup = backUp();
+    tell("visit", "first");
+    keys.clear();
+    tell("visit", "second");
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    tell("visit", "second");
+
+    assertThat(before).hasSize(1);
+    assertThat(keys).hasSize(2).containsAll(before);
   }
 
   @Test

@@ -75,5 +75,7 @@ final class ReleaseCallsCommand extends ClusterCommand {
             + ", or no client uses a saga's id or an Idempotency-Key for a second purchase with the same body.");
     screen.line(
         "Until then those sagas wait, and you can resolve single calls from: skald stalled");
+    screen.line(
+        "Decide soon: if the backup is older than a service's key lifetime, a call that has waited for ten minutes stays listed even then.");
   }
 }

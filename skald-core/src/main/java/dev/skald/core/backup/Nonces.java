@@ -118,7 +118,10 @@ public final class Nonces {
    * Gives {@code now} if a request that comes now may repeat one that the cluster that was backed
    * up gave another nonce, and otherwise 0. It may if an era began in the time that was lost, or if
    * that time was long enough for its id to be used twice. The result goes with every step, start
-   * and callback that the request leads to, however late and on whichever shard.
+   * and callback that the request leads to, on whichever shard.
+   *
+   * <p>Work whose keys are known, but may have been used by that cluster, carries {@link
+   * Restoration#markOf} in the same field. That is negative, and holds no call but dates it.
    */
   public long unsureAt(long backupAt, long passed, long now) {
     if (backupAt == 0 || !(secret instanceof Lasting lasting)) {

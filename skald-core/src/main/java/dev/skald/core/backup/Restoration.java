@@ -92,6 +92,20 @@ public record Restoration(
     return firstBackupAt != 0 && beganAt <= lastReleasedAt ? firstBackupAt : backupAt;
   }
 
+  /** The {@link Nonces#unsureAt} of work that began then, and whose keys are known. */
+  public static long markOf(long beganAt) {
+    return -beganAt;
+  }
+
+  /**
+   * Whether a turn hands that {@link Nonces#unsureAt} on to its callbacks and sagas. Those can lead
+   * to each other for ever, so it ends once calls have gone on for as long as the old cluster can
+   * have run after the backup.
+   */
+  public boolean handsOn(long unsureAt, long now) {
+    return holdsUnsure(unsureAt) || now - Math.max(releasedAt, acceptedAt) <= releasedAt - backupAt;
+  }
+
   public boolean holdsCalls() {
     return releasedAt == NOT_YET;
   }
@@ -106,7 +120,7 @@ public record Restoration(
       long startedAt, long unsureAt, BooleanSupplier waitsForCall, long now) {
     if (holdsCalls() || (holdsUnsure(unsureAt) && waitsForCall.getAsBoolean())) {
       return now + GRACE_MILLIS;
-    } else if (unsureAt != 0 && !holdsUnsure(unsureAt)) {
+    } else if (unsureAt > 0 && !holdsUnsure(unsureAt)) {
       return Math.max(acceptedAt, releasedAt) + GRACE_MILLIS;
     }
     return covers(startedAt) ? releasedAt + GRACE_MILLIS : 0;

@@ -150,6 +150,13 @@ public record Call(
         : new Call(owner, key, purpose, action, body, result, replyTo, trace, history, name, at);
   }
 
+  /** When it was asked for, as far as a restore is concerned. One that is not in doubt is new. */
+  public long askedAt() {
+    return unsureAt != 0
+        ? Math.abs(unsureAt)
+        : history.inDoubt() ? history.firstAt() : Long.MAX_VALUE;
+  }
+
   /** This call as one that may have been made from that time on, unless that is 0. */
   public Call doubtedSince(long date) {
     return date == 0 || history.inDoubt() ? this : with(history.dated(date));

@@ -98,7 +98,7 @@ final class KeyAges {
   /** The age from which a call is no longer repeated. */
   private long oldestMillis(String service) {
     ServiceModel model = context.env.catalog().service(service);
-    return model == null ? Long.MAX_VALUE : model.service().keyLifetime().toMillis() / 10 * 9;
+    return model == null ? Long.MAX_VALUE : model.oldestKeyMillis();
   }
 
   /** The most that can have passed since the first attempt. */

@@ -48,7 +48,9 @@ final class Outcomes {
                 ? "it was refused, but must be applied: " + refused.reason()
                 : "it was refused, but an earlier attempt may have been applied: "
                     + refused.reason();
-        long wait = Math.min(ages.least(call) / 4, LONGEST_REFUSED_MILLIS);
+        // After a restore, a call can be old at its first attempt.
+        long longest = Math.min(250L << Math.min(history.attempts(), 20), LONGEST_REFUSED_MILLIS);
+        long wait = Math.min(ages.least(call) / 4, longest);
         failed(
             flight,
             call.with(history.failed(reason)),

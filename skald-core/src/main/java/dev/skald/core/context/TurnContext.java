@@ -5,7 +5,9 @@ import dev.skald.core.backup.Restoration;
 import dev.skald.core.deploy.Agreement;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;
+import dev.skald.core.model.ServiceModel;
 import dev.skald.core.port.Observer;
+import dev.skald.core.wire.Format;
 import java.util.function.Supplier;
 
 /**
@@ -13,6 +15,9 @@ import java.util.function.Supplier;
  * They can't reach the node or the cluster through it.
  */
 public sealed class TurnContext extends BatchContext permits Context {
+  /** How long a call that may be a repeat is tried, however old the backup. */
+  private static final long REPEAT_MILLIS = 600_000;
+
   public final Catalog catalog;
   public final SlowCode slowCode;
   public final Observer observer;
@@ -70,20 +75,40 @@ public sealed class TurnContext extends BatchContext permits Context {
   }
 
   /**
+   * The {@link Nonces#unsureAt} for what some work leads to: its own if it has one, and otherwise a
+   * mark if the cluster that was backed up may have done that work too.
+   */
+  public long unsureAt(long own, long beganAt) {
+    return own == 0 && restoration.covers(beganAt) ? markOf(beganAt) : own;
+  }
+
+  /** See {@link Restoration#markOf}. It is 0 before format 3. */
+  public long markOf(long beganAt) {
+    return rows.format() >= Format.V3 ? Restoration.markOf(beganAt) : 0;
+  }
+
+  /**
    * Since when the cluster that was backed up counts as having perhaps made a call that is asked
    * for now, or 0 if it can't have.
    *
    * @param beganAt when its saga started, or its turn ran
    * @param fromSecret whether its key comes from {@link #nonce}, and not from chance
-   * @param unsureAt its request's {@link #unsureAt}
+   * @param unsureAt its request's {@link Nonces#unsureAt}
    */
-  public long doubtedSince(long beganAt, boolean fromSecret, long unsureAt) {
-    if (restoration.covers(beganAt)) {
-      return restoration.doubtedSince(beganAt);
+  public long doubtedSince(String service, long beganAt, boolean fromSecret, long unsureAt) {
+    long askedAt = unsureAt == 0 ? beganAt : Math.min(beganAt, Math.abs(unsureAt));
+    if (restoration.covers(askedAt)) {
+      return restoration.doubtedSince(askedAt);
     }
-    // Nothing tells a repeat from a new purchase, and those must not be held as too old to send.
-    boolean mayBeRepeat = unsureAt != 0 || restoration.covers(beganAt - retentionMillis());
-    return fromSecret && mayBeRepeat ? passed() : 0;
+    if (!fromSecret || (unsureAt == 0 && !restoration.covers(beganAt - retentionMillis()))) {
+      return 0;
+    }
+    // A repeat's key may be as old as the backup. But nothing tells it from a new purchase, which
+    // must be sent, so the date leaves it a little time.
+    ServiceModel model = catalog.service(service);
+    long oldest = model == null ? 0 : model.oldestKeyMillis();
+    long spent = oldest - Math.min(REPEAT_MILLIS, oldest / 4);
+    return Math.max(restoration.backupAt(), (unsureAt == 0 ? passed() : askedAt) - spent);
   }
 
   /** Records a span of a traced saga, if {@code trace} is not empty. */

@@ -3,16 +3,20 @@ package dev.skald.core.leader;
 import dev.skald.core.backup.Nonces;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.Calls;
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.saga.SagaEngine;
 
 /** Tells the saga or the object that asked for an outside call what has become of it. */
 final class CallOwners implements Calls.Listener {
+  private final TurnContext context;
   private final ObjectEngine objects;
   private final SagaEngine sagas;
 
-  CallOwners(ObjectEngine objects, SagaEngine sagas) {
+  CallOwners(TurnContext context, ObjectEngine objects, SagaEngine sagas) {
+    this.context = context;
     this.objects = objects;
     this.sagas = sagas;
   }
@@ -22,7 +26,8 @@ final class CallOwners implements Calls.Listener {
     if (call.purpose() != Call.Purpose.ACTION) {
       sagas.callApplied(call, result);
     } else if (call.replyTo() != null) {
-      objects.deliver(
+      deliver(
+          call,
           call.replyTo()
               .done(new Address("service", service), result)
               .causedBy(call.key().nonce()));
@@ -34,7 +39,8 @@ final class CallOwners implements Calls.Listener {
     if (call.purpose() != Call.Purpose.ACTION) {
       sagas.callRefused(call, reason);
     } else if (call.replyTo() != null) {
-      objects.deliver(
+      deliver(
+          call,
           call.replyTo()
               .refused(new Address("service", service), reason)
               .causedBy(call.key().nonce()));
@@ -46,11 +52,17 @@ final class CallOwners implements Calls.Listener {
     if (call.replyTo() != null) {
       // An operator may have it tried again, so it can give up more than once.
       String occasion = "gave up " + call.history().newKeys() + " " + call.history().attempts();
-      objects.deliver(
+      deliver(
+          call,
           call.replyTo()
               .unknown(new Address("service", service), reason)
               .causedBy(Nonces.forCallback(call.key().nonce(), occasion)));
     }
+  }
+
+  /** The cluster that was backed up may have run the callback of any call that the backup has. */
+  private void deliver(Call call, Envelope.Event callback) {
+    objects.deliver(callback.unsure(context.unsureAt(callback.unsureAt(), call.askedAt())));
   }
 
   @Override

@@ -58,7 +58,7 @@ final class Dispatcher {
     this.objects = objects;
     this.sagas = sagas;
     this.refused = refused;
-    callOwners = new CallOwners(objects, sagas);
+    callOwners = new CallOwners(context, objects, sagas);
     commands = new RepeatedCommands(context);
     retries = new Retries(context);
     callRelease = new CallRelease(context, this::retry);

@@ -242,6 +242,12 @@ final class BufferedTurn implements Turn<Object> {
     return request == null ? causeUnsureAt : useShard(context::unsureAt);
   }
 
+  /** That for its callbacks and the sagas that it starts. */
+  private long unsureAtHandedOn() {
+    long own = unsureAt();
+    return useShard(() -> context.unsureAt(context.restoration().handsOn(own, now) ? own : 0, now));
+  }
+
   /** For its next use of that service's action, or its next message of that kind to that saga. */
   private long nextNonce(String receiver, String what) {
     if (!isNamed()) {
@@ -260,7 +266,11 @@ final class BufferedTurn implements Turn<Object> {
     requireStaying(Parts.action(model.service(), model.name()));
     StepKey key = new StepKey(useShard(() -> nextNonce(model.service(), model.name())), 0);
     long unsureAt = unsureAt();
-    long doubtedSince = useShard(() -> context.doubtedSince(now, isNamed(), unsureAt));
+    long doubtedSince =
+        useShard(() -> context.doubtedSince(model.service(), now, isNamed(), unsureAt));
+    long handedOn = unsureAtHandedOn();
+    // Without a mark, its date would make it pass for a call that the backup has.
+    long mark = handedOn == 0 && doubtedSince != 0 ? useShard(() -> context.markOf(now)) : handedOn;
     add(
         new Effect.Invoke(
             model.service(),
@@ -272,7 +282,7 @@ final class BufferedTurn implements Turn<Object> {
                     encode(model.codec(), action),
                     Bytes.EMPTY,
                     replyTo)
-                .unsure(unsureAt)
+                .unsure(mark)
                 .doubtedSince(doubtedSince)),
         "");
   }
@@ -305,7 +315,7 @@ final class BufferedTurn implements Turn<Object> {
                 model.terms(),
                 encode(model.input(), input),
                 replyTo,
-                unsureAt()),
+                unsureAtHandedOn()),
             to),
         id);
   }
@@ -471,7 +481,11 @@ final class BufferedTurn implements Turn<Object> {
   private ReplyTo replyTo(Callback<Object, ?> callback, long cause) {
     Handler handler = ownHandler(callback);
     return new ReplyTo(
-        object.address, handler.name(), encode(handler.codec(), callback), cause, unsureAt());
+        object.address,
+        handler.name(),
+        encode(handler.codec(), callback),
+        cause,
+        unsureAtHandedOn());
   }
 
   private Handler ownHandler(Message<?> message) {

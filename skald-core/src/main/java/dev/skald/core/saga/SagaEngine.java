@@ -129,7 +129,13 @@ public final class SagaEngine {
     if (store.load(start.saga()) == null) {
       RequestBody body = RequestBody.fromHandler(context, start.saga(), start.input());
       SagaRow saga = draft(start.saga(), start.terms(), body);
-      saga.unsureAt = Math.max(saga.unsureAt, start.unsureAt());
+      // It is held for either reason, and dated by the request that led to it.
+      long ledAt = Math.abs(start.unsureAt());
+      if (saga.unsureAt == 0) {
+        saga.unsureAt = start.unsureAt();
+      } else if (context.restoration().holdsUnsure(ledAt)) {
+        saga.unsureAt = ledAt;
+      }
       body.spendNonce(saga.key);
       machine.start(
           saga,

@@ -252,7 +252,7 @@ final class SagaMachine {
             step.body(),
             undoable,
             saga.placeOf(index),
-            saga.unsureAt));
+            unsureAt(saga)));
     branch.state = Branch.State.PENDING;
   }
 
@@ -389,7 +389,7 @@ final class SagaMachine {
                   piece.body(),
                   !finishing,
                   saga.placeOf(index),
-                  saga.unsureAt));
+                  unsureAt(saga)));
           if (finishing) {
             store.putDetail(
                 saga, index, new SagaStore.Detail(piece.name(), piece.body(), Bytes.EMPTY));
@@ -411,7 +411,7 @@ final class SagaMachine {
                       .traced(saga.trace)
                       .named(saga.namesCalls ? nameOf(saga, model, piece, places) : 0)
                       .unsure(saga.unsureAt)
-                      .doubtedSince(context.doubtedSince(saga.startedAt, true, saga.unsureAt)),
+                      .doubtedSince(doubtedSince(saga, branch.target.type())),
                   since);
         }
         case SIGNAL, OPTIONAL_SIGNAL -> {
@@ -479,7 +479,7 @@ final class SagaMachine {
               .traced(saga.trace)
               .named(detail.callName())
               .unsure(saga.unsureAt)
-              .doubtedSince(context.doubtedSince(saga.startedAt, true, saga.unsureAt)),
+              .doubtedSince(doubtedSince(saga, service)),
           saga.phaseAt);
       branch.state = Branch.State.UNDOING;
     } else if (!context.restoration().covers(saga.startedAt)
@@ -496,7 +496,7 @@ final class SagaMachine {
     branch.state = Branch.State.UNDOING;
     outbox.post(
         new Envelope.Undo(
-            saga.address, branch.target, saga.keyOf(index), saga.placeOf(index), saga.unsureAt));
+            saga.address, branch.target, saga.keyOf(index), saga.placeOf(index), unsureAt(saga)));
   }
 
   /** Frees the keys of the steps that have been sent, from that stage on. */
@@ -507,6 +507,14 @@ final class SagaMachine {
         outbox.post(new Envelope.FreeKey(branch.target.hash(), saga.keyOf(i)));
       }
     }
+  }
+
+  private long unsureAt(SagaRow saga) {
+    return context.unsureAt(saga.unsureAt, saga.startedAt);
+  }
+
+  private long doubtedSince(SagaRow saga, String service) {
+    return context.doubtedSince(service, saga.startedAt, true, saga.unsureAt);
   }
 
   private void end(SagaRow saga, SagaRow.Status status) {
@@ -520,10 +528,11 @@ final class SagaMachine {
           completed
               ? replyTo.done(saga.address, saga.result.length > 0 ? saga.result : Json.write(null))
               : replyTo.refused(saga.address, saga.reason);
-      // The saga names it, since whoever started it may not be known again after a restore.
+      // A start that is refused has its own cause, so one that is taken keeps that too.
+      long cause = replyTo.cause() != 0 ? replyTo.cause() : Nonces.forCallback(saga.nonce, "ended");
       outbox.post(
           context.rows.format() >= Format.V3
-              ? outcome.causedBy(Nonces.forCallback(saga.nonce, "ended")).unsure(saga.unsureAt)
+              ? outcome.causedBy(cause).unsure(unsureAt(saga))
               : outcome);
     }
     deferred.sendAgain(saga);

@@ -64,4 +64,9 @@ public final class ServiceModel {
   public @Nullable ActionModel action(String name) {
     return actions.get(name);
   }
+
+  /** The age from which a call is no longer repeated, since the service may soon forget its key. */
+  public long oldestKeyMillis() {
+    return service().keyLifetime().toMillis() / 10 * 9;
+  }
 }
