@@ -166,6 +166,16 @@ final class DataFolder implements AutoCloseable {
     return look() == PinnedFile.Found.SAME;
   }
 
+  /** Whether a file of the pinned folder exists. While the folder is away, that can't be told. */
+  boolean has(Path file) throws IOException {
+    boolean wasInPlace = isInPlace();
+    boolean exists = Folders.exists(file);
+    if (!wasInPlace || !isInPlace()) {
+      throw new IOException(root + " has been renamed, unmounted or emptied");
+    }
+    return exists;
+  }
+
   /** Throws if another data folder has taken its path, whose files the node would overwrite. */
   void requireNotReplaced() {
     if (look() == PinnedFile.Found.ANOTHER) {

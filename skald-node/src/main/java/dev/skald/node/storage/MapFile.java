@@ -2,7 +2,6 @@ package dev.skald.node.storage;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -14,21 +13,21 @@ final class MapFile {
   private static final Logger LOG = LoggerFactory.getLogger(MapFile.class);
   private static final long RETRY_MILLIS = 500;
 
+  private final DataFolder folder;
   private final Path path;
   private final StorageThreads threads;
   private final Executor writer;
 
-  MapFile(Path path, StorageThreads threads) {
-    this.path = path;
+  MapFile(DataFolder folder, StorageThreads threads) {
+    this.folder = folder;
+    path = folder.map();
     this.threads = threads;
     writer = threads.pool("map", 1);
   }
 
   byte @Nullable [] load() {
     try {
-      return Files.readAllBytes(path);
-    } catch (NoSuchFileException neverSaved) {
-      return null;
+      return folder.has(path) ? Files.readAllBytes(path) : null;
     } catch (IOException e) {
       // Taking it for absent would have the node forget the moves and splits that it has acted on.
       throw new StorageException(

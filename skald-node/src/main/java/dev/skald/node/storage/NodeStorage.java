@@ -55,7 +55,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
       throw new DamagedException("it has stores, but its log is gone", null);
     }
     threads = new StorageThreads(fatal);
-    map = new MapFile(folder.map(), threads);
+    map = new MapFile(folder, threads);
     reserve = new Reserve(folder.reserve());
     log =
         new WriteAheadLog(
@@ -205,7 +205,9 @@ public final class NodeStorage implements Storage, AutoCloseable {
     try {
       return new RocksStore(home, settings, threads, reserve, loop, onlyCopy);
     } catch (IOException | RocksDBException e) {
-      throw Database.isDamage(e) ? beyondRepair(home.path, e) : unusable(home.path, e);
+      throw Database.isDamage(e) && folder.isInPlace()
+          ? beyondRepair(home.path, e)
+          : unusable(home.path, e);
     }
   }
 

@@ -76,17 +76,17 @@ final class StoreFolder {
   }
 
   boolean isStaged() throws IOException {
-    return Folders.exists(next());
+    return data.has(next());
   }
 
   /** Whether there are no contents, in place or staged. */
   boolean isVacant() throws IOException {
-    return !isStaged() && !Folders.exists(path);
+    return !isStaged() && !data.has(path);
   }
 
   /** Puts staged contents in place of a closed store's, which it moves to {@code old}. */
   void switchToStaged(Path old) throws IOException {
-    if (Folders.exists(path)) {
+    if (data.has(path)) {
       Folders.move(path, old);
     }
     Folders.move(next(), path);
@@ -102,7 +102,7 @@ final class StoreFolder {
     madeEmpty = false;
     Path aside = path.resolveSibling(name + ".damaged");
     for (Path contents : List.of(path, next())) {
-      if (Folders.exists(contents)) {
+      if (data.has(contents)) {
         Folders.delete(aside);
         Folders.move(contents, aside);
       }
@@ -112,7 +112,7 @@ final class StoreFolder {
   /** Deletes a closed store. A crash leaves all of it or none. */
   void delete() throws IOException {
     for (Path contents : List.of(next(), path)) {
-      if (Folders.exists(contents)) {
+      if (data.has(contents)) {
         Path doomed = newScratchPath();
         Folders.move(contents, doomed);
         Folders.delete(doomed);

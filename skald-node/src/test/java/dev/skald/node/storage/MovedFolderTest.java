@@ -4,6 +4,7 @@ import static dev.skald.node.storage.Rows.key;
 import static dev.skald.node.storage.Rows.value;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.Position;
 import java.io.IOException;
@@ -28,8 +29,7 @@ class MovedFolderTest {
   @BeforeEach
   void start() {
     data = temp.resolve("data");
-    storage =
-        NodeStorage.open(data, "c", 0, false, Rows.limits(16 << 20, 16 << 20), fatal::complete);
+    open();
     store = (RocksStore) storage.openStore(0, loop.loop);
     loop.finish(done -> save(1, done));
   }
@@ -55,6 +55,19 @@ class MovedFolderTest {
   }
 
   @Test
+  void nothingIsTakenForAbsentWhileTheDataFolderIsAway() throws IOException {
+    storage.close();
+    open();
+    Path away = Files.move(data, temp.resolve("away"));
+    assertThatThrownBy(() -> storage.openStore(0, loop.loop)).hasMessageContaining("renamed");
+    assertThatThrownBy(storage::loadMap).hasMessageContaining("renamed");
+
+    Files.move(away, data);
+    assertThat(storage.openStore(0, loop.loop).get(key(4, 1))).isEqualTo(value(1, 100));
+    assertThat(storage.loadMap()).isNull();
+  }
+
+  @Test
   void aStoreThatComesBackAfterItWasDiscardedIsSetAside() throws IOException {
     Path folder = data.resolve("stores/0");
     List<String> files = Folders.names(folder);
@@ -77,6 +90,11 @@ class MovedFolderTest {
     Files.move(other, data);
 
     assertThat(fatal.get(60, SECONDS)).hasMessageContaining("is no longer the one");
+  }
+
+  private void open() {
+    storage =
+        NodeStorage.open(data, "c", 0, false, Rows.limits(16 << 20, 16 << 20), fatal::complete);
   }
 
   private void save(long index, Runnable done) {
