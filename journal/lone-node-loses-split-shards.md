@@ -9,6 +9,6 @@
 **On the way.** A shard's slot picks its loop, and a restore numbers the slots in order, so they can be worked out again. But if a store were missing too, later shards would be opened on one loop and then
 recorded as belonging to another. A map now keeps the slot that it has for a shard.
 
-**Cost.** None.
+**Cost.** A crash during a split [could stall the lower half](lone-node-split-never-ends.md), until that was mended too.
 
 **Test.** `LoneNodeTest.everyShardIsServedAfterTheMapIsLost`, with five shards of which two were founded, and writes before and after each loss.

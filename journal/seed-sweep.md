@@ -1,4 +1,4 @@
-# Sweeping seeds for 0.2.0
+# Sweeping seeds
 
 Most of the core was rewritten for 0.2.0, and each piece had met only a few thousand seeds. These sweeps ran fresh seeds on the whole.
 They ran on one busy machine, at 104 to 130 ms of CPU for each seed. [The final check](final-check.md) covers later commits.
@@ -39,3 +39,21 @@ On bfbd38af, all 51 patches applied and were caught: 39 by the test that they na
 and seeds 1 to 300 passed. The 52nd, `own-parcel-not-resent`, came with the fix above, and its test catches it.
 
 Eight patches were later refreshed or renamed as the code under them was reworded. All 52 apply to 1cf9d293, but they were not run again.
+
+## Sweeps for 0.3.0
+
+These ran on crowded cores, at 200 to 230 ms of CPU for each seed.
+
+| commit | first seed | seeds | failed |
+| --- | --- | --- | --- |
+| f431b2ce | 42,000,000 | 8,835 | none |
+| 6f556397 | 42,100,000 | 17,913 | 42101537 and 42114674 |
+
+- **41001202,** from an earlier sweep on e7606a63, was [a wait that a fast clock stretched](fast-clock-stretches-retry-after.md). It is mended.
+- **42101537** was [a split that never ended](lone-node-split-never-ends.md). It is mended.
+- **42114674** fails `STEPS_APPLY_ONCE` after its restore, and is **not mended**. Its only whole backup was taken 0.37 s after the founding, while two shards still had secrets of format 2.
+  The cut of a later backup, which then failed, replaced them. A purchase after that was repeated on the restored cluster under the older secret, and so under another key. This is the open bug of
+  `NoncesTest.aRepeatGetsItsNonceThoughTheOldClusterHadReplacedTheSecret`. The seed adds that a new cluster's first moments count as 0.2.0 does, and that a backup need not succeed to replace a secret.
+  The audit is right, and is unchanged.
+
+Seeds 31064298 and 31024707 pass with the fix of 6f556397, though they are no longer the same runs.

@@ -17,11 +17,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cluster of one node, restored from a backup of one whose shards had split. */
+/** A cluster of one node, which has no peer to tell it of the shards that have split. */
 class LoneNodeTest {
   private static final Settings SETTINGS = new Settings(Stage.RETENTION, 4 << 10, 8);
   private static final List<String> TAPES = IntStream.range(0, 40).mapToObj(i -> "t" + i).toList();
@@ -61,13 +62,41 @@ class LoneNodeTest {
         });
   }
 
+  @Test
+  void aSplitThatTheMapHasMissedEndsAfterARestart() {
+    Stage.play(
+        new Layout(1, 3, 1, SETTINGS),
+        stage -> {
+          split(stage, 0);
+          split(stage, 0);
+          Node node = stage.cluster.node(0);
+          byte[] before = node.disk().map();
+          // This upper half is the fourth store, but its split gave it the third loop.
+          beginSplit(stage, 2);
+          stage.await(() -> stage.cluster.leaders().size() == 4);
+          node.crash();
+          node.disk().putMap(before);
+          node.start();
+
+          // It is more than a shard may hold unsaved, and none is saved until the split has ended.
+          String tape = stage.keyOn(2, "tape");
+          stage.append(tape, 1, 20);
+          assertThat(stage.marks(tape)).isEqualTo(Stage.upTo(20));
+          stage.finish();
+        });
+  }
+
   private static void split(Stage stage, int ordinal) {
+    beginSplit(stage, ordinal);
+    stage.time.runFor(2000);
+    stage.world.awaitHealth();
+  }
+
+  private static void beginSplit(Stage stage, int ordinal) {
     int count = stage.cluster.topology().shards().size();
     ShardSpec shard = stage.cluster.topology().shards().get(ordinal);
     stage.leader(ordinal).host().carryOut(new Order(shard.id(), shard.epoch(), List.of()));
     stage.await(() -> stage.cluster.topology().shards().size() > count);
-    stage.time.runFor(2000);
-    stage.world.awaitHealth();
   }
 
   private static Snapshot take(Stage stage) {

@@ -12,7 +12,8 @@ import java.util.List;
  * @param id the first hash of the range. The lower half of a split keeps it.
  * @param end the first hash after the range
  * @param nodes the replicas' nodes, the preferred leader first
- * @param slot picks the loop, modulo a node's number of loops. It never changes.
+ * @param slot picks the loop, modulo a node's number of loops. In a node's map it never changes,
+ *     and only that map's counts.
  * @param epoch grows with every change, from 0. Both halves of a split go on from the whole's.
  * @param generation grows whenever a replica moves, and names the Raft group
  */

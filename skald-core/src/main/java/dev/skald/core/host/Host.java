@@ -215,7 +215,7 @@ public final class Host {
   }
 
   private void deliver(SplitChild splitChild, Store.@Nullable Export copy) {
-    Worker worker = workers.get(loopOf(splitChild.child.slot()));
+    Worker worker = workerOf(splitChild.child.id());
     worker.execute(() -> worker.shards().adopt(splitChild, copy));
   }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.api.App;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.host.Host;
 import dev.skald.core.host.Worker;
 import dev.skald.core.log.LogLimits;
@@ -97,11 +98,17 @@ public final class Node {
   public boolean healthy() {
     return saysHealthy()
         && host().steady()
-        && host()
-            .clusterMap()
-            .topology()
-            .shardsOn(index)
-            .equals(cluster.topology().shardsOn(index));
+        && shardsIn(host().clusterMap().topology()).equals(shardsIn(cluster.topology()));
+  }
+
+  /** A node on its own chooses the slots of any stores that its map lacks, so those may differ. */
+  private List<ShardSpec> shardsIn(Topology topology) {
+    List<ShardSpec> shards = topology.shardsOn(index);
+    return cluster.nodes().size() > 1
+        ? shards
+        : shards.stream()
+            .map(s -> new ShardSpec(s.id(), s.end(), s.nodes(), 0, s.epoch(), s.generation()))
+            .toList();
   }
 
   /** Whether it knows that it has been removed from the cluster. */

@@ -134,6 +134,11 @@ public final class SimStorage {
     disk = image.copy();
   }
 
+  /** The node's saved map, if it has one. */
+  public byte @Nullable [] map() {
+    return disk.map;
+  }
+
   /** Writes the node's saved map, while no process runs. */
   public void putMap(byte[] map) {
     disk.map = map;
