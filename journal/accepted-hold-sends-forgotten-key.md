@@ -4,7 +4,8 @@
 
 **Cause.** A call that may be a repeat was dated from the repeat, so Skald could delay it by nearly a key lifetime. Its key may be as old as the backup.
 
-**Fix.** One rule for both: such a call is dated from the backup, but never so early that it has under ten minutes left (less if keys last under 45 minutes). For a held request those run from the request, for all that it leads to.
+**Fix.** One rule for both: such a call is dated from the backup, but never so early that it has under ten minutes left (or the whole of a shorter key lifetime). For a held request those run from the request, for all that it leads to, and are at most a fifth or so of the lifetime.
+At first that fifth held for every call, and an earlier tester's script showed new calls to a service with short-lived keys stalling in a brief outage.
 
 That date made a plain refusal wait as if the call were a day old, which an existing test caught. The wait is now bounded by the number of attempts too.
 

@@ -395,6 +395,7 @@ class RestoreTest {
   private final List<String> keys = new ArrayList<>();
   private final Queue<Exception> troubles = new ArrayDeque<>();
   private Settings settings = Settings.DEFAULT;
+  private Duration keyLifetime = Duration.ofHours(24);
   private Cluster cluster = start(null, 1);
 
   private Cluster start(@Nullable Snapshot backup, long seed) {
@@ -420,7 +421,9 @@ class RestoreTest {
             .saga(
                 Saga.of(
                     "fill", Basket.class, plan -> plan.step("pay", (in, done) -> new Till.Pay())))
-            .service(Service.of("till", Till.class, new Till(keys, troubles)));
+            .service(
+                Service.of("till", Till.class, new Till(keys, troubles))
+                    .withKeyLifetime(keyLifetime));
     Cluster started = new Cluster(app, new Layout(1, 1, 1, settings), seed, null, backup);
     started.time().runUntil(started::healthy, 60_000);
     started.time().runFor(3000); // It agrees on its format.
@@ -1054,6 +1057,20 @@ class RestoreTest {
 
     assertThat(status("visit", "visitor")).isEqualTo("completed");
     assertThat(Set.copyOf(keys)).hasSize(4);
+  }
+
+  @Test
+  void andHasTheWholeOfAShortKeyLifetime() throws IOException {
+    keyLifetime = Duration.ofMinutes(5);
+    restoreAndRelease(backUp(), Duration.ofHours(1));
+    troubles.addAll(Collections.nCopies(1000, new IOException("outage")));
+    press();
+    pass(Duration.ofMinutes(2));
+    troubles.clear();
+    keys.clear();
+    pass(Duration.ofMinutes(2));
+
+    assertThat(keys).hasSize(2);
   }
 
   @Test

@@ -104,11 +104,14 @@ public sealed class TurnContext extends BatchContext permits Context {
       return 0;
     }
     // A repeat's key may be as old as the backup. But nothing tells it from a new purchase, which
-    // must be sent, so the date leaves it a little time.
+    // must be sent, so the date leaves it a little time. The hold counts against that.
     ServiceModel model = catalog.service(service);
     long oldest = model == null ? 0 : model.oldestKeyMillis();
-    long spent = oldest - Math.min(REPEAT_MILLIS, oldest / 4);
-    return Math.max(restoration.backupAt(), (unsureAt == 0 ? passed() : askedAt) - spent);
+    long date =
+        unsureAt == 0
+            ? passed() - Math.max(0, oldest - REPEAT_MILLIS)
+            : askedAt - Math.max(oldest / 4 * 3, oldest - REPEAT_MILLIS);
+    return Math.max(restoration.backupAt(), date);
   }
 
   /** Records a span of a traced saga, if {@code trace} is not empty. */
