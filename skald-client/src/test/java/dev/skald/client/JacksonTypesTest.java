@@ -141,6 +141,12 @@ class JacksonTypesTest {
   @JsonIncludeProperties("zip")
   record Including(String city, int zip) {}
 
+  record HidingText(
+      @JsonIgnoreProperties("city") Address one,
+      @JsonIncludeProperties("zip") Address two,
+      @JsonIgnoreProperties("city") List<Address> many,
+      Address whole) {}
+
   record IgnoringInside(
       @JsonIgnoreProperties("zip") Address one, @JsonIncludeProperties("city") Address two) {}
 
@@ -250,6 +256,7 @@ class JacksonTypesTest {
         new Ignoring(null, 1),
         new Including(null, 1),
         new IgnoringInside(new Address("Oslo", 0), new Address("Oslo", 0)),
+        new HidingText(noCity, noCity, List.of(noCity), lisbon),
         new Sparse(null, null, 1),
         new Defaults(0, false, null, Optional.empty()),
         new Open(1, Map.of("more", "text")),
@@ -280,6 +287,14 @@ class JacksonTypesTest {
         .isEqualTo("{\"lines\":[],\"sums\":{},\"note\":\"\"}");
     assertThat(new String(Json.writeRequest(new Defaults(0, false, null, Optional.empty())), UTF_8))
         .isEqualTo("{\"n\":0,\"flag\":false}");
+  }
+
+  @Test
+  void anOmittedZeroIsReadAsZeroEvenIfItIsBoxed() {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    record Wallet(Long cents, Boolean open, @Nullable Long limit) {}
+
+    assertThat(read("{}", Wallet.class)).isEqualTo(new Wallet(0L, false, null));
   }
 
   @Test

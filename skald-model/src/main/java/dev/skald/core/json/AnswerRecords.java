@@ -19,10 +19,12 @@ import tools.jackson.databind.deser.DeserializationProblemHandler;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.ValueInstantiator;
+import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.deser.bean.PropertyValueBuffer;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.util.ClassUtil;
 
 /**
  * All that a client adds to Jackson's reading of a record, which another build may have written. An
@@ -76,20 +78,22 @@ final class AnswerRecords extends ValueInstantiator.Delegating {
       if (field == null
           || given.hasParameter(property)
           || property.isIgnorable()
+          || HiddenFields.has(type.getRawClass(), field.name(), context)
           || property.getInjectableValueId() != null
           || !field.type().hasRawClass(property.getType().getRawClass())) {
         continue;
       }
-      Omission omission =
-          Omission.of(
-              field,
-              property.getAnnotation(JsonInclude.class),
-              property.getContextAnnotation(JsonInclude.class));
+      JsonInclude own = property.getAnnotation(JsonInclude.class);
+      JsonInclude ofRecord = property.getContextAnnotation(JsonInclude.class);
+      Omission omission = Omission.of(field, own, ofRecord);
       Object value =
           switch (omission) {
             case NEVER -> MissingFields.valueFor(type, field, context);
             case OF_A_STRAY_NULL -> MissingFields.statedValue(type, field, context);
-            case OF_A_VALUE -> field.optional() ? null : emptyValue(field.type(), context);
+            case OF_A_VALUE ->
+                field.optional()
+                    ? null
+                    : emptyValue(field.type(), Omission.ofZero(own, ofRecord), context);
           };
       if (value != null) {
         given.assignParameter(property, value);
@@ -105,8 +109,11 @@ final class AnswerRecords extends ValueInstantiator.Delegating {
     return record;
   }
 
-  private static @Nullable Object emptyValue(JavaType type, DeserializationContext context) {
-    return type.isContainerType() || type.hasRawClass(String.class)
+  private static @Nullable Object emptyValue(
+      JavaType type, boolean orZero, DeserializationContext context) {
+    return type.isContainerType()
+            || type.hasRawClass(String.class)
+            || (orZero && ClassUtil.primitiveType(type.getRawClass()) != null)
         ? context.findRootValueDeserializer(type).getEmptyValue(context)
         : null;
   }
@@ -157,6 +164,16 @@ final class AnswerRecords extends ValueInstantiator.Delegating {
             new AnswerRecords(builder.getValueInstantiator(), bean.getType()));
       }
       return builder;
+    }
+
+    @Override
+    public ValueDeserializer<?> modifyDeserializer(
+        DeserializationConfig config,
+        BeanDescription.Supplier bean,
+        ValueDeserializer<?> standard) {
+      return bean.getBeanClass().isRecord() && standard instanceof BeanDeserializerBase
+          ? new HiddenFields(standard, null)
+          : standard;
     }
   }
 }

@@ -6,13 +6,36 @@ import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.bean.BuilderBasedDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.introspect.AnnotatedMethod;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
 
 /** Gives the {@link SkippedFields} of a builder to what it builds, which is what gets written. */
 final class BuiltValues extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
+
+  /** What the built class only derives is written, so its builder must pass over it. */
+  @Override
+  public BeanDeserializerBuilder updateBuilder(
+      DeserializationConfig config, BeanDescription.Supplier bean, BeanDeserializerBuilder reader) {
+    AnnotatedMethod build = reader.getBuildMethod();
+    if (build != null
+        && reader.getAnySetter() == null
+        && !Annotations.ignoresUnknown(bean.getBeanClass())) {
+      for (BeanPropertyDefinition property :
+          Annotations.describe(build.getRawReturnType()).findProperties()) {
+        if (property.hasGetter()
+            && property.getMutator() == null
+            && !reader.hasProperty(property.getFullName())) {
+          reader.addIgnorable(property.getName());
+        }
+      }
+    }
+    return reader;
+  }
 
   @Override
   public ValueDeserializer<?> modifyDeserializer(

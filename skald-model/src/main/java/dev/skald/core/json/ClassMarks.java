@@ -2,6 +2,7 @@ package dev.skald.core.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.skald.core.wire.Output;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
@@ -244,6 +245,14 @@ final class ClassMarks {
     @Override
     protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> standard) {
       return new Disguised(standard, marked);
+    }
+
+    /** Null asks for a new serializer, and Jackson's own method would try to delegate to it. */
+    @Override
+    public @Nullable ValueSerializer<?> withFormatOverrides(
+        SerializationConfig config, JsonFormat.Value format) {
+      ValueSerializer<?> formatted = getDelegatee().withFormatOverrides(config, format);
+      return formatted == null ? null : new Disguised(formatted, marked);
     }
 
     @Override

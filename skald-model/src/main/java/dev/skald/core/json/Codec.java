@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
@@ -62,6 +63,8 @@ public final class Codec<T> {
 
   /** Made when it is first needed, as for most types it never is. */
   private volatile @Nullable ObjectReader marked;
+
+  private volatile @Nullable Boolean maySwallow;
 
   /** Leaves out all that {@code @JsonInclude} asks. */
   private final RootWriter shown;
@@ -197,7 +200,13 @@ public final class Codec<T> {
     try {
       value = parse(json, null);
       if (place != null) {
-        place.readWhole(value);
+        SkippedFields swallowed = new SkippedFields();
+        findSwallowed(json, value, swallowed, false);
+        if (swallowed.byRecord().isEmpty()) {
+          place.readWhole(value);
+        } else {
+          place.read(value, swallowed);
+        }
       }
     } catch (BadJsonException perhapsUnknownFields) {
       value = withUnknownFields(json, place);
@@ -230,9 +239,33 @@ public final class Codec<T> {
       if (mayDrop) {
         skipped.forgetOutside(value);
       }
+      findSwallowed(json, value, skipped, false);
       place.read(value, skipped);
     }
     return value;
+  }
+
+  /** Only what this release wrote in full shows which of its fields were derived. */
+  private void findSwallowed(byte[] json, T value, SkippedFields skipped, boolean evenIfEqual) {
+    if (form.seals()
+        && (Seal.isOn(json) || Seal.isWithheld(json))
+        && !Seal.isSparse(json)
+        && (maySwallow() || !skipped.byRecord().isEmpty())) {
+      try {
+        SwallowedFields.find(json, value, writer, skipped, evenIfEqual);
+      } catch (BadJsonException unwritable) {
+        // A turn can't store it again either, but may still read or replace it.
+      }
+    }
+  }
+
+  private boolean maySwallow() {
+    Boolean may = maySwallow;
+    if (may == null) {
+      may = OmissibleFields.anyClassIn(type, SwallowedFields::mayBeIn);
+      maySwallow = may;
+    }
+    return may;
   }
 
   /** A type may write what it does not read, and that is no other build's. */
@@ -240,7 +273,7 @@ public final class Codec<T> {
     if (skipped.mayBeOwn()) {
       SkippedFields own = new SkippedFields();
       try {
-        Json.readStored(skipping(store, own), writer.write(value));
+        parse(store, writer.write(value), own);
       } catch (BadJsonException unreadable) {
         own = new SkippedFields();
       }
@@ -305,7 +338,15 @@ public final class Codec<T> {
     }
     ObjectReader reader =
         isSealed ? sealed : Seal.isWithheld(json) || Seal.isSparse(json) ? store : earlier;
-    return Json.readStored(skipping(reader, skipped), json);
+    return parse(reader, json, skipped);
+  }
+
+  /** A reused parser would not pass {@code skipped} on to its own {@code readValueAs}. */
+  private T parse(ObjectReader reader, byte[] json, @Nullable SkippedFields skipped) {
+    return skipped == null
+        ? Json.readStored(reader, json)
+        : Json.read(
+            skipping(reader, skipped).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS), json);
   }
 
   private static ObjectReader skipping(ObjectReader reader, @Nullable SkippedFields skipped) {
@@ -424,7 +465,12 @@ public final class Codec<T> {
   private byte[] carrying(T value, Lineage.Bequest bequest, byte[] plain) {
     byte[] stored = write(value, bequest, ClassMarks.anyIn(plain), Seal.isSparse(plain));
     SkippedFields carried = new SkippedFields();
-    read(current(stored), carried);
+    byte[] json = current(stored);
+    T back = read(json, carried);
+    findSwallowed(json, back, carried, true);
+    if (!RoundTrip.same(value, back)) {
+      throw Lineage.unsure(value, "they would change how it is read");
+    }
     if (carried.byRecord().size() != bequest.heirs()) {
       throw Lineage.unsure(value, "its JSON has no place for them");
     }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedMethod;
@@ -38,6 +39,26 @@ class LosslessAnnotations extends JacksonAnnotationIntrospector {
     }
 
     @Override
+    public @Nullable Object findSerializer(MapperConfig<?> config, Annotated annotated) {
+      return traced(super.findSerializer(config, annotated), typeOf(annotated));
+    }
+
+    @Override
+    public @Nullable Object findContentSerializer(MapperConfig<?> config, Annotated annotated) {
+      return traced(
+          super.findContentSerializer(config, annotated), typeOf(annotated).getContentType());
+    }
+
+    private static @Nullable Object traced(@Nullable Object own, @Nullable JavaType type) {
+      return own instanceof Class<?> writer
+              && type != null
+              && !type.isEnumType()
+              && !Annotations.isJdk(type.getRawClass())
+          ? new OwnSerializer((ValueSerializer<?>) ClassUtil.createInstance(writer, true))
+          : own;
+    }
+
+    @Override
     public @Nullable Object findDeserializer(MapperConfig<?> config, Annotated annotated) {
       return guarded(super.findDeserializer(config, annotated), typeOf(annotated));
     }
@@ -52,13 +73,13 @@ class LosslessAnnotations extends JacksonAnnotationIntrospector {
     public @Nullable Object findKeyDeserializer(MapperConfig<?> config, Annotated annotated) {
       Object own = super.findKeyDeserializer(config, annotated);
       JavaType key = typeOf(annotated).getKeyType();
-      return own instanceof Class<?> reader && key != null && key.isEnumType()
+      return own instanceof Class<?> reader && OwnFallbacks.hasConstants(key)
           ? new OwnFallbacks.KeyReader((KeyDeserializer) ClassUtil.createInstance(reader, true))
           : own;
     }
 
     private static @Nullable Object guarded(@Nullable Object own, @Nullable JavaType type) {
-      return own instanceof Class<?> reader && type != null && type.isEnumType()
+      return own instanceof Class<?> reader && OwnFallbacks.hasConstants(type)
           ? new OwnFallbacks.Reader((ValueDeserializer<?>) ClassUtil.createInstance(reader, true))
           : own;
     }

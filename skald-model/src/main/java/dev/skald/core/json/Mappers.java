@@ -66,6 +66,7 @@ final class Mappers {
           .annotationIntrospector(new LosslessAnnotations.ForState())
           .addModule(new SimpleModule("fallbacks").setDeserializerModifier(new OwnFallbacks()))
           .addModule(new SimpleModule("nulls").setSerializerModifier(new OmittedNulls()))
+          .addModule(new SimpleModule("derived").setSerializerModifier(new DerivedFields()))
           .build();
 
   /** As {@link #STORE}, but {@code ignoreUnknown} has its way, as it had in earlier formats. */

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.type.ResolvedRecursiveType;
@@ -28,6 +29,17 @@ public final class OmissibleFields {
     OmissibleFields fields = new OmissibleFields();
     fields.add(type, "");
     return fields.found;
+  }
+
+  /** Whether any of the application's classes inside {@code type}, but for enums, is such. */
+  static boolean anyClassIn(JavaType type, Predicate<Class<?>> such) {
+    OmissibleFields fields = new OmissibleFields();
+    fields.add(type, "");
+    try {
+      return fields.visited.stream().map(Place::type).anyMatch(such);
+    } catch (LinkageError | TypeNotPresentException lacksADependency) {
+      return true;
+    }
   }
 
   private void add(JavaType type, String holder) {

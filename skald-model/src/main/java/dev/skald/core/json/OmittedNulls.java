@@ -39,14 +39,18 @@ final class OmittedNulls extends ValueSerializerModifier {
     writers.replaceAll(
         writer ->
             !writer.isUnwrapping()
+                    && !(writer instanceof DerivedFields.Writer)
                     && !writer.isVirtual()
                     && (!record || optional.contains(writer.getName()))
-                    && Omission.ofEveryNull(
-                        writer.getAnnotation(JsonInclude.class),
-                        writer.getContextAnnotation(JsonInclude.class))
+                    && isAskedFor(writer)
                 ? new Writer(writer, writer.getFullName())
                 : writer);
     return writers;
+  }
+
+  static boolean isAskedFor(BeanPropertyWriter field) {
+    return Omission.ofEveryNull(
+        field.getAnnotation(JsonInclude.class), field.getContextAnnotation(JsonInclude.class));
   }
 
   /** An initial state gives nothing to the items of a list. */

@@ -1,6 +1,7 @@
 package dev.skald.core.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.annotation.JsonSerialize;
@@ -20,6 +22,8 @@ import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.deser.std.StdScalarDeserializer;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.jsontype.TypeDeserializer;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
@@ -58,15 +62,43 @@ final class OwnFallbacks extends ValueDeserializerModifier {
   @Override
   public KeyDeserializer modifyKeyDeserializer(
       DeserializationConfig config, JavaType type, KeyDeserializer standard) {
-    return type.isEnumType() && Annotations.any(type.getRawClass())
+    return hasConstants(type) && Annotations.any(type.getRawClass())
         ? new KeyReader(standard)
         : standard;
   }
 
+  /** Whether it is an enum, or a class that stands for a text. */
+  static boolean hasConstants(@Nullable JavaType type) {
+    if (type == null || type.isEnumType()) {
+      return type != null;
+    }
+    Class<?> raw = type.getRawClass();
+    try {
+      AnnotatedMember text =
+          !Annotations.isJdk(raw) && Annotations.all(raw).anyMatch(JsonValue.class::isInstance)
+              ? Annotations.describe(raw).findJsonValueAccessor()
+              : null;
+      return text != null && text.getRawType() == String.class;
+    } catch (LinkageError | TypeNotPresentException lacksADependency) {
+      return false;
+    }
+  }
+
+  /** A class need not have an {@code equals}, so its instances are compared as they are stored. */
+  private static boolean same(@Nullable Object one, @Nullable Object other) {
+    return one == null || other == null || one instanceof Enum<?>
+        ? Objects.equals(one, other)
+        : Mappers.STORE.valueToTree(one).equals(Mappers.STORE.valueToTree(other));
+  }
+
   private static boolean isSpelt(@Nullable Object constant, String stored) {
-    return constant instanceof Enum<?> named
-        && (named.name().equals(stored)
-            || Mappers.STORE.valueToTree(constant).asString("").equals(stored));
+    if (constant == null || (constant instanceof Enum<?> named && named.name().equals(stored))) {
+      return constant != null;
+    }
+    JsonNode json = Mappers.STORE.valueToTree(constant);
+    // A type's tag is written around the text.
+    return (json.isContainer() ? json.values() : List.of(json))
+        .stream().anyMatch(text -> text.asString("").equals(stored));
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -122,6 +154,22 @@ final class OwnFallbacks extends ValueDeserializerModifier {
     }
 
     @Override
+    public @Nullable Object getAbsentValue(DeserializationContext context) {
+      return own.getAbsentValue(context);
+    }
+
+    @Override
+    public @Nullable Object getEmptyValue(DeserializationContext context) {
+      return own.getEmptyValue(context);
+    }
+
+    @Override
+    public @Nullable Object deserializeWithType(
+        JsonParser parser, DeserializationContext context, TypeDeserializer tags) {
+      return own.deserializeWithType(parser, context, tags);
+    }
+
+    @Override
     public @Nullable Object deserialize(JsonParser parser, DeserializationContext context) {
       if (!parser.currentToken().isScalarValue()) {
         return own.deserialize(parser, context);
@@ -152,7 +200,7 @@ final class OwnFallbacks extends ValueDeserializerModifier {
         nonsense.writeString(text);
       }
       try (JsonParser parser = nonsense.asParserOnFirstToken(context)) {
-        return Objects.equals(constant, own.deserialize(parser, context));
+        return same(constant, own.deserialize(parser, context));
       }
     } catch (RuntimeException hasNone) {
       return false;
@@ -183,8 +231,7 @@ final class OwnFallbacks extends ValueDeserializerModifier {
       String stored = parser.hasToken(JsonToken.VALUE_STRING) ? parser.getString() : null;
       Object value = super.deserialize(parser, context);
       if (stored != null
-          && value != null
-          && !Mappers.STORE.valueToTree(value).asString("").equals(stored)
+          && !isSpelt(value, stored)
           && gives(getDelegatee(), value, TEXTS.getFirst(), false, context)) {
         throw unknown(parser);
       }
@@ -232,7 +279,7 @@ final class OwnFallbacks extends ValueDeserializerModifier {
     private boolean gives(
         @Nullable Object constant, String nonsense, DeserializationContext context) {
       try {
-        return Objects.equals(constant, own.deserializeKey(nonsense, context));
+        return same(constant, own.deserializeKey(nonsense, context));
       } catch (RuntimeException hasNone) {
         return false;
       }

@@ -18,8 +18,11 @@ final class ReusedParser extends InputStream {
   /** A parser remembers the names and the longest text that it has met, so it is not kept long. */
   private static final int MOST_BYTES = 256 << 10;
 
-  private static final ThreadLocal<ReusedParser> IDLE = new ThreadLocal<>();
+  // A parser's own readValueAs follows the rules of the mapper that made it.
+  private static final ThreadLocal<ReusedParser> IDLE_FOR_STORE = new ThreadLocal<>();
+  private static final ThreadLocal<ReusedParser> IDLE_FOR_STATE = new ThreadLocal<>();
 
+  private final JsonMapper mapper;
   private final Leftovers leftovers = new Leftovers();
   private @Nullable JsonParser parser;
   private byte[] json = Bytes.EMPTY;
@@ -27,7 +30,9 @@ final class ReusedParser extends InputStream {
   private int bytesRead;
   private boolean busy;
 
-  private ReusedParser() {}
+  private ReusedParser(JsonMapper mapper) {
+    this.mapper = mapper;
+  }
 
   /** Jackson would look for trailing text by reading on, which would end the stream. */
   static ObjectReader readerFor(JsonMapper mapper, JavaType type) {
@@ -37,11 +42,13 @@ final class ReusedParser extends InputStream {
   /** {@code reader} must come from {@link #readerFor}. */
   @SuppressWarnings("TypeParameterUnusedInFormals") // The reader was made for T.
   static <T> T read(ObjectReader reader, byte[] json) {
-    ReusedParser own = IDLE.get();
+    boolean state = reader.parserFactory().equals(Mappers.STATE.tokenStreamFactory());
+    ThreadLocal<ReusedParser> idle = state ? IDLE_FOR_STATE : IDLE_FOR_STORE;
+    ReusedParser own = idle.get();
     // It stays busy after a failure, and is busy while a value's constructor reads JSON itself.
     if (own == null || own.busy) {
-      own = new ReusedParser();
-      IDLE.set(own);
+      own = new ReusedParser(state ? Mappers.STATE : Mappers.STORE);
+      idle.set(own);
     }
     return own.readValue(reader, json);
   }
@@ -52,7 +59,7 @@ final class ReusedParser extends InputStream {
     json = next;
     position = 0;
     if (parser == null) {
-      parser = Mappers.STORE.createParser(this);
+      parser = mapper.createParser(this);
     }
     parser.nextToken();
     T value = reader.readValue(parser);

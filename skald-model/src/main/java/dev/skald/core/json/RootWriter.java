@@ -13,7 +13,7 @@ import tools.jackson.databind.json.JsonMapper;
  * {}}, and then keeps that choice in its cache for every other use of the type.
  */
 final class RootWriter {
-  private record Holder<V>(@Nullable V value) {}
+  record Holder<V>(@Nullable V value) {}
 
   private static final int BEFORE_VALUE = "{\"value\":".length();
 

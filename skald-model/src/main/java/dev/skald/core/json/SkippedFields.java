@@ -71,6 +71,10 @@ final class SkippedFields {
     byRecord.computeIfAbsent(record, unused -> new LinkedHashMap<>()).put(name, value);
   }
 
+  boolean has(@Nullable Object record, String name) {
+    return byRecord.getOrDefault(record, Map.of()).containsKey(name);
+  }
+
   boolean sawRename() {
     return sawRename;
   }

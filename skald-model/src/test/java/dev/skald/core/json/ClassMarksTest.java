@@ -22,6 +22,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonDeserialize;
@@ -189,5 +190,17 @@ class ClassMarksTest {
     assertThat(roundTrip(Generated.class, value).extras).containsEntry("n", 5L);
     value.setExtra("at", Instant.EPOCH);
     assertThatThrownBy(() -> roundTrip(Generated.class, value)).hasMessageContaining("extras.at");
+  }
+
+  @Test
+  void aByteOrAnAtomicNumberMayHaveAFormat() {
+    record Levels(
+        @JsonFormat(shape = JsonFormat.Shape.STRING) Byte text,
+        @JsonFormat(shape = JsonFormat.Shape.NUMBER) Byte number,
+        @JsonFormat(shape = JsonFormat.Shape.STRING) AtomicLong count) {}
+    Codec<Levels> codec = Codec.withoutDefaults(Levels.class);
+    Levels levels = new Levels((byte) 1, (byte) 2, new AtomicLong(3));
+
+    assertThat(codec.fromStore(codec.toStore(levels))).hasToString(levels.toString());
   }
 }

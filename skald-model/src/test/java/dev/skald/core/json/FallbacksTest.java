@@ -13,7 +13,10 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -213,6 +216,80 @@ class FallbacksTest {
 
     assertThatThrownBy(
             () -> Codec.withoutDefaults(Older.class).fromStore(json("{'counts':{'p':1}} ")))
+        .isInstanceOf(UnreadableException.class);
+  }
+
+  record Nulled(@JsonValue String text) {
+    @JsonCreator
+    static @Nullable Nulled of(String text) {
+      return text.equals("se") ? new Nulled(text) : null;
+    }
+  }
+
+  @JsonDeserialize(using = OwnReader.class)
+  record Own(@JsonValue String text) {}
+
+  static final class OwnReader extends ValueDeserializer<Own> {
+    @Override
+    public Own deserialize(JsonParser parser, DeserializationContext context) {
+      return new Own(Code.of(parser.getString()).text());
+    }
+  }
+
+  static final class NoEquals {
+    @JsonValue final String text;
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    NoEquals(String text) {
+      this.text = Code.of(text).text();
+    }
+  }
+
+  record Texts(List<Nulled> nulled, List<Own> own, Map<Code, Integer> keys, List<NoEquals> plain) {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'nulled':['%s']", "'own':['%s']", "'keys':{'%s':1}", "'plain':['%s']"})
+  void aClassThatStandsForATextTakesNoFallback(String field) {
+    Codec<Texts> codec = Codec.withoutDefaults(Texts.class);
+    String stored = "{" + field + "} ";
+
+    assertThat(codec.toStore(codec.fromStore(json(stored.formatted("se")))))
+        .asString(UTF_8)
+        .contains("se");
+    assertThatThrownBy(() -> codec.fromStore(json(stored.formatted("gold"))))
+        .isInstanceOf(UnreadableException.class);
+  }
+
+  @Test
+  void butItsFallbackItselfIsStored() {
+    Codec<Texts> codec = Codec.withoutDefaults(Texts.class);
+    Texts texts =
+        new Texts(
+            List.of(), List.of(new Own("??")), Map.of(Code.of(""), 1), List.of(new NoEquals("")));
+
+    assertThat(codec.fromStore(codec.toStore(texts))).usingRecursiveComparison().isEqualTo(texts);
+  }
+
+  @JsonDeserialize(using = BadgeReader.class)
+  record Badge(Tier tier) {}
+
+  static final class BadgeReader extends ValueDeserializer<Badge> {
+    @Override
+    public Badge deserialize(JsonParser parser, DeserializationContext context) {
+      parser.nextToken();
+      parser.nextToken();
+      Tier tier = parser.readValueAs(Tier.class);
+      parser.nextToken();
+      return new Badge(tier);
+    }
+  }
+
+  @Test
+  void whatAParserReadsTakesNoFallback() {
+    Codec<Badge> codec = Codec.withoutDefaults(Badge.class);
+
+    assertThat(codec.fromStore(json("{'tier':'GOLD'} ")).tier()).isEqualTo(Tier.GOLD);
+    assertThatThrownBy(() -> codec.fromStore(json("{'tier':'PLATINUM'} ")))
         .isInstanceOf(UnreadableException.class);
   }
 }

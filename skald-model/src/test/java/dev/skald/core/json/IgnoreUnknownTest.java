@@ -13,7 +13,6 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
@@ -70,7 +69,7 @@ class IgnoreUnknownTest {
 
   @Test
   void aHelpersResultIsNoOtherBuildsField() {
-    String stored = "{'lines':[{'cents':0,'free':true},{'cents':5,'free':false}]} ";
+    String stored = "{'lines':[{'cents':0,'free':true },{'cents':5,'free':false }]} ";
     Codec<Line> message = Codec.of(Line.class);
 
     assertThat(rewrite(Cart.class, stored)).isEqualTo(stored);
@@ -81,7 +80,7 @@ class IgnoreUnknownTest {
 
   @Test
   void whatABuilderSkipsIsKeptWithWhatItBuilds() {
-    String stored = "{'lines':[{'cents':0,'free':true,'x':1},{'cents':5,'free':false,'x':2}]} ";
+    String stored = "{'lines':[{'cents':0,'free':true ,'x':1},{'cents':5,'free':false ,'x':2}]} ";
 
     assertThat(rewrite(Cart.class, stored)).isEqualTo(stored);
   }
@@ -190,15 +189,66 @@ class IgnoreUnknownTest {
   }
 
   @Test
-  @ExpectedToFail("An application's own reader does not tell of the fields that it passes over")
   void anAddedFieldOutlastsAnApplicationsOwnReader() {
     String stored = "{'city':'Wien','zip':'1100'} ";
-    String written;
-    try {
-      written = rewrite(Address.class, stored);
-    } catch (UnreadableException waits) {
-      return;
+
+    assertThat(rewrite(Address.class, stored)).isEqualTo(stored);
+  }
+
+  @JsonDeserialize(using = TollReader.class)
+  static final class Toll {
+    public long cents;
+
+    public boolean isFree() {
+      return cents == 0;
     }
-    assertThat(written).isEqualTo(stored);
+  }
+
+  static final class TollReader extends ValueDeserializer<Toll> {
+    @Override
+    public Toll deserialize(JsonParser parser, DeserializationContext context) {
+      Toll toll = new Toll();
+      toll.cents = parser.readValueAs(Form.class).cents();
+      return toll;
+    }
+  }
+
+  @Test
+  void aHelpersResultIsPassedOverInWhatAParserReads() {
+    String stored = "{'cents':5,'free':false } ";
+
+    assertThat(rewrite(Toll.class, stored)).isEqualTo(stored);
+  }
+
+  @JsonDeserialize(builder = Fee.Builder.class)
+  static final class Fee {
+    public long cents;
+
+    public boolean isFree() {
+      return cents == 0;
+    }
+
+    static final class Builder {
+      private final Fee fee = new Fee();
+
+      public Builder withCents(long cents) {
+        fee.cents = cents;
+        return this;
+      }
+
+      public Fee build() {
+        return fee;
+      }
+    }
+  }
+
+  @Test
+  void andByABuilderThatIgnoresNothingElse() {
+    record Bill(@JsonIgnoreProperties(ignoreUnknown = true) List<Fee> fees) {}
+    String stored = "{'fees':[{'cents':5,'free':false }]} ";
+
+    assertThat(rewrite(Bill.class, stored)).isEqualTo(stored);
+    assertThatThrownBy(() -> rewrite(Bill.class, "{'fees':[{'cents':5,'x':1}]} "))
+        .isInstanceOf(UnreadableException.class);
   }
 }

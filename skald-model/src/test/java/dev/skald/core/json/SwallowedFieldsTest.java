@@ -1,0 +1,184 @@
+package dev.skald.core.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
+
+/** A space after a field says that it was derived, and one at the end is this release's seal. */
+class SwallowedFieldsTest {
+  private static <T> String turn(Class<T> type, String stored, UnaryOperator<T> handler) {
+    Codec<T> codec = Codec.withoutDefaults(type);
+    UnknownFields unknown = new UnknownFields();
+    T read = codec.fromStore(stored.replace('\'', '"').getBytes(UTF_8), unknown.at(""));
+    byte[] written = codec.toStore(handler.apply(read), unknown.at(""));
+    unknown.requireAllKept();
+    return new String(written, UTF_8).replace('"', '\'');
+  }
+
+  private static <T> String rewrite(Class<T> type, String stored) {
+    return turn(type, stored, value -> value);
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static final class Invoice {
+    public long due;
+
+    public boolean isPaid() {
+      return due == 0;
+    }
+  }
+
+  record Bill(long due) {
+    @JsonProperty
+    boolean paid() {
+      return due == 0;
+    }
+  }
+
+  record Bills(List<Bill> all) {}
+
+  @Test
+  void aStoredFieldOutlastsABuildThatOnlyDerivesIt() {
+    String stored = "{'due':5,'paid':true} ";
+
+    assertThat(rewrite(Invoice.class, stored)).isEqualTo(stored);
+    assertThat(turn(Bill.class, stored, bill -> new Bill(0))).isEqualTo("{'due':0,'paid':true} ");
+  }
+
+  @Test
+  void aHelpersEarlierResultIsNotKeptAndHoldsUpNothing() {
+    UnaryOperator<Bills> replace = bills -> new Bills(List.of(new Bill(7)));
+
+    for (String stored :
+        List.of(
+            "{'all':[{'due':5,'paid':true }]} ",
+            "{'all':[{'due':5,'paid':false}]} ",
+            "{'all':[{'due':5,'paid':true}]}")) {
+      assertThat(turn(Bills.class, stored, replace))
+          .isEqualTo("{'all':[{'due':7,'paid':false }]} ");
+    }
+    assertThatThrownBy(() -> turn(Bills.class, "{'all':[{'due':5,'paid':true}]} ", replace))
+        .isInstanceOf(UnreadableException.class);
+  }
+
+  @Test
+  void aBuildThatLacksTheHelperKeepsItsMark() {
+    record Older(long due) {}
+    String stored = "{'due':5,'paid':false } ";
+
+    assertThat(rewrite(Older.class, stored)).isEqualTo(stored);
+  }
+
+  @JsonSerialize(using = PlaceWriter.class)
+  @JsonDeserialize(using = PlaceReader.class)
+  record Place(String city) {}
+
+  static final class PlaceWriter extends ValueSerializer<Place> {
+    @Override
+    public void serialize(Place place, JsonGenerator out, SerializationContext context) {
+      out.writeStartObject().writeStringProperty("city", place.city()).writeEndObject();
+    }
+  }
+
+  static final class PlaceReader extends ValueDeserializer<Place> {
+    @Override
+    public Place deserialize(JsonParser parser, DeserializationContext context) {
+      JsonNode tree = context.readTree(parser);
+      return new Place(tree.path(tree.has("town") ? "town" : "city").asString());
+    }
+  }
+
+  record Mapped(String city) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static Mapped of(Map<String, Object> fields) {
+      return new Mapped(String.valueOf(fields.get("city")));
+    }
+  }
+
+  static final class Discarding {
+    public String city = "";
+
+    @JsonAnySetter
+    public void discard(String name, Object value) {}
+  }
+
+  @Test
+  void anAddedFieldOutlastsEachKindOfOwnReader() {
+    String stored = "{'city':'Wien','zip':{'of':['1100',2]}} ";
+
+    for (Class<?> type : List.of(Place.class, Mapped.class, Discarding.class)) {
+      assertThat(rewrite(type, stored)).isEqualTo(stored);
+    }
+    assertThat(turn(Place.class, stored, place -> new Place("Graz")))
+        .isEqualTo(stored.replace("Wien", "Graz"));
+  }
+
+  @Test
+  void itStaysWithAnItemThatIsReadIntoAnotherPlace() {
+    record Route(List<Place> stops) {
+      Route {
+        stops = stops.stream().sorted(Comparator.comparing(Place::city)).toList();
+      }
+    }
+
+    assertThat(rewrite(Route.class, "{'stops':[{'city':'b','zip':2},{'city':'a','zip':1}]} "))
+        .isEqualTo("{'stops':[{'city':'a','zip':1},{'city':'b','zip':2}]} ");
+  }
+
+  @Test
+  void aFormThatTheReaderConvertsIsNotKept() {
+    for (String stored : List.of("{'town':'Wien'} ", "{'town':'Wien','city':''} ")) {
+      assertThat(rewrite(Place.class, stored)).isEqualTo("{'city':'Wien'} ");
+    }
+  }
+
+  record Stop(String city) {}
+
+  static final class StopReader extends ValueDeserializer<Stop> {
+    @Override
+    public Stop deserialize(JsonParser parser, DeserializationContext context) {
+      return new Stop(context.readTree(parser).path("city").asString());
+    }
+  }
+
+  @Test
+  void anAddedFieldOutlastsAReaderThatItsHolderNames() {
+    record Trip(
+        @JsonDeserialize(using = StopReader.class) Stop from,
+        @JsonDeserialize(contentUsing = StopReader.class) List<Stop> to) {}
+    String stored = "{'from':{'city':'a','zip':1},'to':[{'city':'b','zip':2}]} ";
+
+    assertThat(rewrite(Trip.class, stored)).isEqualTo(stored);
+  }
+
+  @Test
+  @ExpectedToFail("Nothing tells a field that is no longer stored from one that is not stored yet")
+  void aStoredFieldOutlastsABuildThatIgnoresItByName() {
+    record Older(long due, @JsonIgnore @Nullable String note) {}
+    String stored = "{'due':5,'note':'waived'} ";
+
+    assertThat(rewrite(Older.class, stored)).isEqualTo(stored);
+  }
+}
