@@ -90,7 +90,7 @@ final class SkippedFields {
       if (builder.isInstance(field.owner())) {
         Map<String, TokenBuffer> fields = byRecord.remove(field.owner());
         if (fields != null) {
-          byRecord.put(built, fields);
+          fields.forEach((name, value) -> add(built, name, value));
         }
         ignored.set(i, new Ignored(built, field.name()));
       }

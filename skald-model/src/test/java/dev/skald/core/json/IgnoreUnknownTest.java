@@ -251,4 +251,28 @@ class IgnoreUnknownTest {
     assertThatThrownBy(() -> rewrite(Bill.class, "{'fees':[{'cents':5,'x':1}]} "))
         .isInstanceOf(UnreadableException.class);
   }
+
+  @JsonDeserialize(builder = Tip.Builder.class)
+  record Tip(long cents) {
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    static final class Builder {
+      private long cents;
+
+      public Builder withCents(long cents) {
+        Builder next = new Builder();
+        next.cents = cents;
+        return next;
+      }
+
+      public Tip build() {
+        return new Tip(cents);
+      }
+    }
+  }
+
+  @Test
+  void whatEachOfSeveralBuildersSkipsIsKept() {
+    assertThat(rewrite(Tip.class, "{'x':1,'cents':5,'y':2} "))
+        .isEqualTo("{'cents':5,'x':1,'y':2} ");
+  }
 }

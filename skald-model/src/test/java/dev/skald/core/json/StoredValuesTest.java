@@ -38,6 +38,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonNaming;
@@ -454,6 +455,15 @@ class StoredValuesTest {
     assertThat(roundTrip(log)).isEqualTo(log);
     assertThat(roundTrip(new Log(new Late(Map.of("n", 2L), "late", 3L)))).isEqualTo(log);
     assertRefused(new Log(new Late(new TreeMap<>(), "late", 3)), "entry.before", "TreeMap");
+  }
+
+  @Test
+  @ExpectedToFail("Jackson replays the fields before a tag from a buffer, which has no marks")
+  void beforeATypesTagANumberKeepsItsClass() {
+    record Log(TaggedLate entry) {}
+    Log log = new Log(new Late(Map.of("n", 2L), "late", 3L));
+
+    assertThat(roundTrip(log)).isEqualTo(log);
   }
 
   @Test
