@@ -317,6 +317,16 @@ class JacksonTypesTest {
         .hasMessageContainingAll("zip", "code");
   }
 
+  @Test
+  void andInOneThatIgnoresUnknownFields() {
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    record Wallet(long cents) {}
+
+    assertThat(read("{'cents':5,'points':1}", Wallet.class)).isEqualTo(new Wallet(5));
+    assertThatThrownBy(() -> read("{'euros':5}", Wallet.class))
+        .hasMessageContainingAll("cents", "euros");
+  }
+
   private static <T> T read(String json, Class<T> type) {
     return AnswerJson.value(Json.tree(json.replace('\'', '"').getBytes(UTF_8)), type);
   }

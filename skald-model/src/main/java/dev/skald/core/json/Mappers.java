@@ -103,6 +103,7 @@ final class Mappers {
    */
   static JsonMapper forAnswers(JsonFactory parsers) {
     return AnswerRecords.addTo(exact(common(JsonMapper.builder(parsers))))
+        .annotationIntrospector(new LosslessAnnotations())
         .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
         .build();
   }
