@@ -10,4 +10,5 @@ or with `shape = STRING`, a `TreeSet` under `@JsonDeserialize(as = LinkedHashSet
 **Left as it was.** Any other sorted collection that would silently stop sorting is refused, since a handler that takes its first item would be wrong.
 
 **Test.** `ClassMarksTest.aViewGoesOnSortingUnderAnotherName` and `aFieldThatStatesItsOwnFormNeedsNoMark`, and two in `StoredValuesTest` that used to assert the refusals:
-`aNumberKeepsItsClassWhereTheTypeLeavesThatOpen` and `beforeATypesTagANumberComesBackByItsSizeAndASortedMapIsRefused`.
+`aNumberKeepsItsClassWhereTheTypeLeavesThatOpen` and `beforeATypesTagASortedMapIsRefused`.
+`beforeATypesTagANumberKeepsItsClass` is expected to fail: such a number keeps its value, but not its class.

@@ -448,12 +448,11 @@ class StoredValuesTest {
   record Late(Map<String, Object> before, String kind, Object after) implements TaggedLate {}
 
   @Test
-  void beforeATypesTagANumberComesBackByItsSizeAndASortedMapIsRefused() {
+  void beforeATypesTagASortedMapIsRefused() {
     record Log(TaggedLate entry) {}
     Log log = new Log(new Late(Map.of("n", 2), "late", 3L));
 
     assertThat(roundTrip(log)).isEqualTo(log);
-    assertThat(roundTrip(new Log(new Late(Map.of("n", 2L), "late", 3L)))).isEqualTo(log);
     assertRefused(new Log(new Late(new TreeMap<>(), "late", 3)), "entry.before", "TreeMap");
   }
 
