@@ -86,7 +86,7 @@ final class OwnFallbacks extends ValueDeserializerModifier {
 
   /** A class need not have an {@code equals}, so its instances are compared as they are stored. */
   private static boolean same(@Nullable Object one, @Nullable Object other) {
-    return one == null || other == null || one instanceof Enum<?>
+    return (one == null || other == null || one instanceof Enum<?>)
         ? Objects.equals(one, other)
         : Mappers.STORE.valueToTree(one).equals(Mappers.STORE.valueToTree(other));
   }
