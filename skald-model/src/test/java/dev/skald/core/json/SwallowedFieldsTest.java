@@ -138,6 +138,7 @@ class SwallowedFieldsTest {
   @Test
   void itStaysWithAnItemThatIsReadIntoAnotherPlace() {
     record Route(List<Place> stops) {
+      @SuppressWarnings("UnusedMethod") // The codec calls it.
       Route {
         stops = stops.stream().sorted(Comparator.comparing(Place::city)).toList();
       }
