@@ -27,4 +27,6 @@ The 30 s are counted in heartbeats, so that a paused process does not wake up cr
 
 A mark of the history in every map was weighed, and would not close these: at the moment of the copy both histories have the same mark, and a node can't tell being put back from being restarted.
 
+**Later.** "A known node would tell it" was wrong when that node is down, and [the rule was changed](old-disk-ignores-its-only-peer.md).
+
 **Test.** `StrangersTest`. Its first test failed with one added node and with three, and the other two guard the nodes that were down.

@@ -35,6 +35,8 @@ class StrangersTest {
 
           stage.cluster.nodes().forEach(Node::start);
           stage.time.runFor(60_000);
+          founders.stream().limit(2).forEach(Node::crash);
+          stage.time.runFor(60_000);
           stage.cluster.nodes().forEach(Node::crash);
           stage.cluster.nodes().forEach(Node::start);
           stage.time.runFor(60_000);
@@ -81,6 +83,36 @@ class StrangersTest {
 
           assertThat(stage.time.runUntil(absent::healthy, 45_000)).isTrue();
           assertThat(absent.host().clusterMap().nodes()).hasSize(6);
+        });
+  }
+
+  @Test
+  void anOldDiskRejoinsItsOnlyLivePeerThoughThatWasAddedSince() {
+    play(
+        (stage, operator) -> {
+          Node old = stage.cluster.node(2);
+          old.crash();
+          SimStorage.Image earlier = old.disk().copy();
+          old.start();
+          grow(stage, operator, 1);
+          operator.tell("remove", stage.cluster.node(0));
+          stage.time.runFor(60_000);
+          assertThat(stage.cluster.node(0).removed()).isTrue();
+          stage.cluster.node(0).crash();
+          stage.cluster.node(1).crash();
+          stage.time.runFor(6000);
+          old.crash();
+          old.disk().restore(earlier);
+
+          old.start();
+          stage.time.runFor(1000);
+          // A real connection begins with this greeting. The simulated network has no connections.
+          byte[] greeting = stage.cluster.node(3).host().clusterMap().introducing(3).toFrame();
+          old.host().worker(0).receive(3, greeting);
+
+          assertThat(stage.time.runUntil(old::saysHealthy, 45_000)).isTrue();
+          assertThat(old.host().clusterMap().nodes()).hasSize(4);
+          stage.cluster.node(1).start();
         });
   }
 

@@ -67,7 +67,7 @@ public final class Heartbeater {
   private int unanswered;
   private int firstHeartbeats = MOST_FIRST_HEARTBEATS;
   private volatile boolean vouched;
-  private volatile boolean everAnswered;
+  private final AtomicLong answers = new AtomicLong();
 
   /** Counted in heartbeats, so that a pause of this process adds nothing. */
   private final AtomicLong unansweredMillis = new AtomicLong();
@@ -102,9 +102,9 @@ public final class Heartbeater {
     return vouched;
   }
 
-  /** Whether the directory has answered this run of the process. Any thread. */
-  public boolean everAnswered() {
-    return everAnswered;
+  /** How often the directory has answered this run of the process. Any thread. */
+  public long answers() {
+    return answers.get();
   }
 
   /** About how long this node has been calling the directory in vain. Any thread. */
@@ -216,7 +216,7 @@ public final class Heartbeater {
       env.leaders().answered(Directory.SHARD, node);
       unanswered = 0;
       unansweredMillis.set(0);
-      everAnswered = true;
+      answers.incrementAndGet();
       stamp = heartbeatReply.stamp();
       stampArrivedAt = loop.millis();
       manifestWanted = heartbeatReply.builds().wantsManifest();

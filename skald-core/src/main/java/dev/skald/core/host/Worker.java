@@ -88,6 +88,9 @@ public final class Worker {
         strangers.turnedAway(node, loop.millis());
         return;
       }
+      if (node != env.node()) {
+        strangers.heardFromPeer();
+      }
       shards.heard(node);
       router.received(node, kind);
       switch (kind) {
