@@ -44,8 +44,11 @@ final class AnswerBudget {
 
   private static final int PASSES = 3;
 
-  /** A further pass is only for an answer that is this many times quicker than every holder. */
+  /** The last pass is only for an answer that is this many times quicker than every holder. */
   private static final int QUICKER = 4;
+
+  /** In this time, bytes come to count e times less towards an answer's recent pace. */
+  private static final double RECENT_NANOS = QUICK_NANOS / 2.0;
 
   private static final long REVIEW_MILLIS = 200;
 
@@ -129,6 +132,13 @@ final class AnswerBudget {
     /** When its body began, moved on by each pause, which is not the service's doing. */
     private long beganAt;
 
+    /** What it had received by {@link #recentAt}, each part weighed by how recent it was then. */
+    private double recent;
+
+    /** By {@link #nanosRead}, as is {@link #passAt}. */
+    private long recentAt;
+
+    private long passAt;
     private long pausedAt;
     private boolean dropped;
 
@@ -156,9 +166,14 @@ final class AnswerBudget {
     }
 
     private void add(ChannelHandlerContext context, int bytes) {
+      long now = nanos.getAsLong();
       if (received == 0) {
-        beganAt = nanos.getAsLong();
+        beganAt = now;
+        recent = 0;
+        recentAt = 0;
       }
+      recent = recentBytes(now) + bytes;
+      recentAt = nanosRead(now);
       received += bytes;
       charge(Math.max(charged, received));
       if (received <= SMALL_BYTES || paused.contains(this)) {
@@ -214,18 +229,39 @@ final class AnswerBudget {
     private boolean getsPass() {
       long now = nanos.getAsLong();
       if (passHolders.size() < PASSES
-          && passHolders.stream()
-              .allMatch(other -> other.duration(now) >= QUICKER * duration(now))) {
-        passHolders.add(this);
+          && passHolders.stream().allMatch(holder -> mayOvertake(holder, now))
+          && passHolders.add(this)) {
+        passAt = nanosRead(now);
       }
       return passHolders.contains(this);
     }
 
+    /**
+     * One that was paused early has had no chance to show its pace, so all passes but the last go
+     * to it as soon as the holders have proved slow.
+     */
+    private boolean mayOvertake(Meter holder, long now) {
+      boolean overdue = holder.nanosRead(now) - holder.passAt >= QUICK_NANOS;
+      return (overdue && passHolders.size() < PASSES - 1)
+          || Math.max(holder.duration(now), holder.recentDuration(now)) >= QUICKER * duration(now);
+    }
+
     /** How long the whole would take at its pace so far. A first burst counts as a second's. */
     private double duration(long now) {
-      return (double) (QUICK_NANOS + nanosRead(now))
-          * (length > 0 ? length : MAX_RESPONSE)
-          / received;
+      return (double) (QUICK_NANOS + nanosRead(now)) * expectedLength() / received;
+    }
+
+    /** How long the whole would take at its recent pace. It grows quickly during a stall. */
+    private double recentDuration(long now) {
+      return RECENT_NANOS * expectedLength() / recentBytes(now);
+    }
+
+    private double recentBytes(long now) {
+      return recent * Math.exp((recentAt - nanosRead(now)) / RECENT_NANOS);
+    }
+
+    private long expectedLength() {
+      return length > 0 ? length : MAX_RESPONSE;
     }
 
     private long nanosRead(long now) {

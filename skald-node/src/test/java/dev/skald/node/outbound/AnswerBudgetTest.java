@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AnswerBudgetTest {
@@ -75,6 +76,41 @@ class AnswerBudgetTest {
     run(8);
 
     assertThat(open).isEqualTo(slow);
+  }
+
+  /** The first answers are a little ahead, so the passes go to them. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 60, 1, 0.9, 0",
+    "false, 60, 1, 0.9, 0",
+    "true, 60, 2, 0.9, 0",
+    "true, 400, 1, 0.9, 0",
+    "true, 400, 2, 0.5, 0",
+    "true, 60, 2, 0.9, 20000",
+    "true, 60, 1, 0.3, 200000",
+    "false, 400, 1, 0.3, 200000"
+  })
+  void quickAnswersDoNotWaitForOnesThatStallOrSlowDown(
+      boolean declared, int count, int troubled, double share, int laterBytesASecond) {
+    this.declared = declared;
+    List<Answer> slowed = begin(troubled, "files", 3_900_000, 8_000_000);
+    slowed.forEach(answer -> answer.changePace(share, laterBytesASecond));
+    run(0.1);
+    begin(count, "files", 3_900_000, 8_000_000);
+
+    run(5);
+
+    assertThat(open).isEqualTo(slowed);
+    assertThat(peak).isLessThan(LIMIT + 3 * 3_900_000 + count * READ);
+  }
+
+  @Test
+  void answersThatAllStallStayWithinTheBudget() {
+    begin(200, "files", 3_900_000, 8_000_000).forEach(answer -> answer.changePace(0.9, 0));
+
+    run(60);
+
+    assertThat(peak).isLessThan(LIMIT + 3 * 3_900_000 + 200 * READ);
   }
 
   @Test
@@ -140,7 +176,7 @@ class AnswerBudgetTest {
     return begun;
   }
 
-  private void run(int seconds) {
+  private void run(double seconds) {
     for (int step = 0; step < seconds * 10; step++) {
       millis += 100;
       for (Answer answer : open) {
@@ -164,6 +200,8 @@ class AnswerBudgetTest {
     final int length;
     final int bytesASecond;
     int received;
+    long changeAfterMillis = Long.MAX_VALUE;
+    int laterBytesASecond;
 
     Answer(String service, int length, int bytesASecond) {
       this.length = length;
@@ -177,8 +215,15 @@ class AnswerBudgetTest {
       channel.writeInbound(head);
     }
 
+    void changePace(double afterShare, int laterBytesASecond) {
+      changeAfterMillis = (long) (afterShare * length * 1000 / bytesASecond);
+      this.laterBytesASecond = laterBytesASecond;
+    }
+
     boolean read() {
-      long sent = Math.min(length, (millis - beganAt) * bytesASecond / 1000);
+      long early = Math.min(millis - beganAt, changeAfterMillis);
+      long late = millis - beganAt - early;
+      long sent = Math.min(length, (early * bytesASecond + late * laterBytesASecond) / 1000);
       int bytes = (int) Math.min(READ, sent - received);
       if (bytes == 0 || !channel.config().isAutoRead()) {
         return false;
