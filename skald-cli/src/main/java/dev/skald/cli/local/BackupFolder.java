@@ -101,13 +101,13 @@ final class BackupFolder implements AutoCloseable {
     return new BackupFolder(root, null);
   }
 
-  /** The complete backups, by name. */
+  /** The complete backups, by name. macOS keeps the attributes of a copied file in ._NAME. */
   List<String> names() throws IOException {
     if (!Files.isDirectory(root.resolve("backups"))) {
       return List.of();
     }
     return list("backups").stream()
-        .filter(name -> name.endsWith(".json"))
+        .filter(name -> name.endsWith(".json") && !name.startsWith("._"))
         .map(name -> name.substring(0, name.length() - ".json".length()))
         .toList();
   }

@@ -109,6 +109,18 @@ class BackupFolderTest {
   }
 
   @Test
+  void theAttributesThatMacOsKeepsBesideAListAreNoBackup(@TempDir Path dir) throws IOException {
+    try (BackupFolder folder = BackupFolder.forWriting(dir)) {
+      String name = folder.write(Instant.EPOCH, cutAt(100));
+      Files.write(dir.resolve("backups/._" + name + ".json"), new byte[] {0, 5, 22, 7});
+
+      assertThat(folder.latest()).contains(name);
+      folder.prune(1, warnings::add);
+      assertThat(warnings).isEmpty();
+    }
+  }
+
+  @Test
   void aBackupThatWasRenamedIsNeverPruned(@TempDir Path dir) throws IOException {
     try (BackupFolder folder = BackupFolder.forWriting(dir)) {
       String first = folder.write(Instant.EPOCH, EMPTY);
