@@ -19,4 +19,37 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <!-- Spring Boot gives an application its own choice of Jackson, and Skald runs on that. -->
+          <execution>
+            <id>on-spring-boots-jackson</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>dev/skald/core/json/*Test.java</include>
+              </includes>
+              <reportNameSuffix>jackson-3.1</reportNameSuffix>
+              <classpathDependencyExcludes>
+                <exclude>tools.jackson.core:*</exclude>
+                <exclude>com.fasterxml.jackson.core:jackson-annotations</exclude>
+              </classpathDependencyExcludes>
+              <additionalClasspathDependencies>
+                <dependency>
+                  <groupId>tools.jackson.core</groupId>
+                  <artifactId>jackson-databind</artifactId>
+                  <version>3.1.8</version>
+                </dependency>
+              </additionalClasspathDependencies>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -11,12 +11,14 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueInstantiator;
 import tools.jackson.databind.deser.bean.PropertyValueBuffer;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.util.ClassUtil;
 
 /**
  * Gives a record that Jackson reads, because of its annotations, the same required fields and
@@ -100,12 +102,27 @@ final class AnnotatedRecords extends ValueInstantiator.Delegating {
         }
       }
     }
+    zeroAbsentPrimitives(properties, given);
     Object record = delegate().createFromObjectWith(context, properties, given);
     SkippedFields skipped = SkippedFields.of(context);
     if (skipped != null) {
       skipped.made(record, missing);
     }
     return record;
+  }
+
+  /** Jackson 3.1, which Spring Boot supplies, would take them for nulls and fail. */
+  private static void zeroAbsentPrimitives(
+      SettableBeanProperty[] properties, PropertyValueBuffer given) {
+    for (SettableBeanProperty property : properties) {
+      if (property.getType().isPrimitive()
+          && !given.hasParameter(property)
+          && !property.isRequired()
+          && property.getInjectableValueId() == null
+          && property.getAnnotation(JsonDeserialize.class) == null) {
+        given.assignParameter(property, ClassUtil.defaultValue(property.getType().getRawClass()));
+      }
+    }
   }
 
   /**

@@ -41,22 +41,45 @@ final class KnownTags extends TypeResolverProvider {
   @Override
   protected TypeResolverBuilder<?> _constructStdTypeResolverBuilder(
       MapperConfig<?> config, JsonTypeInfo.Value tag, JavaType base, JavaType annotated) {
-    return new StdTypeResolverBuilder(tag, annotated) {
-      @Override
-      protected TypeIdResolver idResolver(
-          DatabindContext context,
-          JavaType type,
-          PolymorphicTypeValidator validator,
-          Collection<NamedType> subtypes,
-          boolean writing,
-          boolean reading) {
-        TypeIdResolver ids = super.idResolver(context, type, validator, subtypes, writing, reading);
-        Class<?> fallback = getDefaultImpl();
-        return reading && fallback != null && !choosesItsTag(fallback, tag, subtypes)
-            ? new Ids(ids, fallback)
-            : ids;
-      }
-    };
+    return new Resolvers(tag, annotated);
+  }
+
+  /** Jackson 3.1, which Spring Boot supplies, has only this one. */
+  @Override
+  @SuppressWarnings("deprecation")
+  protected TypeResolverBuilder<?> _constructStdTypeResolverBuilder(
+      MapperConfig<?> config, JsonTypeInfo.Value tag, JavaType base) {
+    return new Resolvers(tag);
+  }
+
+  private static final class Resolvers extends StdTypeResolverBuilder {
+    private final JsonTypeInfo.Value tag;
+
+    Resolvers(JsonTypeInfo.Value tag, JavaType annotated) {
+      super(tag, annotated);
+      this.tag = tag;
+    }
+
+    @SuppressWarnings("deprecation")
+    Resolvers(JsonTypeInfo.Value tag) {
+      super(tag);
+      this.tag = tag;
+    }
+
+    @Override
+    protected TypeIdResolver idResolver(
+        DatabindContext context,
+        JavaType type,
+        PolymorphicTypeValidator validator,
+        Collection<NamedType> subtypes,
+        boolean writing,
+        boolean reading) {
+      TypeIdResolver ids = super.idResolver(context, type, validator, subtypes, writing, reading);
+      Class<?> fallback = getDefaultImpl();
+      return reading && fallback != null && !choosesItsTag(fallback, tag, subtypes)
+          ? new Ids(ids, fallback)
+          : ids;
+    }
   }
 
   /** Whether its values may write any tag, such as the unknown one that they were read with. */
