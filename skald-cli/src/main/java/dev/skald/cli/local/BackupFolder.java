@@ -12,6 +12,7 @@ import dev.skald.node.config.ConfigException;
 import dev.skald.node.security.Secrets;
 import dev.skald.node.storage.Folders;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,9 @@ final class BackupFolder implements AutoCloseable {
   private static final DateTimeFormatter NAMES =
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
   private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{64}");
+
+  /** How much is read of a file that may be no list at all, such as an archive. */
+  private static final int MOST_LIST_BYTES = 32 << 20;
 
   /** All that is needed to make the cluster again, but for its secrets. */
   record Contents(int format, Origin origin, List<Shard> shards) {}
@@ -289,12 +294,10 @@ final class BackupFolder implements AutoCloseable {
         kept += own.contains(name) ? 1 : 0;
       } catch (IOException damaged) {
         warn.accept(damaged.getMessage() + ". It can't be restored; delete it or move it away.");
-        FILE_NAME
-            .matcher(new String(json, ISO_8859_1))
-            .results()
-            .forEach(found -> needed.add(found.group()));
+        needed.addAll(filesNamedIn(json));
       }
     }
+    needed.addAll(filesOfListsPutAside());
     for (String name : old) {
       Files.delete(listOf(name));
     }
@@ -304,6 +307,28 @@ final class BackupFolder implements AutoCloseable {
         Files.delete(root.resolve("files").resolve(name));
       }
     }
+  }
+
+  /** An operator may rename a list to anything. The draft that a crash has left is no such list. */
+  private Set<String> filesOfListsPutAside() throws IOException {
+    Set<String> named = new HashSet<>();
+    for (String name : list("backups")) {
+      Path file = root.resolve("backups").resolve(name);
+      if (!name.matches(".*\\.json|new[0-9]+\\.tmp") && Files.isRegularFile(file)) {
+        try (InputStream in = Files.newInputStream(file)) {
+          named.addAll(filesNamedIn(in.readNBytes(MOST_LIST_BYTES)));
+        }
+      }
+    }
+    return named;
+  }
+
+  private static List<String> filesNamedIn(byte[] text) {
+    return FILE_NAME
+        .matcher(new String(text, ISO_8859_1))
+        .results()
+        .map(MatchResult::group)
+        .toList();
   }
 
   /** Deletes the files that no list names, which failed runs and deleted backups have left. */

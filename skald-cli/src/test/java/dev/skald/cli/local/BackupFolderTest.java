@@ -121,6 +121,24 @@ class BackupFolderTest {
   }
 
   @Test
+  void aListThatHasLostItsExtensionKeepsItsFiles(@TempDir Path dir) throws IOException {
+    try (BackupFolder folder = BackupFolder.forWriting(dir)) {
+      String needed = folder.add(Files.writeString(dir.resolve("a"), "needed"));
+      String unneeded = folder.add(Files.writeString(dir.resolve("b"), "unneeded"));
+      var shard = new BackupFolder.Shard(cutAt(100).shards().getFirst().cut(), List.of(needed));
+      var contents = new BackupFolder.Contents(EMPTY.format(), EMPTY.origin(), List.of(shard));
+      String name = folder.write(Instant.EPOCH, contents);
+      Files.move(dir.resolve("backups/" + name + ".json"), dir.resolve("backups/before-sale"));
+      Files.createDirectory(dir.resolve("backups/notes"));
+
+      folder.sweep();
+
+      assertThat(folder.file(needed)).exists();
+      assertThat(folder.file(unneeded)).doesNotExist();
+    }
+  }
+
+  @Test
   void aBackupThatWasRenamedIsNeverPruned(@TempDir Path dir) throws IOException {
     try (BackupFolder folder = BackupFolder.forWriting(dir)) {
       String first = folder.write(Instant.EPOCH, EMPTY);
