@@ -133,6 +133,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A store that could not be written kept its node's whole log](stuck-store-pins-log.md)
 - [A leader that had lost its disk went back to format 2](leader-falls-back-to-format-2.md)
 - [A one-node cluster that lost its map never served the upper halves of split shards](lone-node-loses-split-shards.md)
+- [Renaming a running cluster's folder, and renaming it back, erased every replica](renamed-folder-erases-every-replica.md)
+- [A folder that was renamed while its nodes started had every log cleared](rename-during-start-clears-logs.md)
+- [A replica fetched snapshots without end if the log turned over during each](writes-outrun-snapshots.md)
+- [A one-node cluster that crashed during a split stopped serving the lower half](lone-node-split-never-ends.md)
 
 ### Outside calls
 
@@ -167,6 +171,13 @@ an entry says so if its bug is still open. The independent testers are models.
 - [One slowly streamed answer made a service's other large answers time out](stalled-answer-stops-sound-answers.md)
 - [With a service that has one address, a dropped request is replayed as the charge](dropped-request-at-same-path.md)
 - [An action that posts either an alert or a receipt to one address stalls](alert-and-receipt-at-one-path-stall.md)
+- [A request with a random key was sent twice](random-key-sent-twice.md)
+- [A random key was still sent twice if another request was made beside it](random-key-beside-another-request.md)
+- [A charge that followed a failure was left out while in doubt, and made again](fallback-charge-in-doubt-charged-again.md)
+- [One 503 stalled "charge, then send a receipt" if the charge's body varied](returned-charge-stalls-retry.md)
+- [An action gave up while it was only being put off](put-off-action-gives-up.md)
+- [A fast clock turned a `Retry-After` of one second into a day, and the call was never made](fast-clock-stretches-retry-after.md)
+- [`resolve` recorded -0.0 as 0.0](resolve-drops-sign-of-zero.md)
 
 ### Limits and pacing
 
@@ -203,6 +214,15 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A value with one instance in two places passed for another value](shared-instance-passes-for-another.md)
 - [States with a null that 0.2.0 omitted get 500 on every write](omitted-null-refused-after-upgrade.md)
 - [A sparse state of 95 KB passes the limit of 1 MiB after the upgrade](sparse-state-too-large-after-upgrade.md)
+- [A stored field that also had `@JsonIgnore` was never checked](json-ignore-field-changes-unchecked.md)
+- [A type that needs `ignoreUnknown` to read its own JSON could no longer be stored](ignore-unknown-refuses-own-json.md)
+- [Two more types that need `ignoreUnknown` to read their own JSON could not be stored](ignore-unknown-variants-refused.md)
+- [A library's class in a state could stop the start](library-class-stops-start.md)
+- [A plain record could not hold a list of a class with its own deserializer](list-with-own-deserializer-stops-start.md)
+- [A `Byte` or an `AtomicLong` with `@JsonFormat` could no longer be written](formatted-byte-stops-start.md)
+- [A value of a `defaultImpl` that is not also in `@JsonSubTypes` could no longer be stored](default-impl-cannot-be-stored.md)
+- [Numbers and sorted collections that 0.2.0 stored were refused](numbers-refused-after-upgrade.md)
+- [A published `Optional<Void>` showed as `true`](published-void-shows-true.md)
 
 ### Migrations and added fields
 
@@ -227,6 +247,13 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An older build's turn changed the classes of values in a field that it lacks](older-build-drops-class-marks.md)
 - [A rollback revived a null that 0.2.0 had omitted from a record with `@JsonFormat`](rollback-revives-field-of-annotated-record.md)
 - [An upgrade that was not forced could make the directory forget a migration](unforced-upgrade-forgets-migrations.md)
+- [An older build overwrote a stored field that it only derives in a getter](helper-getter-erases-newer-field.md)
+- [An older build still erased a newer constant of a class that stands for a text](text-class-fallback-erases-newer-constant.md)
+- [A builder's class with `ignoreUnknown` blocked every write if it was stored with a field that the build lacks](builder-class-refuses-removed-field.md)
+- [An older build stored a field's fallback over a newer build's value](field-fallbacks-erase-newer-values.md)
+- [An older build erased an added field of a record that has its own deserializer](own-deserializer-loses-added-field.md)
+- [A number in a generic record that a migration returned came back as another class](generic-migration-loses-marks.md)
+- [A builder that copies itself kept only some added fields](copying-builder-loses-added-field.md)
 
 ### Sagas and deploys
 
@@ -259,6 +286,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The last node of a roll could be put back on a release that can't read the agreed format](last-node-reverts-below-format.md)
 - [A directory on the new release refused every build on 0.2.0](return-to-0.2.0-refused.md)
 - [`skald upgrade` reported success for a cluster that it could not reach](unreachable-cluster-passes-upgrade.md)
+- [An ended saga was judged by the newest plan](ended-saga-judged-by-newest-plan.md)
+- [A saga passed its point of no return unchecked when its look ahead was put off](put-off-look-ahead-passes-no-return.md)
+- [`skald upgrade` took a newly added node for the one with the oldest build](upgrade-takes-added-node-for-oldest.md)
+- [A failed upgrade left its copy of the code](failed-upgrade-leaves-its-code.md)
 
 ### Schedules and time
 
@@ -293,6 +324,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [One backup by hand makes the next nightly one lack the secret of its day](manual-backup-costs-nightly-its-secret.md)
 - [A backup saved a build that `skald upgrade` then took back](backup-saves-build-on-trial.md)
 - [The first backup after an upgrade dropped a secret that 0.2.0 had restored](backup-after-upgrade-drops-restored-secret.md)
+- [A full backup disk stayed full](full-backup-disk-stays-full.md)
+- [With three or more loops, every backup failed once a shard's slot reached their number](backup-fails-with-three-loops.md)
+- [One damaged or stray file in `backups/` failed every later backup](stray-list-fails-every-backup.md)
+- [A node that was added after a copy overwrote the copy's later writes](node-of-later-history-overwrites-copy.md)
 
 ### Restores
 
@@ -319,6 +354,13 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A purchase that an operator had let through a hold was charged again after a second restore](second-restore-cuts-hold-short.md)
 - [A held request's later calls are sent once the hold's time is over](held-request-later-call-escapes.md)
 - [After a restore, a callback that hears another outcome sends the same action under a new key](restore-rekeys-callback-of-other-outcome.md)
+- [A late release stopped all payments, with no warning and no way out](late-release-stops-payments.md)
+- [A start's callback got other keys if the start was refused in one cluster and taken in the other](restore-rekeys-refused-start.md)
+- [A restore with a longer retention missed that an id may have been used twice](restore-with-other-retention.md)
+- [A restored Tidewell paid at the simulated provider](restore-brings-back-simulated-provider.md)
+- [Ending a restore's hold, or an outage, sent a repeat under a key that the service had forgotten](accepted-hold-sends-forgotten-key.md)
+- [After a late restore, a callback of the backup's work sent its call under a forgotten key](late-restore-resends-callbacks-call.md)
+- [Three repeated effects that a restore still allows](what-a-restore-cannot-know.md)
 
 ### Repeats and order
 
@@ -340,6 +382,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A true repeat got 409 once the first body was gone](repeat-conflicts-once-first-body-is-gone.md)
 - [A batch ran though its answer was bound to be dropped](batch-runs-with-no-room-for-answer.md)
 - [Events that were refused during the roll from 0.2.0 are retried out of order](refusals-in-roll-retried-out-of-order.md)
+- [A node that was away while the retention was raised dropped keys as it returned](absent-node-misses-raised-retention.md)
+- [A repeat whose added field was an empty string got 409 once the first body had gone](repeat-with-added-empty-string-conflicts.md)
+- [A retry whose leader died half-way was never finished](cut-retry-never-finished.md)
 
 ### The Java client
 
@@ -352,6 +397,12 @@ an entry says so if its bug is still open. The independent testers are models.
 - [`close()` broke off a `run` that was still waiting](client-close-abandons-waiting-sagas.md)
 - [A proxy that dropped the stream's handshake stopped all sagas](dropped-handshake-stops-sagas.md)
 - [One null token broke all later sagas of a client](missing-token-breaks-stream.md)
+- [The Java client could not read a type whose deserializer calls `readValueAsTree()`](client-breaks-own-deserializers.md)
+- [The Java client misread or refused results that 0.2.0's client read](client-refuses-unwrapped-result.md)
+- [Under `NON_EMPTY`, the Java client read an empty list as null, and could not send one](client-reads-empty-list-as-null.md)
+- [The Java client read an omitted `Long` 0 or `Boolean` false as null](client-reads-zero-as-null.md)
+- [The Java client read a hidden string as empty](client-reads-hidden-string-as-empty.md)
+- [With `ignoreUnknown`, the Java client read a migrated balance as 0](client-misses-rename-under-ignore-unknown.md)
 
 ### Listings and the feed
 
@@ -378,6 +429,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [`skald renew` issued a certificate to a removed node](renew-certifies-removed-node.md)
 - [An admin's cancel of an internal saga was not logged](admin-cancel-not-logged.md)
 - [A service's own trust manager can switch off the check of the host's name](own-trust-manager-skips-host-check.md)
+- [A repeated `add-node` kept a token that had been revoked](repeated-add-node-keeps-revoked-token.md)
+- [`renew` passed over an absent node, and exited with 0](renew-passes-over-absent-node.md)
+- [`skald renew` could leave a new key beside an old or a cut certificate](renew-parts-key-from-certificate.md)
 
 ### Erasure
 
@@ -387,6 +441,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [One journal file from a fast clock kept every later one](fast-clock-keeps-later-journals.md)
 - [A refused message outlived its deleted receiver](refused-message-outlives-receiver.md)
 - [A restart could reuse a log file that erasure had closed](old-log-file-reused-after-erasure.md)
+- [Files that expired during a compaction waited for the time to move on](expiry-skips-busy-files.md)
 
 ### Halts and memory
 
@@ -400,6 +455,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Services' answers halted a node](large-answers-halt-node.md)
 - [Batches that came together held their answers without bound](batches-together-fill-heap.md)
 - [A JSON document of one byte could throw, once the JVM had compiled the parser](jit-reads-past-short-json.md)
+- [Slowly streamed answers passed their budget many times over, and the node halted](slow-answers-pass-budget.md)
+- [The mapped page of running work could fault in every turn](running-work-on-copy-on-write.md)
+- [A callback that ended the process on one outcome held up its object's sound callbacks](fatal-callback-holds-up-sound-ones.md)
 
 ### Stalls
 
@@ -416,6 +474,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Three shards with no leader held up the rest of a batch](leaderless-shards-hold-up-batch.md)
 - [A split's lower half stalls while the upper can't start](unstarted-half-stalls-parent.md)
 - [Where the seconds go after a power cut](where-a-power-cut-goes.md)
+- [Many slowly streamed answers made a service's quick answers time out](many-slow-answers-stop-sound-answers.md)
+- [Batches got 429 behind a handler that had not answered yet](unanswered-handler-holds-up-batches.md)
 
 ### Handlers and quarantine
 
@@ -455,6 +515,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A newcomer whose disk stalled while it installed a snapshot stopped every rebuild](stalled-install-blocks-rebuilds.md)
 - [A node whose store could not be written passed `/health`](failing-store-passes-health.md)
 - [`add-node` reused the folder of a node from an abandoned history](add-node-reuses-folder-of-later-history.md)
+- [`/health/safe-to-stop` passed for some seconds beside a full disk](safe-to-stop-beside-full-disk.md)
+- [With n1's folder lost, the node could not be replaced and no token revoked](lost-first-folder-stops-healing.md)
+- [`skald found` founded a cluster again after every volume was lost](found-again-after-total-loss.md)
 
 ### Commands and the console
 
@@ -476,6 +539,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [One click of Retry granted two attempts, and a recorded Resolve was reported as an error](console-resolve-repeated-by-browser.md)
 - [The Resolve dialog showed an old reason, without the key that was charged](console-resolve-shows-stale-keys.md)
 - [The console said "Trying again" when nothing was sent](console-retry-says-done-but-sends-nothing.md)
+- [Commands exited with 0 though their output was lost](unwritten-output-exits-with-zero.md)
+- [`skald down` reported success, and left a renamed cluster's nodes running](down-misses-renamed-cluster.md)
 
 ### The test kit and the simulation
 
@@ -484,3 +549,5 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Three simulation tests that passed or failed by chance](marginal-simulation-tests.md)
 - [The log's property tests failed about once in ten runs of CI](log-property-fails-now-and-then.md)
 - [The test kit sent headers that a node refuses](test-kit-sends-forbidden-headers.md)
+- [`PoisonTest` needed a stall to end before an election](poison-test-races.md)
+- [The simulated disk flipped one bit twice, and so mended it](bit-flipped-back.md)
