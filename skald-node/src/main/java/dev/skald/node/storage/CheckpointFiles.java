@@ -37,6 +37,7 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
   private final RocksSettings settings;
   private final TableWriter.Buffers buffers;
   private final long time;
+  private final long keptFrom;
   private final List<TableWriter> writers = new ArrayList<>();
   private final TableWriter rows;
   private final Map<Family, TableWriter> windowFiles = new LinkedHashMap<>();
@@ -55,15 +56,24 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
   private long yieldedAt = System.nanoTime();
   private int visited;
 
-  /** The files get names that start with {@code stem}. {@code time} has certainly passed. */
+  /**
+   * The files get names that start with {@code stem}. {@code time} has certainly passed, but only
+   * rows that expired before {@code keptFrom} may be left out.
+   */
   CheckpointFiles(
-      Database database, Path stem, RocksSettings settings, TableWriter.Buffers buffers, long time)
+      Database database,
+      Path stem,
+      RocksSettings settings,
+      TableWriter.Buffers buffers,
+      long time,
+      long keptFrom)
       throws RocksDBException {
     this.database = database;
     this.stem = stem;
     this.settings = settings;
     this.buffers = buffers;
     this.time = time;
+    this.keptFrom = keptFrom;
     rows = newWriter(settings.rowFiles);
   }
 
@@ -151,7 +161,7 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
     if (!database.filters.undated.rulesOut(hash)) {
       rows.write(bytes, keyAt, keyLength, 0, -1);
     }
-    if (expiry >= time) {
+    if (expiry >= keptFrom) {
       boolean longLived =
           keyLength > Table.OWNER_AT && bytes[keyAt + Table.OWNER_AT] == (byte) Store.LONG_LIVED;
       ExpiryWindow window = database.windowFor(expiry, time, longLived);

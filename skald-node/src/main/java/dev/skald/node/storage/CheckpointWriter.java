@@ -87,7 +87,7 @@ final class CheckpointWriter {
       throws RocksDBException, IOException {
     try (CheckpointFiles files =
         new CheckpointFiles(
-            database, folder.newScratchPath(), settings, buffers, expiry.forWindows(time))) {
+            database, folder.newScratchPath(), settings, buffers, time, expiry.forWindows(time))) {
       builders.acquireUninterruptibly();
       try {
         database.filters.refresh(database);

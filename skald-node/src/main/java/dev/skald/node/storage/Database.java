@@ -44,6 +44,7 @@ final class Database implements AutoCloseable {
   static final int FORMAT = 2;
 
   private static final int MOST_UNMERGED_FILES = 48;
+  private static final int OVERDUE_WINDOWS_A_DOUBLING = 16;
   private static final byte[] JOURNAL_NAME = "journal".getBytes(US_ASCII);
   private static final byte[] FIRST_JOURNAL = {Store.JOURNAL_TABLE};
 
@@ -325,9 +326,13 @@ final class Database implements AutoCloseable {
     return made;
   }
 
-  /** Rows kept under an earlier, longer retention get wider windows, so that there are few. */
+  /**
+   * Rows kept under an earlier, longer retention get wider windows, so that there are few. So do
+   * all rows while many windows are being kept past their ends.
+   */
   private ExpiryWindow.Span newSpan(long expiry, long time) {
-    long width = settings.windowMillis;
+    long overdue = windows.stream().filter(window -> window.span().end() <= time).count();
+    long width = settings.windowMillis << (overdue / OVERDUE_WINDOWS_A_DOUBLING);
     while (width < (expiry - time) / 8) {
       width *= 2;
     }

@@ -100,6 +100,19 @@ class ErasureTest {
   }
 
   @Test
+  void keysThatWereSavedWhileAllHadToBeKeptExpireOnTime() {
+    long far = 1000 * LATER;
+    store.keepFrom(0);
+    store.expire(far - 1);
+    save(new Rows().put(key(2, 1), secret(far)));
+    assertThat(filesWithSecret()).isNotEmpty();
+
+    store.keepFrom(far + StoreContract.WINDOW);
+    store.expire(far + StoreContract.WINDOW);
+    await(() -> filesWithSecret().isEmpty());
+  }
+
+  @Test
   void aLongLivedRowDoesNotKeepThoseThatExpireShortlyBeforeIt() {
     byte[] longLived = key(2, 1);
     longLived[Table.OWNER_AT] = (byte) Store.LONG_LIVED;
