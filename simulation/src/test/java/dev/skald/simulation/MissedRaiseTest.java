@@ -17,21 +17,30 @@ import dev.skald.tidewell.Wallet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node comes to lead a shard before the directory has told it of a raised retention. */
 class MissedRaiseTest {
   private static final int WALLETS = 20;
 
-  private final Cluster cluster =
-      new Cluster(Tidewell.app(Provider.ADDRESS), new Layout(3, 1, 3, retention(30)), 1, null);
-  private final Client client = new Client(cluster);
+  private Cluster cluster;
+  private Client client;
+
+  private void start(int nodes) {
+    cluster =
+        new Cluster(
+            Tidewell.app(Provider.ADDRESS), new Layout(nodes, 1, nodes, retention(30)), 1, null);
+    client = new Client(cluster);
+    cluster.time().runUntil(cluster::healthy, 60_000);
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void itAppliesNoRepeat(boolean hearsTheDirectory) {
-    cluster.time().runUntil(cluster::healthy, 60_000);
+    start(3);
     depositInEach();
     FinalState.awaitCheckpoints(cluster);
     cluster.node(2).pause();
@@ -43,17 +52,45 @@ class MissedRaiseTest {
                     ? frame.from() == 2 && frame.kind() == Frames.Kind.HEARTBEAT
                     : frame.to() == 2 && frame.kind() == Frames.Kind.HEARTBEAT_REPLY);
     cluster.time().runFor(5000);
-    for (Node node : List.of(cluster.node(0), cluster.node(1))) {
-      node.crash();
-      node.configure(retention(3600));
-      node.start();
-      cluster.time().runFor(5000);
-    }
+    raiseOn(0, 1);
     cluster.time().runFor(60_000);
     cluster.node(2).resume();
     cluster.time().runFor(30_000);
     assertThat(cluster.leaders().values()).anyMatch(shard -> shard.leader() == 2);
 
+    assertThatRepeatsAreNotApplied();
+  }
+
+  @Test
+  @ExpectedToFail("A shard that had no leader since the raise has no record of it")
+  void norIfItsShardHasHadNoLeaderSinceTheRaise() {
+    start(5);
+    depositInEach();
+    FinalState.awaitCheckpoints(cluster);
+    List<Node> absent = List.of(cluster.node(3), cluster.node(4));
+    absent.forEach(Node::pause);
+    cluster.time().runFor(5000);
+    raiseOn(0, 1, 2);
+    cluster.time().runFor(60_000);
+    cluster.network().trap(frame -> frame.to() >= 3 && frame.kind() == Frames.Kind.HEARTBEAT_REPLY);
+    absent.forEach(Node::resume);
+    cluster.time().runFor(30_000);
+    assertThat(cluster.leaders().values()).anyMatch(shard -> shard.leader() >= 3);
+
+    assertThatRepeatsAreNotApplied();
+  }
+
+  private void raiseOn(int... nodes) {
+    for (int index : nodes) {
+      Node node = cluster.node(index);
+      node.crash();
+      node.configure(retention(3600));
+      node.start();
+      cluster.time().runFor(5000);
+    }
+  }
+
+  private void assertThatRepeatsAreNotApplied() {
     depositInEach();
 
     for (int i = 0; i < WALLETS; i++) {

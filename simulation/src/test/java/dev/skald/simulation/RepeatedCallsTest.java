@@ -611,6 +611,29 @@ class RepeatedCallsTest {
     assertThat(stalled().toString()).contains("still in doubt");
   }
 
+  @Test
+  @ExpectedToFail(
+      "A request that was answered may be left out, as a batch leaves out an item that is done")
+  void norIsOneThatWasAnsweredIfSomethingLaterFails() {
+    bank.run =
+        (unused, attempt) ->
+            post(attempt, "/coupons", "-coupon")
+                .handle((done, failure) -> failure == null ? "-reduced" : "-full")
+                .thenCompose(price -> post(attempt, "/charges", price))
+                .thenCompose(id -> attempt.http(Http.get(CHARGES), Bank::read));
+    pass(5); // The cluster agrees on its format.
+    answers(503, 200, 503, 200);
+    sell(false);
+    pass(5);
+
+    assertThat(
+            posts().stream()
+                .filter(sent -> sent.path().equals("/charges"))
+                .map(sent -> sent.header("Idempotency-Key").orElseThrow())
+                .distinct())
+        .hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anActionMayEndWithTheResultOfAnEarlierRequestWhoseBodyVaries(boolean thenLooksUp) {

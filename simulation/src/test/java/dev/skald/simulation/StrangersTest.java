@@ -2,18 +2,26 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.json.Json;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.simulation.lab.Tape;
+import dev.skald.simulation.load.Client;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.storage.SimStorage;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that calls on one which has never heard of it may be of another history. */
 class StrangersTest {
@@ -47,6 +55,74 @@ class StrangersTest {
             assertThat(founder.saysHealthy()).isTrue();
           }
           stage.cluster.nodes().stream().skip(3).forEach(Node::crash);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("An empty disk believes any node, and then introduces it to the others")
+  void norIfAFounderStartsWithAnEmptyDisk() {
+    assertTheCopyKeepsItsWrites(
+        (stage, added) -> {
+          stage.cluster.nodes().forEach(Node::crash);
+          stage.cluster.node(0).disk().wipe();
+          added.forEach(Node::start);
+          stage.cluster.node(0).start();
+          stage.time.runFor(5000);
+          stage.cluster.nodes().forEach(Node::start);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("A node is known by its number, which both histories have given out")
+  void norIfANewNodeIsGivenTheNumberOfOne() {
+    assertTheCopyKeepsItsWrites(
+        (stage, added) -> {
+          byte[] body = Json.write(Map.of("peer", "n3:2", "http", "http://n3:1", "machine", "n3"));
+          stage.client.askOk(Request.cluster("add", "n3", body));
+          added.forEach(Node::start);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A node that has long had no directory can't tell another history from its own future")
+  void norIfTheCopysDirectoryIsDownForLong() {
+    assertTheCopyKeepsItsWrites(
+        (stage, added) -> {
+          List<Node> down = List.of(stage.cluster.node(0), stage.cluster.node(1));
+          down.forEach(Node::crash);
+          added.forEach(Node::start);
+          stage.time.runFor(60_000);
+          down.forEach(Node::start);
+        });
+  }
+
+  /** The {@code slip} starts nodes that were added after the copy, which has since taken writes. */
+  private static void assertTheCopyKeepsItsWrites(BiConsumer<Stage, List<Node>> slip) {
+    play(
+        (stage, operator) -> {
+          List<String> tapes = IntStream.range(0, 4).mapToObj(i -> stage.keyOn(i, "tape")).toList();
+          List<Node> founders = List.copyOf(stage.cluster.nodes());
+          founders.forEach(Node::crash);
+          List<SimStorage.Image> copy = founders.stream().map(node -> node.disk().copy()).toList();
+          founders.forEach(Node::start);
+          grow(stage, operator, 3);
+          tapes.forEach(tape -> stage.append(tape, 11, 20));
+          stage.cluster.nodes().forEach(Node::crash);
+          founders.forEach(node -> node.disk().restore(copy.get(node.index())));
+          founders.forEach(Node::start);
+          stage.await(() -> founders.stream().allMatch(Node::saysWhole));
+          tapes.forEach(tape -> stage.append(tape, 1, 2));
+          List<Node> added = List.copyOf(stage.cluster.nodes().subList(3, 6));
+
+          slip.accept(stage, added);
+          stage.time.runFor(60_000);
+
+          for (String tape : tapes) {
+            Response read = stage.cluster.ask(founders.getLast(), Request.read("tape", tape));
+            assertThat(read.status()).isEqualTo(200);
+            assertThat(Client.stateOf(read, Tape.class).marks()).containsExactly(1, 2);
+          }
         });
   }
 

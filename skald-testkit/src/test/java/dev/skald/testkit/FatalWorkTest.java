@@ -54,6 +54,15 @@ class FatalWorkTest {
     }
 
     @Exposed
+    public record Bind() implements Event<Album> {
+      @Override
+      public Album apply(Album album, Turn<Album> turn) {
+        turn.call(new Printer.Glue());
+        return album;
+      }
+    }
+
+    @Exposed
     public record Render(String picture) implements Event<Album> {
       @Override
       public Album apply(Album album, Turn<Album> turn) {
@@ -68,6 +77,18 @@ class FatalWorkTest {
   }
 
   public record Printer() {
+    public record Glue() implements Action<Printer, String> {
+      @Override
+      public CompletionStage<String> run(Printer printer, Attempt attempt) {
+
+        return attempt.blocking(
+            () -> {
+              onRender.run();
+              return "glued";
+            });
+      }
+    }
+
     public record Send() implements Action<Printer, String> {
       @Override
       public CompletionStage<String> run(Printer printer, Attempt attempt) {
@@ -176,15 +197,30 @@ class FatalWorkTest {
     assertThat(deaths).isOne();
   }
 
+  @Test
+  @ExpectedToFail("Only code that runs in a turn is noted in the file of running work")
+  void anActionWhoseBlockingCodeEndsItsProcessIsPutOffToo() {
+    onRender = this::die;
+    call(new Album.Bind(), "bind");
+
+    cluster.time().runFor(420_000);
+
+    assertThat(deaths).isBetween(1, 9);
+  }
+
   private void dieIfWanted() {
     if (deathsLeft-- <= 0) {
       returns++;
       return;
     }
+    die();
+    Hang.thisTurn();
+  }
+
+  private void die() {
     deaths++;
     Node node = leader();
     node.crash();
-    Hang.thisTurn();
     cluster.time().afterMillis(3000, node::start);
   }
 

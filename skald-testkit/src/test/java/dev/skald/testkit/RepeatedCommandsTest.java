@@ -11,6 +11,7 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
 import dev.skald.api.Service;
 import dev.skald.api.Turn;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A copy of an operator's command does nothing more, and gets the first one's answer. */
@@ -72,16 +74,19 @@ class RepeatedCommandsTest {
   private static final Address ADA = new Address("seller", "ada");
 
   private final AtomicInteger attempts = new AtomicInteger();
-  private final Cluster cluster =
-      new Cluster(
-          App.named("shop")
-              .object("seller", new Seller())
-              .service(
-                  Service.of("bank", Bank.class, new Bank(attempts))
-                      .withRetry(Retry.DEFAULT.withMaxAttempts(1))),
-          new Layout(1, 1, 1, Settings.DEFAULT),
-          1,
-          null);
+  private Cluster cluster = clusterOf(1);
+
+  private Cluster clusterOf(int nodes) {
+    return new Cluster(
+        App.named("shop")
+            .object("seller", new Seller())
+            .service(
+                Service.of("bank", Bank.class, new Bank(attempts))
+                    .withRetry(Retry.DEFAULT.withMaxAttempts(1))),
+        new Layout(nodes, 1, 1, Settings.DEFAULT),
+        1,
+        null);
+  }
 
   @BeforeEach
   void stallACallAndAMessage() {
@@ -103,6 +108,21 @@ class RepeatedCommandsTest {
     ask(new Request.Retry(ADA, "another"));
     ask(new Request.Retry(ADA));
     assertThat(attempts).hasValue(4);
+  }
+
+  @Test
+  @ExpectedToFail("Format 2 has no place for a retry's key, so it is dropped")
+  void soDoesOneBeforeFormat3() {
+    cluster = clusterOf(3);
+    // A node that has never reported keeps the cluster at format 2.
+    cluster.network().trap(frame -> frame.from() == 2 && frame.kind() == Frames.Kind.HEARTBEAT);
+    attempts.set(0);
+    stallACallAndAMessage();
+
+    ask(new Request.Retry(ADA, "k"));
+    ask(new Request.Retry(ADA, "k"));
+
+    assertThat(attempts).hasValue(2);
   }
 
   @Test

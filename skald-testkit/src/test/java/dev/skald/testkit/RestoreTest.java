@@ -21,14 +21,24 @@ import dev.skald.api.Step;
 import dev.skald.api.StepWithResult;
 import dev.skald.api.Turn;
 import dev.skald.api.Work;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.deploy.Manifest;
+import dev.skald.core.deploy.Schema;
+import dev.skald.core.frame.Frames;
+import dev.skald.core.host.Restore;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
+import dev.skald.core.port.Store;
 import dev.skald.core.request.Request;
+import dev.skald.core.wire.Format;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.Snapshot;
+import dev.skald.testkit.storage.Exports;
+import dev.skald.testkit.storage.SimStorage;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -41,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -379,6 +390,35 @@ class RestoreTest {
       }
     }
 
+    @Exposed
+    record Withdraw() implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.cancel(BUY, "ordered", new Withdrawn());
+        return door;
+      }
+    }
+
+    record Withdrawn() implements Callback<Door, Void> {
+      @Override
+      public Door apply(Door door, Outcome<Void> outcome, Turn<Door> turn) {
+        turn.call(
+            outcome instanceof Outcome.Done<Void>
+                ? new Till.Weigh("return")
+                : new Till.Weigh("parcel"));
+        return door;
+      }
+    }
+
+    @Exposed
+    record Forward(String to) implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.send(new Press(), to);
+        return door;
+      }
+    }
+
     record Count() implements StepWithResult<Door, Integer> {
       @Override
       public Reply<Door, Integer> apply(Door door, Turn<Door> turn) {
@@ -396,6 +436,8 @@ class RestoreTest {
   private final Queue<Exception> troubles = new ArrayDeque<>();
   private Settings settings = Settings.DEFAULT;
   private Duration keyLifetime = Duration.ofHours(24);
+  private int nodes = 1; // Each leads one shard.
+  private boolean parcelsAreLost;
   private Cluster cluster = start(null, 1);
 
   private Cluster start(@Nullable Snapshot backup, long seed) {
@@ -424,7 +466,8 @@ class RestoreTest {
             .service(
                 Service.of("till", Till.class, new Till(keys, troubles))
                     .withKeyLifetime(keyLifetime));
-    Cluster started = new Cluster(app, new Layout(1, 1, 1, settings), seed, null, backup);
+    Cluster started = new Cluster(app, new Layout(nodes, 1, nodes, settings), seed, null, backup);
+    started.network().trap(frame -> parcelsAreLost && frame.kind() == Frames.Kind.PARCEL);
     started.time().runUntil(started::healthy, 60_000);
     started.time().runFor(3000); // It agrees on its format.
     return started;
@@ -479,7 +522,7 @@ class RestoreTest {
 
   private void restoreAndRelease(Snapshot backup, Duration later) {
     restore(backup, later);
-    ask(new Request.ReleaseCalls(0));
+    cluster.topology().shards().forEach(shard -> ask(new Request.ReleaseCalls(shard.id())));
   }
 
   @Test
@@ -657,6 +700,104 @@ class RestoreTest {
     pass(Duration.ofHours(1));
 
     assertThat(keys).as("calls under a key that is over a day old").isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A repeat can't be told from a new purchase, whose call is given ten minutes")
+  void norIsOneThatComesInTheLastMinutesOfItsKeysLife() throws IOException {
+    assertNoForgottenKeyIsSent(Duration.ofMinutes(118));
+  }
+
+  @Test
+  @ExpectedToFail("A repeat can't be told from a new purchase, whose call is given ten minutes")
+  void norOneThatComesLater() throws IOException {
+    assertNoForgottenKeyIsSent(Duration.ofHours(3));
+  }
+
+  /** The service is down from the repeat until it has forgotten the key. */
+  private void assertNoForgottenKeyIsSent(Duration repeatAfter) throws IOException {
+    keyLifetime = Duration.ofHours(2);
+    Snapshot backup = backUp();
+    press();
+    long forgottenAt = cluster.time().trueMillis() + keyLifetime.toMillis();
+    restoreAndRelease(backup, repeatAfter);
+    troubles.addAll(Collections.nCopies(10_000, new IOException("outage")));
+    press();
+    pass(Duration.ofMillis(Math.max(0, forgottenAt - cluster.time().trueMillis())));
+    troubles.clear();
+    keys.clear();
+    pass(Duration.ofMinutes(10));
+
+    assertThat(keys).as("calls under a forgotten key").isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A request that came after the release hands on no date, so each call has ten minutes")
+  void norIsTheCallAfterOneThatWasListedAsTooOld() throws IOException {
+    Snapshot backup = backUp();
+    tell("ask", "k");
+    restoreAndRelease(backup, Duration.ofHours(23));
+    troubles.addAll(Collections.nCopies(10_000, new IOException("outage")));
+    tell("ask", "k");
+    pass(Duration.ofMinutes(90));
+    troubles.clear();
+    keys.clear();
+
+    assertThat(applyCalls("forget its key")).isOne();
+
+    assertThat(keys).as("calls under a key that is over a day old").isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A restore dates the backup's calls and sagas, but not the callbacks of its messages")
+  void norThatOfTheCallbackOfACancelThatWasWaitingInTheBackup() throws IOException {
+    keyLifetime = Duration.ofHours(1);
+    String door = doorCutOffFrom(new Address("buy", "ordered"));
+    ask(Request.call("door", door, "quit", Json.write(new Door.Quit()), "k"));
+    Snapshot backup = backUp();
+    assertThat(keys).isEmpty();
+    parcelsAreLost = false;
+    cluster.time().runFor(30_000);
+    assertThat(keys).hasSize(1);
+    parcelsAreLost = true;
+    restoreAndRelease(backup, Duration.ofHours(3));
+    parcelsAreLost = false;
+    cluster.time().runFor(30_000);
+
+    assertThat(keys).as("calls that the old cluster made three hours ago").isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Only a leader's channels can read an outbox")
+  void aRestoreNoticesThatABuildLacksTheHandlerOfAMessageInAnOutbox() throws IOException {
+    String door = doorCutOffFrom(new Address("door", "back"));
+    ask(Request.call("door", door, "forward", Json.write(new Door.Forward("back")), ""));
+    restore(backUp(), Duration.ZERO);
+    ShardSpec shard = cluster.topology().shardOf(new Address("door", door).hash());
+    cluster.node(0).crash();
+    SimStorage disk = cluster.node(0).disk();
+    Store store = disk.putStore(shard.id(), Exports.of(disk, shard.id()));
+    Manifest withoutHandlers = new Manifest(Format.newest(), new TreeSet<>(), Schema.empty());
+
+    assertThat(Restore.lackedBy(withoutHandlers, shard, store))
+        .anyMatch(part -> part.contains("press"));
+  }
+
+  /** Starts a cluster of three, and gives a door whose messages can't reach {@code target}. */
+  private String doorCutOffFrom(Address target) {
+    nodes = 3;
+    parcelsAreLost = true;
+    cluster = start(null, 1);
+    Topology topology = cluster.topology();
+    return Stream.iterate("door", name -> name + "x")
+        .filter(
+            name ->
+                topology.ordinalOf(new Address("door", name).hash())
+                    != topology.ordinalOf(target.hash()))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
@@ -1157,6 +1298,22 @@ class RestoreTest {
 
     assertThat(status("buy", "ordered")).isEqualTo("completed");
     assertThat(keys).containsExactly(fee);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A callback's keys depend on its actions' names, and not on the outcome or their bodies")
+  void aCallForAnotherOutcomesPurposeHasItsOwnKey() throws IOException {
+    ask(Request.start("buy", "ordered", Json.write(true), 0));
+    Snapshot backup = backUp();
+    tell("withdraw", "k");
+    String returnsKey = keys.getLast().replace("return under ", "");
+    restoreAndRelease(backup, Duration.ZERO);
+    ask(Request.signal("buy", "ordered", "go", Json.write(true)));
+    keys.clear();
+    tell("withdraw", "k");
+
+    assertThat(keys).singleElement().asString().doesNotEndWith(returnsKey);
   }
 
   @Test

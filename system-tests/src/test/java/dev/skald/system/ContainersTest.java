@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands of the Dockerfile and the StatefulSet, as plain processes with empty volumes. */
 @Timeout(240)
@@ -74,6 +75,31 @@ class ContainersTest {
 
   @Test
   void aClusterThatHasLostEveryVolumeIsNotFoundedAgain() throws Exception {
+    foundAndLoseEveryVolume();
+
+    Cli again = found(60);
+
+    assertThat(again.exit()).isNotZero();
+    assertThat(again.err()).contains("has run before");
+    assertThat(health(1).status()).isEqualTo(503);
+  }
+
+  @Test
+  @ExpectedToFail("Only the folder that is given as --dir remembers a founding")
+  void notEvenFromInsideAPod() throws Exception {
+    foundAndLoseEveryVolume();
+    Path token =
+        Files.writeString(
+            temp.resolve("token"), cluster.description().path("adminToken").asString());
+
+    Cli again = Cli.run("found", "--token-file", token, "--url", url(1), "--timeout", 60);
+
+    assertThat(again.exit()).as(again.out()).isNotZero();
+    assertThat(again.err()).contains("has run before");
+    assertThat(health(1).status()).isEqualTo(503);
+  }
+
+  private void foundAndLoseEveryVolume() throws Exception {
     install();
     for (int index = 1; index <= 3; index++) {
       startPod(index);
@@ -85,12 +111,6 @@ class ContainersTest {
       startPod(index);
       health(index);
     }
-
-    Cli again = found(60);
-
-    assertThat(again.exit()).isNotZero();
-    assertThat(again.err()).contains("has run before");
-    assertThat(health(1).status()).isEqualTo(503);
   }
 
   @Test

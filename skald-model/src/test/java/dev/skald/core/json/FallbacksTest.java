@@ -78,6 +78,24 @@ class FallbacksTest {
   }
 
   @Test
+  @ExpectedToFail("In what 0.2.0 stored, a newer build's constant can't be told from a retired one")
+  void aConstantThatANewerBuildWroteOnTheLastReleaseSurvivesARollback() {
+    record Older(Tier tier, int visits) {}
+    Codec<Older> older = Codec.withDefaults(new Older(Tier.BASIC, 0));
+    UnknownFields.Place place = new UnknownFields().at("state");
+    byte[] stored = json("{'tier':'PLATINUM','visits':1}");
+
+    try {
+      Older read = older.fromStore(stored, place);
+      stored = older.toStore(new Older(read.tier(), read.visits() + 1), place);
+    } catch (UnreadableException waits) {
+      // An object that waits for the newer build loses nothing either.
+    }
+
+    assertThat(stored).asString(UTF_8).contains("PLATINUM");
+  }
+
+  @Test
   void theFallbacksOwnKeyIsRead() {
     record Counts(Map<Tier, Integer> byTier) {}
     Codec<Counts> codec = Codec.withoutDefaults(Counts.class);

@@ -17,10 +17,12 @@ import dev.skald.core.context.Workload;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
+import dev.skald.core.port.Store;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Output;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.Router;
@@ -47,6 +49,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The routes that find and follow things, over a simulated cluster. */
@@ -347,6 +350,51 @@ class FindingTest {
     cluster.time().runFor(10_000);
     addOneByOne("early", 20);
     fast.setClockError(0);
+    assertThatTheFeedSkipsNoLaterEntry(cursor);
+  }
+
+  @Test
+  @ExpectedToFail("A cursor takes its age from the entries that it has passed")
+  void orThoughTheLastReleaseDatedThemAhead() {
+    String cursor = firstCursors().getFirst();
+    addOneByOne("early", 20);
+    cluster.time().runFor(120_000); // They are checkpointed.
+    List<JsonNode> dates =
+        succeed(finding::changes, "changes/till?cursor=" + cursor).findValues("time");
+    long ahead = Duration.ofMinutes(50).toMillis();
+    for (Node node : cluster.nodes()) {
+      node.crash();
+      node.disk()
+          .rows(0)
+          .forEach(
+              (key, block) -> {
+                if (key[0] == Store.JOURNAL_TABLE) {
+                  misdate(block, dates, ahead);
+                }
+              });
+    }
+    restart(APP);
+    assertThat(changes(cursor).findValue("time").asLong())
+        .isEqualTo(dates.getFirst().asLong() + ahead);
+
+    assertThatTheFeedSkipsNoLaterEntry(cursor);
+  }
+
+  /** Moves a block's expiry and its entries' dates, as a fast clock did on 0.2.0. */
+  private static void misdate(byte[] block, List<JsonNode> dates, long ahead) {
+    String bytes = new String(block, ISO_8859_1);
+    for (JsonNode date : dates) {
+      bytes = bytes.replace(varint(date.asLong()), varint(date.asLong() + ahead));
+    }
+    System.arraycopy(bytes.getBytes(ISO_8859_1), 0, block, 0, block.length);
+    Bytes.setLong(block, 0, Bytes.getLong(block, 0) + ahead);
+  }
+
+  private static String varint(long value) {
+    return new String(new Output(10).varint(value).toBytes(), ISO_8859_1);
+  }
+
+  private void assertThatTheFeedSkipsNoLaterEntry(String cursor) {
     restart(APP);
     addOneByOne("late", 20);
 
