@@ -254,6 +254,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An older build erased an added field of a record that has its own deserializer](own-deserializer-loses-added-field.md)
 - [A number in a generic record that a migration returned came back as another class](generic-migration-loses-marks.md)
 - [A builder that copies itself kept only some added fields](copying-builder-loses-added-field.md)
+- [In a Spring Boot jar, an older build erased a newer subtype](spring-boot-jackson-erases-newer-subtype.md)
 
 ### Sagas and deploys
 
@@ -328,6 +329,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [With three or more loops, every backup failed once a shard's slot reached their number](backup-fails-with-three-loops.md)
 - [One damaged or stray file in `backups/` failed every later backup](stray-list-fails-every-backup.md)
 - [A node that was added after a copy overwrote the copy's later writes](node-of-later-history-overwrites-copy.md)
+- [A backup that was renamed without `.json` lost its files](renamed-backup-loses-its-files.md)
 
 ### Restores
 
@@ -361,6 +363,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Ending a restore's hold, or an outage, sent a repeat under a key that the service had forgotten](accepted-hold-sends-forgotten-key.md)
 - [After a late restore, a callback of the backup's work sent its call under a forgotten key](late-restore-resends-callbacks-call.md)
 - [Three repeated effects that a restore still allows](what-a-restore-cannot-know.md)
+- [`restore` failed on a folder of backups that macOS had copied](macos-attributes-stop-restore.md)
 
 ### Repeats and order
 
@@ -442,6 +445,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A refused message outlived its deleted receiver](refused-message-outlives-receiver.md)
 - [A restart could reuse a log file that erasure had closed](old-log-file-reused-after-erasure.md)
 - [Files that expired during a compaction waited for the time to move on](expiry-skips-busy-files.md)
+- [After a restart, a replica kept all later keys, answers and ended sagas for years](restart-keeps-expired-keys-for-years.md)
 
 ### Halts and memory
 
@@ -476,6 +480,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Where the seconds go after a power cut](where-a-power-cut-goes.md)
 - [Many slowly streamed answers made a service's quick answers time out](many-slow-answers-stop-sound-answers.md)
 - [Batches got 429 behind a handler that had not answered yet](unanswered-handler-holds-up-batches.md)
+- [One answer that went silent near its end made a service's other large answers time out](answer-stalled-near-its-end-stops-others.md)
 
 ### Handlers and quarantine
 
@@ -518,6 +523,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [`/health/safe-to-stop` passed for some seconds beside a full disk](safe-to-stop-beside-full-disk.md)
 - [With n1's folder lost, the node could not be replaced and no token revoked](lost-first-folder-stops-healing.md)
 - [`skald found` founded a cluster again after every volume was lost](found-again-after-total-loss.md)
+- [A node with an old disk ignored its only live peer, and the whole cluster stayed down](old-disk-ignores-its-only-peer.md)
 
 ### Commands and the console
 

@@ -21,6 +21,6 @@ whose own retention is longer than the agreed one, sends its agreement with its 
 **Cost.** Stores drop no keys for the first 3 s, nor while the node can't reach most of the directory's nodes. After 10 s with no leader, a node sends three more heartbeats a second.
 
 **Left.** If a shard had no leader from the raise on, and a node that missed the raise leads it before the directory has answered that node, it goes by the old retention until then. It drops nothing, but
-could apply a repeat. That takes more than three nodes, with two of the shard's replicas away. It has not been run.
+could apply a repeat. That takes more than three nodes, with two of the shard's replicas away. `MissedRaiseTest.norIfItsShardHasHadNoLeaderSinceTheRaise` shows it, and is expected to fail.
 
 **Test.** `ExpiryTest.norOnANode*`, `ExpiryTest.norWhileARaiseWaitsForALeader` and `MissedRaiseTest`, which fail without the fix.
