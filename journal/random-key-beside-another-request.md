@@ -11,3 +11,5 @@
 **Cost.** One more attempt for chains that overtake each other and also leave a request out. A random key still passes if a retry asks for it only after the latest saved request, which takes chains that change their order.
 
 **Test.** `RepeatedCallsTest.aRandomKeyIsNotSentAgainBesideAnotherRequest`.
+
+That cost was [an attempt for each such key](parallel-retry-spends-its-attempts.md), so an attempt now confirms one key for all.

@@ -101,6 +101,9 @@ final class Requests {
 
   private boolean answered;
 
+  /** Whether it has been given the new key at which the attempt before was stopped. */
+  private boolean keyConfirmed;
+
   /** Whether the action has made one request and returned its stage, so that none follows it. */
   private boolean single;
 
@@ -316,6 +319,7 @@ final class Requests {
     }
     if (earlier == null) {
       save(fresh);
+      keyConfirmed |= !lastFailure.isEmpty() && unconfirmed(fresh).equals(lastFailure);
     }
     if (sibling == null) {
       given.put(fresh.key(), fresh);
@@ -356,14 +360,17 @@ final class Requests {
       return newKey(unfinished.key(), "which is still in doubt");
     }
     // Until the action is past the saved requests, this may be one of them under a random key.
-    if (!anyLeftOut || (!asked.beforeLatest && hasAskedForLatest())) {
+    if (!anyLeftOut || keyConfirmed || (!asked.beforeLatest && hasAskedForLatest())) {
       return null;
     }
-    byte[] key = fresh.key().getBytes(UTF_8);
-    String unconfirmed =
-        Failure.shorten(
-            UNCONFIRMED + Long.toHexString(Bytes.hash(key, 0, key.length)) + " " + fresh.key());
+    String unconfirmed = unconfirmed(fresh);
     return unconfirmed.equals(lastFailure) ? null : unconfirmed;
+  }
+
+  private static String unconfirmed(SavedRequest fresh) {
+    byte[] key = fresh.key().getBytes(UTF_8);
+    return Failure.shorten(
+        UNCONFIRMED + Long.toHexString(Bytes.hash(key, 0, key.length)) + " " + fresh.key());
   }
 
   private boolean hasAskedForLatest() {
