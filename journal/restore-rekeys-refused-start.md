@@ -9,3 +9,5 @@
 **Cost.** If the start came from the callback of a call that such a turn made, the end's callback now gets new keys after a restore, like the rest of that chain and as in 0.2.0.
 
 **Test.** `RestoreTest.aStartsCallbackKeepsItsKeysWhetherOrNotItIsRefused`.
+
+**Open again.** That fix [made a commoner program pay twice](restore-rekeys-callback-of-other-starter.md), and was taken back. The test is expected to fail.

@@ -528,8 +528,8 @@ final class SagaMachine {
           completed
               ? replyTo.done(saga.address, saga.result.length > 0 ? saga.result : Json.write(null))
               : replyTo.refused(saga.address, saga.reason);
-      // A start that is refused has its own cause, so one that is taken keeps that too.
-      long cause = replyTo.cause() != 0 ? replyTo.cause() : Nonces.forCallback(saga.nonce, "ended");
+      // The saga names it, since another request may start it after a restore.
+      long cause = Nonces.forCallback(saga.nonce, "ended");
       outbox.post(
           context.rows.format() >= Format.V3
               ? outcome.causedBy(cause).unsure(unsureAt(saga))
