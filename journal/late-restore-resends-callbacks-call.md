@@ -14,3 +14,5 @@ for as long as passed between the backup and the release. The callback of a mark
 **Not covered.** Later links of a chain that an operator leaves listed for longer than that. And the callback of a signal or a cancel that was waiting in the backup and is answered after the release.
 
 **Test.** `RestoreTest.theStepsOfASagaThatTheBackupHas*`, which replaces `theHoldSpares*`, and `soDoItsCallbacksAndTheSagasThatTheyStart`. `anEndlessChainOfCallbacks*` guards the limit.
+
+That [stopped sound chains after a prompt restore](restore-stops-polling-hours-later.md), so later links are now dated from the backup only after a late one.

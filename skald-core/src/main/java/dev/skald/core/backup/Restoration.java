@@ -98,12 +98,15 @@ public record Restoration(
   }
 
   /**
-   * Whether a turn hands that {@link Nonces#unsureAt} on to its callbacks and sagas. Those can lead
-   * to each other for ever, so it ends once calls have gone on for as long as the old cluster can
-   * have run after the backup.
+   * What a turn with that {@link Nonces#unsureAt} hands on to its callbacks and sagas. Those can
+   * lead to each other for ever, so it ends once calls have gone on for as long as the old cluster
+   * can have run after the backup. After the release, a mark takes the turn's own time.
    */
-  public boolean handsOn(long unsureAt, long now) {
-    return holdsUnsure(unsureAt) || now - Math.max(releasedAt, acceptedAt) <= releasedAt - backupAt;
+  public long handedOn(long unsureAt, long now) {
+    if (!holdsUnsure(unsureAt) && now - Math.max(releasedAt, acceptedAt) > releasedAt - backupAt) {
+      return 0;
+    }
+    return unsureAt < 0 && !covers(now) ? markOf(now) : unsureAt;
   }
 
   public boolean holdsCalls() {

@@ -100,15 +100,19 @@ public sealed class TurnContext extends BatchContext permits Context {
     if (restoration.covers(askedAt)) {
       return restoration.doubtedSince(askedAt);
     }
-    if (!fromSecret || (unsureAt == 0 && !restoration.covers(beganAt - retentionMillis()))) {
+    ServiceModel model = catalog.service(service);
+    long oldest = model == null ? 0 : model.oldestKeyMillis();
+    // A later link of the backup's work. The old cluster was as far ahead as the backup was old.
+    if (unsureAt < 0 && restoration.releasedAt() - restoration.backupAt() >= oldest) {
+      return restoration.backupAt();
+    }
+    if (!fromSecret || (unsureAt <= 0 && !restoration.covers(beganAt - retentionMillis()))) {
       return 0;
     }
     // A repeat's key may be as old as the backup. But nothing tells it from a new purchase, which
     // must be sent, so the date leaves it a little time. The hold counts against that.
-    ServiceModel model = catalog.service(service);
-    long oldest = model == null ? 0 : model.oldestKeyMillis();
     long date =
-        unsureAt == 0
+        unsureAt <= 0
             ? passed() - Math.max(0, oldest - REPEAT_MILLIS)
             : askedAt - Math.max(oldest / 4 * 3, oldest - REPEAT_MILLIS);
     return Math.max(restoration.backupAt(), date);

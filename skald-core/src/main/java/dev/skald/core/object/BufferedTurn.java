@@ -245,7 +245,7 @@ final class BufferedTurn implements Turn<Object> {
   /** That for its callbacks and the sagas that it starts. */
   private long unsureAtHandedOn() {
     long own = unsureAt();
-    return useShard(() -> context.unsureAt(context.restoration().handsOn(own, now) ? own : 0, now));
+    return useShard(() -> context.unsureAt(context.restoration().handedOn(own, now), now));
   }
 
   /** For its next use of that service's action, or its next message of that kind to that saga. */

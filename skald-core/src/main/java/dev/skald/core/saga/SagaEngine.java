@@ -130,7 +130,10 @@ public final class SagaEngine {
       RequestBody body = RequestBody.fromHandler(context, start.saga(), start.input());
       SagaRow saga = draft(start.saga(), start.terms(), body);
       // It is held for either reason, and dated by the request that led to it.
-      long ledAt = Math.abs(start.unsureAt());
+      long ledAt =
+          start.unsureAt() < 0
+              ? Math.min(-start.unsureAt(), context.restoration().releasedAt())
+              : start.unsureAt();
       if (saga.unsureAt == 0) {
         saga.unsureAt = start.unsureAt();
       } else if (context.restoration().holdsUnsure(ledAt)) {

@@ -1,0 +1,242 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.Action;
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.Callback;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Outcome;
+import dev.skald.api.Retry;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.api.Turn;
+import dev.skald.core.json.Json;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Pace;
+import dev.skald.testkit.cluster.Snapshot;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** Which calls are sent after a restore, when one piece of work leads to another. */
+class RestoredChainsTest {
+  private static final Saga<Boolean, String> ORDER =
+      Saga.of(
+          "order",
+          Boolean.class,
+          plan -> {
+            plan.awaitSignal("shipped", Boolean.class, Duration.ofDays(3));
+            return plan.pointOfNoReturn().action("charge", (in, done) -> new Till.Charge());
+          });
+
+  private static final Saga<Boolean, String> DELIVERY =
+      Saga.of(
+          "delivery",
+          Boolean.class,
+          plan -> {
+            var rest = plan.pointOfNoReturn();
+            rest.action("book", (in, done) -> new Courier.Book());
+            return rest.action("charge", (in, done) -> new Till.Charge());
+          });
+
+  record Till(List<String> keys) {
+    record Charge() implements Action<Till, String> {
+      @Override
+      public CompletionStage<String> run(Till till, Attempt attempt) {
+        till.keys.add(attempt.idempotencyKey());
+        return CompletableFuture.completedStage("ok");
+      }
+    }
+
+    /** It succeeds at its second attempt, some minutes after its first. */
+    record Peek() implements Action<Till, String> {
+      @Override
+      public CompletionStage<String> run(Till till, Attempt attempt) {
+        return attempt.number() == 1
+            ? CompletableFuture.failedStage(new IOException("not yet"))
+            : CompletableFuture.completedStage("ok");
+      }
+
+      @Override
+      public Retry retry(Retry usual) {
+        return new Retry(Duration.ofMinutes(5), Duration.ofMinutes(5), usual.timeout());
+      }
+    }
+  }
+
+  static final class Courier {
+    boolean down;
+
+    record Book() implements Action<Courier, String> {
+      @Override
+      public CompletionStage<String> run(Courier courier, Attempt attempt) {
+        return courier.down
+            ? CompletableFuture.failedStage(new IOException("outage"))
+            : CompletableFuture.completedStage("ok");
+      }
+    }
+  }
+
+  record Shop(int polls) {
+    @Exposed
+    record Poll() implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        turn.call(new Till.Peek(), new Polled());
+        return shop;
+      }
+    }
+
+    record Polled() implements Callback<Shop, String> {
+      @Override
+      public Shop apply(Shop shop, Outcome<String> outcome, Turn<Shop> turn) {
+        if (shop.polls == 3) {
+          turn.start(ORDER, "polled", true);
+        }
+        return new Poll().apply(new Shop(shop.polls + 1), turn);
+      }
+    }
+
+    @Exposed
+    record CheckOut() implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        turn.start(DELIVERY, "cart", true, new Ended());
+        return shop;
+      }
+    }
+
+    record Ended() implements Callback<Shop, String> {
+      @Override
+      public Shop apply(Shop shop, Outcome<String> outcome, Turn<Shop> turn) {
+        if (outcome instanceof Outcome.Done<String>) {
+          turn.call(new Till.Charge());
+        }
+        return shop;
+      }
+    }
+  }
+
+  private final List<String> keys = new ArrayList<>();
+  private final Courier courier = new Courier();
+  private Cluster cluster = start(null, 1);
+
+  @Test
+  void aChainOfCallbacksGoesOnAfterAPromptRestore() throws IOException {
+    tell("poll", "k");
+    restoreAndRelease(backUp(), Duration.ofHours(12));
+    pass(Duration.ofHours(13));
+
+    assertThat(stalled()).doesNotContain("forget its key");
+  }
+
+  @Test
+  void soDoesASagaThatItStartsHoweverLateThatCallsOut() throws IOException {
+    tell("poll", "k");
+    restoreAndRelease(backUp(), Duration.ofHours(1));
+    pass(Duration.ofHours(22));
+    ask(Request.signal("order", "polled", "shipped", Json.write(true)));
+
+    assertThat(keys).hasSize(1);
+  }
+
+  @Test
+  void everyLinkIsListedIfTheBackupWasOlderThanItsKeysAtTheRelease() throws IOException {
+    tell("poll", "k");
+    restoreAndRelease(backUp(), Duration.ofHours(23));
+    byte[] applied = Json.write(Map.of("applied", true, "result", "ok"));
+    for (int link = 0; link < 3; link++) {
+      pass(Duration.ofMinutes(2));
+      JsonNode listed = ask(new Request.ListStalled(0, "", 10));
+      assertThat(listed.toString()).contains("forget its key");
+      ask(Request.resolve("shop", "s", listed.findValue("call").asString(), applied));
+    }
+  }
+
+  @Test
+  void aSagasCallbackKeepsItsKeysThoughAnotherRequestNowStartsIt() throws IOException {
+    Snapshot backup = backUp();
+    tell("checkOut", "first");
+    tell("checkOut", "second");
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    tell("checkOut", "second");
+    tell("checkOut", "first");
+
+    assertThat(keys).hasSize(2).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail("Each call of a repeat has ten minutes, however long an earlier one took")
+  void aRepeatThatAnotherServiceHasDelayedSendsNoForgottenKey() throws IOException {
+    Snapshot backup = backUp();
+    ask(Request.start("delivery", "lost", Json.write(true), 0));
+    restoreAndRelease(backup, Duration.ofHours(20));
+    courier.down = true;
+    ask(Request.start("delivery", "lost", Json.write(true), 0));
+    pass(Duration.ofHours(5));
+    courier.down = false;
+    pass(Duration.ofMinutes(30));
+
+    assertThat(keys).isEmpty();
+  }
+
+  private Cluster start(@Nullable Snapshot backup, long seed) {
+    App app =
+        App.named("shop")
+            .object("shop", new Shop(0))
+            .saga(ORDER)
+            .saga(DELIVERY)
+            .service(Service.of("till", Till.class, new Till(keys)))
+            .service(
+                Service.of("courier", Courier.class, courier).withKeyLifetime(Duration.ofDays(7)));
+    Cluster started = new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), seed, null, backup);
+    started.time().runUntil(started::healthy, 60_000);
+    started.time().runFor(3000); // It agrees on its format.
+    return started;
+  }
+
+  private Snapshot backUp() throws IOException {
+    return new Snapshot.Taker(cluster).take();
+  }
+
+  private void restoreAndRelease(Snapshot backup, Duration later) {
+    long now = cluster.time().trueMillis();
+    cluster = start(backup, 2);
+    cluster.time().skip(now + later.toMillis() - cluster.time().trueMillis());
+    keys.clear();
+    ask(new Request.ReleaseCalls(0));
+  }
+
+  private JsonNode ask(Request request) {
+    JsonNode answer = Json.tree(cluster.ask(cluster.node(0), request).body());
+    cluster.time().runFor(1000);
+    return answer;
+  }
+
+  private void tell(String handler, String key) {
+    ask(Request.call("shop", "s", handler, Json.write(Map.of()), key));
+  }
+
+  private void pass(Duration duration) {
+    new Pace(cluster).advance(duration);
+  }
+
+  private String stalled() {
+    return ask(new Request.ListStalled(0, "", 10)).toString();
+  }
+}
