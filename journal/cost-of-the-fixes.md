@@ -60,3 +60,43 @@ Neither guess was right. [Followers indexed their batches on the loop](follower-
 | 30,000 | 177; 115; 102 | 2,179; 2,228; 3,342 | 353; 352; 347 | 368; 382; 391 |
 
 The tail at 5,000 a second is nearly back. The highest rate is still 15,000, against 20,000, 20,000 and 25,000. The run that shows 100 at 20,000 was just over the limit.
+
+## A host's death, on idle cores
+
+d5b40d9 and 29882244 ran `host-death` in turn, three times each, with the command in [Performance](../docs/performance.md#030-against-020). Every audit held, and every run missed some target, which is given in brackets.
+
+| | 0.2.0 | 29882244 |
+| --- | --- | --- |
+| provider's peak over normal (1.50) | 1.52, 1.33, 1.14 | 1.55, 1.16, 1.66 |
+| longest gap, ms | 215, 196, 206 | 212, 218, 216 |
+| backlog accepted | 2,374, 2,428, 2,353 | 2,778, 3,097, 2,746 |
+| drained in, s | 63, 74, 78 | 21, 64, 21 |
+| its sagas that missed their deadline | 987, 918, 1,034 | 2, 734, 0 |
+| others that missed theirs | 867, 953, 818 | 0, 53, 32 |
+| refunds, % | 8.91, 8.79, 8.18 | 1.18, 3.24, 0.97 |
+| new checkouts finished during the drain, % | 95.6, 96.2, 96.5 | 79.9, 90.6, 81.6 |
+| their p99, s | 15.1, 13.8, 11.7 | 24.6, 23.7, 22.8 |
+| p99 10 s after the drain, ms | 12.0, 13.2, 12.9 | 205, 14.0, 137 |
+| p99 of the fourfold burst before the fault, ms | 17.3, 29.6, 17.8 | 22.8, 21.2, 22.4 |
+| p99 of the fourfold burst after it, ms (100) | 14.2, 16.8, 17.2 | 8,028, 19.6, 6,783 |
+
+We had hoped that the pacing would hold the peak to 1.5 here, and it did not in two runs of three. The slow bursts came about 50 s after the kill, so the recovery's pacing, which can last a minute, may still have been on. That was not traced.
+
+## An independent driver's workloads
+
+On 29882244, with the nodes and the driver all on three cores of a crowded machine, at the scale given. No audit failed in 23 runs. The times say more about the cores than about Skald.
+
+| workload | scale: result |
+| --- | --- |
+| checkout, checkout-even | 0.5: p99 515 and 526 ms (100) |
+| slow-provider | 0.05: p99 477 ms (100) |
+| surge | 0.03: p99 360 ms in the first burst (150) |
+| reminders | 0.25: pass |
+| flash-sale | 0.2: p99 11 s, 98.2% finished. 0.04: pass |
+| host-death | 0.2: gap 19 s, 90.3%. 0.04: pass, gap 774 ms |
+| late-steps | 1: gap 26 s, 67.3%. 0.2: pass |
+| peak | 0.1: p99 7.9 s. 0.02: pass |
+| slow-host | 0.05: gap 21 s, 97.9%. 0.01: p99 401 to 969 ms (100) |
+| bad-disks | 1: gap 66 s, 74.3%. 0.2: gap 19.7 s (15) |
+| dead-then-restart | 0.25: gap 21 s, 95.7%. 0.05, twice: gap 6.1 s (6), later p99 20 and 7 s. 0.2.0 once at 0.05: gap 4.6 s, p99 10 s |
+| power-cut | 0.1: gap 45 s, 76.0%. 0.02, twice: gap 31 and 25 s (7), 90.3 and 94.8% finished, peak 1.22 and 2.30. 0.2.0 once at 0.02: gap 29 s, 98.7%, peak 3.79 |
