@@ -1128,6 +1128,41 @@ class RestoreTest {
   }
 
   @Test
+  void soItDoesAfterAnHourIfItsServiceKeepsKeysForAWeek() throws IOException {
+    keyLifetime = Duration.ofDays(7);
+    List<String> before = holdARepeatForAnHour();
+
+    assertThat(keys).hasSize(3).containsExactlyInAnyOrderElementsOf(before);
+    assertThat(status("buy", "lost")).isEqualTo("completed");
+  }
+
+  @Test
+  void butOtherwiseItIsThenListedAndGoesOnOnceItIsResolved() throws IOException {
+    holdARepeatForAnHour();
+
+    assertThat(status("buy", "lost")).isEqualTo("running");
+    assertThat(applyCalls("forget its key")).isEqualTo(3);
+    assertThat(status("buy", "lost")).isEqualTo("completed");
+    assertThat(keys).isEmpty();
+  }
+
+  /** Ends the hold, and gives the keys that the old cluster had used. */
+  private List<String> holdARepeatForAnHour() throws IOException {
+    Snapshot backup = backUp();
+    pass(Duration.ofHours(23));
+    buy("lost");
+    press();
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofHours(2));
+    buy("lost");
+    press();
+    pass(Duration.ofHours(1));
+    assertThat(keys).isEmpty();
+    ask(new Request.ReleaseCalls(0, true));
+    return before;
+  }
+
+  @Test
   void aHeldPurchaseCanBeLetThroughByHandLongAfterItsDeadline() throws IOException {
     restoreAndRelease(backUp(), RETENTION.plusHours(1));
     buy("new");
