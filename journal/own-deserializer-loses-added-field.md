@@ -5,7 +5,7 @@
 **Cause.** Such a reader consumes the field itself, so the value passed for one that was read whole.
 
 **Fix.** A turn writes such a value straight back and compares the two texts (`SwallowedFields`). If the stored record has all that this build writes, and more, the rest is carried like any added field.
-If it has not, the reader has converted an older form, as in a rename, and nothing is carried. A write that the carried fields would change waits.
+If it has not, the reader has converted an older form, as in a rename, and nothing is carried. At first a write that could not carry them waited; see [converting-reader-blocks-every-write](converting-reader-blocks-every-write.md).
 
 **Rejected.** One rule for every construct: "carry or wait for whatever a rewrite lacks, if a newer build wrote the value". A stored value does not say which build wrote it. Without that, the rule stalls or
 undoes a reader that renames a field, a constructor that prunes a map, and a getter that reads the clock. So the guards on fallbacks stay.

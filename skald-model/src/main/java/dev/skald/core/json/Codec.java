@@ -1,5 +1,6 @@
 package dev.skald.core.json;
 
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -9,6 +10,7 @@ import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * Reads and writes one type. Make it once and share it between threads. {@code Void} reads and
@@ -202,11 +204,7 @@ public final class Codec<T> {
       if (place != null) {
         SkippedFields swallowed = new SkippedFields();
         findSwallowed(json, value, swallowed, false);
-        if (swallowed.byRecord().isEmpty()) {
-          place.readWhole(value);
-        } else {
-          place.read(value, swallowed);
-        }
+        place.readSwallowing(value, swallowed);
       }
     } catch (BadJsonException perhapsUnknownFields) {
       value = withUnknownFields(json, place);
@@ -450,7 +448,16 @@ public final class Codec<T> {
   public byte[] toStore(T value, UnknownFields.Place place) {
     byte[] plain = toStore(value);
     Lineage.Bequest bequest = place.replace(value);
-    byte[] stored = bequest.heirs() == 0 ? plain : carrying(value, bequest, plain);
+    byte[] stored = bequest.heirs() == 0 ? plain : carrying(value, bequest, bequest.heirs(), plain);
+    Map<Object, Map<String, TokenBuffer>> passedOver = place.passedOverFor(value);
+    if (!passedOver.isEmpty()) {
+      try {
+        byte[] fuller = carrying(value, bequest.and(passedOver), bequest.heirs(), plain);
+        stored = fuller.length < Json.MAX_BYTES ? fuller : stored;
+      } catch (RuntimeException noticed) {
+        // The reader does take notice of them, so they belong to a form that it has converted.
+      }
+    }
     return form == Form.DOCUMENT && place.mayLackOmittedFields() ? Seal.withhold(stored) : stored;
   }
 
@@ -462,7 +469,8 @@ public final class Codec<T> {
     return Seal.isOn(state) ? state : Seal.add(state);
   }
 
-  private byte[] carrying(T value, Lineage.Bequest bequest, byte[] plain) {
+  /** Reading it back must find {@code heirs} records with {@link UnknownFields}. */
+  private byte[] carrying(T value, Lineage.Bequest bequest, int heirs, byte[] plain) {
     byte[] stored = write(value, bequest, ClassMarks.anyIn(plain), Seal.isSparse(plain));
     SkippedFields carried = new SkippedFields();
     byte[] json = current(stored);
@@ -471,7 +479,7 @@ public final class Codec<T> {
     if (!RoundTrip.same(value, back)) {
       throw Lineage.unsure(value, "they would change how it is read");
     }
-    if (carried.byRecord().size() != bequest.heirs()) {
+    if (carried.byRecord().size() != heirs) {
       throw Lineage.unsure(value, "its JSON has no place for them");
     }
     return stored;

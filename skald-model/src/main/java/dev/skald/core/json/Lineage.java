@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,24 @@ final class Lineage {
    */
   record Bequest(Map<Object, Map<String, TokenBuffer>> fields, int heirs) {
     static final Bequest NOTHING = new Bequest(Map.of(), 0);
+
+    /** With {@code more} as well. Each record that gets only those counts once. */
+    Bequest and(Map<Object, Map<String, TokenBuffer>> more) {
+      Map<Object, Map<String, TokenBuffer>> all = new IdentityHashMap<>(fields);
+      int count = heirs;
+      for (Map.Entry<Object, Map<String, TokenBuffer>> extra : more.entrySet()) {
+        if (extra.getValue() != null) {
+          Map<String, TokenBuffer> both = new LinkedHashMap<>(extra.getValue());
+          Map<String, TokenBuffer> own = all.put(extra.getKey(), both);
+          if (own == null) {
+            count++;
+          } else {
+            both.putAll(own);
+          }
+        }
+      }
+      return new Bequest(all, count);
+    }
   }
 
   private final Map<Object, ValueTree> read = new IdentityHashMap<>();
@@ -63,6 +82,20 @@ final class Lineage {
     }
     Map<Object, Map<String, TokenBuffer>> fields = new IdentityHashMap<>();
     return after == null ? Bequest.NOTHING : new Bequest(fields, follow(before, after, fields));
+  }
+
+  /** As {@link #replace}, but in doubt only the very instances that were read keep their fields. */
+  Map<Object, Map<String, TokenBuffer>> replaceWhereCertain(
+      @Nullable ValueTree before, @Nullable ValueTree after) {
+    try {
+      Bequest bequest = replace(before, after);
+      if (unknown.keySet().stream().noneMatch(r -> changed.contains(r) && reused.contains(r))) {
+        return bequest.heirs() == 0 ? Map.of() : bequest.fields();
+      }
+      return unknown;
+    } catch (UnreadableException unsure) {
+      return unknown;
+    }
   }
 
   /** {@code former} stood in {@code node}'s place. Returns how many records get fields. */

@@ -24,6 +24,7 @@ import tools.jackson.databind.util.TokenBuffer;
 @SuppressWarnings("IdentityHashMapUsage") // Records that are equal here may differ in such fields.
 final class SkippedFields {
   private final Map<Object, Map<String, TokenBuffer>> byRecord = new IdentityHashMap<>();
+  private final Map<Object, Map<String, TokenBuffer>> passedOver = new IdentityHashMap<>(0);
   private final Map<Object, String> firstMissing = new IdentityHashMap<>();
   private final List<Object> made = new ArrayList<>();
   private boolean marksLost;
@@ -69,6 +70,15 @@ final class SkippedFields {
 
   void add(Object record, String name, TokenBuffer value) {
     byRecord.computeIfAbsent(record, unused -> new LinkedHashMap<>()).put(name, value);
+  }
+
+  void addPassedOver(Object record, String name, TokenBuffer value) {
+    passedOver.computeIfAbsent(record, unused -> new LinkedHashMap<>()).put(name, value);
+  }
+
+  /** The {@link PassedOverFields}, which are not in {@link #byRecord}. */
+  Map<Object, Map<String, TokenBuffer>> passedOver() {
+    return passedOver;
   }
 
   boolean has(@Nullable Object record, String name) {

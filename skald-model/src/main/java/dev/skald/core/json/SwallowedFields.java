@@ -30,8 +30,9 @@ import tools.jackson.databind.util.TokenBuffer;
  * <ul>
  *   <li>A field that its writer stored, and that this build only {@linkplain DerivedFields
  *       derives}.
- *   <li>A field that the application's own reader took no notice of. If the rest of the record is
- *       not as it was stored, that reader has converted an older form, and nothing is kept.
+ *   <li>A field that the application's own reader {@linkplain PassedOverFields seems to have passed
+ *       over}. If the rest of the record is not as it was stored, that reader has converted an
+ *       older form, and nothing is kept.
  * </ul>
  */
 final class SwallowedFields {
@@ -152,7 +153,7 @@ final class SwallowedFields {
             }
           } else if (now == null) {
             if (swallows && owner != null) {
-              keep(owner, name, before);
+              skipped.addPassedOver(owner, name, copy(before));
             }
           } else if (record != null
               && now.isDerived()
@@ -164,9 +165,13 @@ final class SwallowedFields {
   }
 
   private void keep(Object record, String name, JsonSpan field) {
+    skipped.add(record, name, copy(field));
+  }
+
+  private static TokenBuffer copy(JsonSpan field) {
     TokenBuffer text = TokenBuffer.forGeneration();
     text.writeRawValue(field.text());
-    skipped.add(record, name, text);
+    return text;
   }
 
   private static boolean onlyAddsTo(JsonSpan stored, JsonSpan written) {

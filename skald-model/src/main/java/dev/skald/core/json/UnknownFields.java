@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * The stored fields that one turn has read and this build's records lack, because a newer build
@@ -24,6 +25,8 @@ public final class UnknownFields {
 
   /** The places whose values had no {@link Seal}. */
   private final Set<Object> unsealed = new HashSet<>(0);
+
+  private final PassedOverFields passedOver = new PassedOverFields();
 
   /** Any {@code name} will do that tells the state and each entry apart. */
   public Place at(Object name) {
@@ -68,6 +71,11 @@ public final class UnknownFields {
 
     /** Notes a value that has no unknown field. */
     public void readWhole(@Nullable Object value) {
+      passedOver.read(name, value, Map.of());
+      noteWhole(value);
+    }
+
+    private void noteWhole(@Nullable Object value) {
       if (lineage == null) {
         readEarlier.add(value);
       } else {
@@ -75,10 +83,21 @@ public final class UnknownFields {
       }
     }
 
+    /** Notes a value in which Jackson reported no unknown field. */
+    void readSwallowing(Object value, SkippedFields swallowed) {
+      if (swallowed.byRecord().isEmpty()) {
+        passedOver.read(name, value, swallowed.passedOver());
+        noteWhole(value);
+      } else {
+        read(value, swallowed);
+      }
+    }
+
     void read(Object value, SkippedFields skipped) {
+      passedOver.read(name, value, skipped.passedOver());
       if (lineage == null) {
         lineage = new Lineage();
-        readEarlier.forEach(this::readWhole);
+        readEarlier.forEach(this::noteWhole);
         readEarlier.clear();
       }
       read = ValueTree.of(value);
@@ -110,10 +129,16 @@ public final class UnknownFields {
           : lineage.replace(before == null ? null : before.read, ValueTree.of(value));
     }
 
+    /** As {@link #replace}, for the {@link PassedOverFields}. */
+    Map<Object, Map<String, TokenBuffer>> passedOverFor(@Nullable Object value) {
+      return passedOver.replace(name, value);
+    }
+
     /** The value here has been removed. */
     public void remove() {
       replace(null);
       places.remove(name);
+      passedOver.remove(name);
     }
   }
 }

@@ -155,6 +155,70 @@ class SwallowedFieldsTest {
     }
   }
 
+  @JsonDeserialize(using = PricesReader.class)
+  record Prices(List<Long> cents) {}
+
+  static final class PricesReader extends ValueDeserializer<Prices> {
+    @Override
+    public Prices deserialize(JsonParser parser, DeserializationContext context) {
+      JsonNode tree = context.readTree(parser);
+      long factor = tree.path("unit").asString("").equals("euros") ? 100 : 1;
+      return new Prices(tree.path("cents").valueStream().map(n -> factor * n.asLong()).toList());
+    }
+  }
+
+  @Test
+  void aFieldByWhichTheReaderConvertsAListIsDropped() {
+    assertThat(rewrite(Prices.class, "{'cents':[5,7],'unit':'euros'} "))
+        .isEqualTo("{'cents':[500,700]} ");
+  }
+
+  @Test
+  void soIsOneThatOnlyMattersOnceTheValueChanges() {
+    assertThat(turn(Prices.class, "{'cents':[],'unit':'euros'} ", any -> new Prices(List.of(9L))))
+        .isEqualTo("{'cents':[9]} ");
+  }
+
+  record Tour(List<Place> stops) {}
+
+  @Test
+  void aFieldThatTheReaderMayHaveRetiredHoldsUpNoTurn() {
+    String stored = "{'stops':[{'city':'a','zip':1},{'city':'b','zip':2}]} ";
+
+    assertThat(turn(Tour.class, stored, t -> new Tour(List.of(t.stops().get(1), new Place("c")))))
+        .isEqualTo("{'stops':[{'city':'b','zip':2},{'city':'c'}]} ");
+  }
+
+  @Test
+  void itFollowsARecordThatMovesAndNotItsSuccessor() {
+    record Home(Place now, Place before) {}
+    String stored = "{'now':{'city':'a','zip':1},'before':{'city':'b','zip':2}} ";
+
+    assertThat(turn(Home.class, stored, home -> new Home(new Place("c"), home.now())))
+        .isEqualTo("{'now':{'city':'c'},'before':{'city':'a','zip':1}} ");
+  }
+
+  @Test
+  void itStaysWithItsRecordWhenTwoEntriesChangePlaces() {
+    Codec<Place> codec = Codec.withoutDefaults(Place.class);
+    UnknownFields unknown = new UnknownFields();
+    Place bare = codec.fromStore("{\"city\":\"a\"} ".getBytes(UTF_8), unknown.at(1));
+    String stored = "{\"city\":\"b\",\"zip\":2} ";
+    Place full = codec.fromStore(stored.getBytes(UTF_8), unknown.at(2));
+
+    assertThat(codec.toStore(bare, unknown.at(2))).asString(UTF_8).doesNotContain("zip");
+    assertThat(codec.toStore(full, unknown.at(1))).asString(UTF_8).isEqualTo(stored);
+  }
+
+  @Test
+  @ExpectedToFail("A field that the reader has not learnt yet looks like one that it has retired")
+  void aTurnThatMayHaveChangedItsRecordWaits() {
+    String stored = "{'stops':[{'city':'a','zip':1}]} ";
+
+    assertThatThrownBy(() -> turn(Tour.class, stored, any -> new Tour(List.of(new Place("A")))))
+        .isInstanceOf(UnreadableException.class);
+  }
+
   record Stop(String city) {}
 
   static final class StopReader extends ValueDeserializer<Stop> {
