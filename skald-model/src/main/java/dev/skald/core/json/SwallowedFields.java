@@ -3,6 +3,7 @@ package dev.skald.core.json;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,10 +18,12 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.util.Converter;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
@@ -41,6 +44,7 @@ final class SwallowedFields {
         @Override
         protected Boolean computeValue(Class<?> type) {
           return namesReader(Annotations.ofClass(type, JsonDeserialize.class))
+              || hasCreatorOfWholeObject(type)
               || Annotations.all(type)
                   .anyMatch(
                       found ->
@@ -95,7 +99,7 @@ final class SwallowedFields {
     if (tree != null && JsonSpan.objectsIn(rewritten) == sources.size()) {
       SwallowedFields fields = new SwallowedFields(sources, skipped, evenIfEqual);
       tree.forEachRecord(fields::note);
-      fields.compare(JsonSpan.of(stored), rewritten);
+      fields.compare(JsonSpan.of(stored), rewritten, false);
     }
   }
 
@@ -118,32 +122,58 @@ final class SwallowedFields {
   private static boolean namesReader(@Nullable JsonDeserialize read) {
     return read != null
         && (read.using() != ValueDeserializer.None.class
-            || read.contentUsing() != ValueDeserializer.None.class);
+            || read.contentUsing() != ValueDeserializer.None.class
+            || read.converter() != Converter.None.class
+            || read.contentConverter() != Converter.None.class);
   }
 
-  private void compare(JsonSpan stored, JsonSpan written) {
-    if (written.object >= 0) {
-      compareRecord(stored, written, sources.get(written.object));
+  /** Jackson may take such a creator for a delegating one, though it does not say so. */
+  private static boolean hasCreatorOfWholeObject(Class<?> type) {
+    return Stream.<Executable[]>of(type.getDeclaredConstructors(), type.getDeclaredMethods())
+        .flatMap(Arrays::stream)
+        .filter(maker -> maker.isAnnotationPresent(JsonCreator.class))
+        .filter(maker -> maker.getParameterCount() == 1)
+        .map(maker -> maker.getParameterTypes()[0])
+        .anyMatch(
+            whole -> JsonNode.class.isAssignableFrom(whole) || Map.class.isAssignableFrom(whole));
+  }
+
+  /** An application's own reader may also have made the records {@code inside} its value. */
+  private void compare(JsonSpan stored, JsonSpan written, boolean inside) {
+    CarryingGenerator.Source source = written.object < 0 ? null : sources.get(written.object);
+    boolean ownRead = inside || (source != null && hasOwnReader(source));
+    if (source != null) {
+      compareRecord(stored, written, source, ownRead);
     }
     written.fields.forEach(
         (name, field) -> {
           JsonSpan before = stored.fields.get(name);
           if (before != null && !field.isDerived()) {
-            compare(before, field);
+            compare(before, field, ownRead);
           }
         });
-    compareItems(stored.items, written.items);
+    compareItems(stored.items, written.items, ownRead);
   }
 
-  private void compareRecord(JsonSpan stored, JsonSpan written, CarryingGenerator.Source source) {
+  private @Nullable Object ownerOf(CarryingGenerator.Source source) {
+    return records.contains(source.standsFor())
+        ? source.standsFor()
+        : records.contains(source.value()) ? source.value() : null;
+  }
+
+  private boolean hasOwnReader(CarryingGenerator.Source source) {
+    Object owner = ownerOf(source);
+    return owner != null
+        && (source.standsFor() != null
+            || readByHolder.contains(owner)
+            || READS_ITSELF.get(owner.getClass()));
+  }
+
+  private void compareRecord(
+      JsonSpan stored, JsonSpan written, CarryingGenerator.Source source, boolean ownRead) {
     Object record = records.contains(source.value()) ? source.value() : null;
-    Object owner = records.contains(source.standsFor()) ? source.standsFor() : record;
-    boolean swallows =
-        owner != null
-            && (source.standsFor() != null
-                || readByHolder.contains(owner)
-                || READS_ITSELF.get(owner.getClass()))
-            && onlyAddsTo(stored, written);
+    Object owner = ownerOf(source);
+    boolean swallows = ownRead && onlyAddsTo(stored, written);
     stored.fields.forEach(
         (name, before) -> {
           JsonSpan now = written.fields.get(name);
@@ -189,11 +219,12 @@ final class SwallowedFields {
   }
 
   /** A set may be written in another order, so items are paired by their scalar fields. */
-  private void compareItems(List<JsonSpan> stored, List<JsonSpan> written) {
+  private void compareItems(List<JsonSpan> stored, List<JsonSpan> written, boolean inside) {
     if (stored.size() == written.size()
         && IntStream.range(0, stored.size())
             .allMatch(i -> onlyAddsTo(stored.get(i), written.get(i)))) {
-      IntStream.range(0, stored.size()).forEach(i -> compare(stored.get(i), written.get(i)));
+      IntStream.range(0, stored.size())
+          .forEach(i -> compare(stored.get(i), written.get(i), inside));
       return;
     }
     Set<String> names = new HashSet<>();
@@ -212,7 +243,7 @@ final class SwallowedFields {
     for (JsonSpan item : written) {
       Queue<JsonSpan> alike = unpaired.get(scalars(item, names));
       if (alike != null && !alike.isEmpty()) {
-        compare(alike.remove(), item);
+        compare(alike.remove(), item, inside);
       }
     }
   }

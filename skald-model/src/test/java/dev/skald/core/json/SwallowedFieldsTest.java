@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.util.StdConverter;
 
 /** A space after a field says that it was derived, and one at the end is this release's seal. */
 class SwallowedFieldsTest {
@@ -217,6 +220,87 @@ class SwallowedFieldsTest {
 
     assertThatThrownBy(() -> turn(Tour.class, stored, any -> new Tour(List.of(new Place("A")))))
         .isInstanceOf(UnreadableException.class);
+  }
+
+  @JsonDeserialize(using = LegsReader.class)
+  record Legs(List<Stop> stops) {}
+
+  static final class LegsReader extends ValueDeserializer<Legs> {
+    @Override
+    public Legs deserialize(JsonParser parser, DeserializationContext context) {
+      JsonNode stops = context.readTree(parser).path("stops");
+      return new Legs(stops.valueStream().map(n -> new Stop(n.path("city").asString())).toList());
+    }
+  }
+
+  @Test
+  void anAddedFieldOutlastsTheReaderOfARecordAroundIt() {
+    String stored = "{'stops':[{'city':'a','zip':1}]} ";
+
+    assertThat(rewrite(Legs.class, stored)).isEqualTo(stored);
+  }
+
+  record FromTree(String city) {
+    @JsonCreator
+    static FromTree of(JsonNode tree) {
+      return new FromTree(tree.path("city").asString());
+    }
+  }
+
+  @JsonDeserialize(converter = FromMap.class)
+  record Converted(String city) {}
+
+  static final class FromMap extends StdConverter<Map<String, Object>, Converted> {
+    @Override
+    public Converted convert(Map<String, Object> fields) {
+      return new Converted(String.valueOf(fields.get("city")));
+    }
+  }
+
+  @Test
+  void anAddedFieldOutlastsAConverterAndACreatorWithNoMode() {
+    String stored = "{'city':'a','zip':1} ";
+
+    assertThat(List.of(rewrite(FromTree.class, stored), rewrite(Converted.class, stored)))
+        .containsOnly(stored);
+  }
+
+  record AsMap(String city) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static AsMap of(Map<String, String> fields) {
+      return new AsMap(String.valueOf(fields.get("city")));
+    }
+
+    @JsonValue
+    Map<String, String> json() {
+      return Map.of("city", city);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The map's JSON object is not traced to the record that it stands for")
+  void anAddedFieldOutlastsARecordThatIsWrittenAsAMap() {
+    String stored = "{'city':'a','zip':'1'} ";
+
+    assertThat(rewrite(AsMap.class, stored)).isEqualTo(stored);
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  static final class Reminder {
+    public long due;
+
+    public @Nullable String getNote() {
+      return due == 0 ? "paid" : null;
+    }
+  }
+
+  @Test
+  @ExpectedToFail("An omitted helper leaves nothing to compare the stored field with")
+  void aStoredFieldOutlastsAHelperWhoseNullIsOmitted() {
+    String stored = "{'due':5,'note':'disputed'} ";
+
+    assertThat(rewrite(Reminder.class, stored)).isEqualTo(stored);
   }
 
   record Stop(String city) {}
