@@ -36,6 +36,9 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.core.JsonGenerator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.core.JsonParser;
@@ -325,6 +328,26 @@ class JacksonTypesTest {
     assertThat(read("{'cents':5,'points':1}", Wallet.class)).isEqualTo(new Wallet(5));
     assertThatThrownBy(() -> read("{'euros':5}", Wallet.class))
         .hasMessageContainingAll("cents", "euros");
+  }
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  @JsonSerialize(using = SlipWriter.class)
+  record Slip(long cents, String note) {}
+
+  static final class SlipWriter extends ValueSerializer<Slip> {
+    @Override
+    public void serialize(Slip slip, JsonGenerator out, SerializationContext context) {
+      out.writeStartObject().writeNumberProperty("cents", slip.cents());
+      out.writeStringProperty("display", "$" + slip.cents() / 100).writeEndObject();
+    }
+  }
+
+  @Test
+  void whatAnOwnSerializerAddsAndOmitsIsNoRename() {
+    Slip slip = read("{'cents':500,'display':'$5'}", Slip.class);
+
+    assertThat(slip.cents()).isEqualTo(500);
+    assertThat(slip.note()).isNull();
   }
 
   private static <T> T read(String json, Class<T> type) {

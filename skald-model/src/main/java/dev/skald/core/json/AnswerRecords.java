@@ -14,6 +14,8 @@ import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.DeserializationProblemHandler;
 import tools.jackson.databind.deser.SettableBeanProperty;
@@ -25,6 +27,7 @@ import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.util.ClassUtil;
+import tools.jackson.databind.util.Converter;
 
 /**
  * All that a client adds to Jackson's reading of a record, which another build may have written. An
@@ -41,11 +44,20 @@ final class AnswerRecords extends ValueInstantiator.Delegating {
 
   private final transient Set<String> written = new HashSet<>();
 
+  /** Its own serializer or converter may add and omit any field. */
+  private final boolean writesItself;
+
   private AnswerRecords(ValueInstantiator standard, JavaType type) {
     super(standard);
     this.type = type;
-    for (BeanPropertyDefinition property :
-        Annotations.describe(type.getRawClass()).findProperties()) {
+    JsonSerialize write = Annotations.ofClass(type.getRawClass(), JsonSerialize.class);
+    BeanDescription bean = Annotations.describe(type.getRawClass());
+    writesItself =
+        bean.findJsonValueAccessor() != null
+            || (write != null
+                && (write.using() != ValueSerializer.None.class
+                    || write.converter() != Converter.None.class));
+    for (BeanPropertyDefinition property : bean.findProperties()) {
       if (property.couldSerialize() && !property.getAccessor().hasAnnotation(JsonUnwrapped.class)) {
         written.add(property.getName());
       }
@@ -86,6 +98,9 @@ final class AnswerRecords extends ValueInstantiator.Delegating {
       JsonInclude own = property.getAnnotation(JsonInclude.class);
       JsonInclude ofRecord = property.getContextAnnotation(JsonInclude.class);
       Omission omission = Omission.of(field, own, ofRecord);
+      if (writesItself && omission == Omission.NEVER && !field.type().isPrimitive()) {
+        omission = Omission.OF_A_STRAY_NULL;
+      }
       Object value =
           switch (omission) {
             case NEVER -> MissingFields.valueFor(type, field, context);
@@ -103,7 +118,7 @@ final class AnswerRecords extends ValueInstantiator.Delegating {
       }
     }
     Object record = delegate().createFromObjectWith(context, properties, given);
-    if (missing != null) {
+    if (missing != null && !writesItself) {
       Gaps.of(context).byRecord.put(record, new Gap(missing, written));
     }
     return record;
