@@ -11,3 +11,5 @@
 **Still open.** An omitted `Date` of 0, nil `UUID`, empty tree or wrapper of `""` is read as null. There, a stray null is likelier than the empty value, and the answer does not say which it was.
 
 **Test.** `JacksonTypesTest.anOmittedZeroIsReadAsZeroEvenIfItIsBoxed`.
+
+**Taken back.** That cost was a regression, so this bug is open again and its test is expected to fail. See [client-reads-null-as-zero](client-reads-null-as-zero.md).

@@ -36,16 +36,17 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.ValueSerializer;
-import tools.jackson.databind.SerializationContext;
-import tools.jackson.core.JsonGenerator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonNaming;
 import tools.jackson.databind.annotation.JsonPOJOBuilder;
@@ -293,11 +294,23 @@ class JacksonTypesTest {
   }
 
   @Test
+  void anOmittedNullIsNotReadAsZero() {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    record Loan(Long limit, Boolean approved, long spent) {}
+
+    assertThat(read("{}", Loan.class)).hasToString("Loan[limit=null, approved=null, spent=0]");
+  }
+
+  @Test
+  @ExpectedToFail("The answer omits a boxed zero just as it omits a null")
   void anOmittedZeroIsReadAsZeroEvenIfItIsBoxed() {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     record Wallet(Long cents, Boolean open, @Nullable Long limit) {}
 
-    assertThat(read("{}", Wallet.class)).isEqualTo(new Wallet(0L, false, null));
+    Wallet empty = new Wallet(0L, false, null);
+
+    assertThat(read(new String(Codec.of(Wallet.class).write(empty), UTF_8), Wallet.class))
+        .isEqualTo(empty);
   }
 
   @Test

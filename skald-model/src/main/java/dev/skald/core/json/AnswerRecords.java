@@ -26,7 +26,6 @@ import tools.jackson.databind.deser.bean.PropertyValueBuffer;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
-import tools.jackson.databind.util.ClassUtil;
 import tools.jackson.databind.util.Converter;
 
 /**
@@ -105,10 +104,7 @@ final class AnswerRecords extends ValueInstantiator.Delegating {
           switch (omission) {
             case NEVER -> MissingFields.valueFor(type, field, context);
             case OF_A_STRAY_NULL -> MissingFields.statedValue(type, field, context);
-            case OF_A_VALUE ->
-                field.optional()
-                    ? null
-                    : emptyValue(field.type(), Omission.ofZero(own, ofRecord), context);
+            case OF_A_VALUE -> field.optional() ? null : emptyValue(field.type(), context);
           };
       if (value != null) {
         given.assignParameter(property, value);
@@ -124,11 +120,8 @@ final class AnswerRecords extends ValueInstantiator.Delegating {
     return record;
   }
 
-  private static @Nullable Object emptyValue(
-      JavaType type, boolean orZero, DeserializationContext context) {
-    return type.isContainerType()
-            || type.hasRawClass(String.class)
-            || (orZero && ClassUtil.primitiveType(type.getRawClass()) != null)
+  private static @Nullable Object emptyValue(JavaType type, DeserializationContext context) {
+    return type.isContainerType() || type.hasRawClass(String.class)
         ? context.findRootValueDeserializer(type).getEmptyValue(context)
         : null;
   }

@@ -32,11 +32,6 @@ enum Omission {
     };
   }
 
-  /** Whether a zero or a false is left out, even if it is boxed. */
-  static boolean ofZero(@Nullable JsonInclude own, @Nullable JsonInclude ofClass) {
-    return include(own, ofClass) == JsonInclude.Include.NON_DEFAULT;
-  }
-
   private static JsonInclude.Include include(
       @Nullable JsonInclude own, @Nullable JsonInclude ofClass) {
     JsonInclude include =
