@@ -178,6 +178,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An action gave up while it was only being put off](put-off-action-gives-up.md)
 - [A fast clock turned a `Retry-After` of one second into a day, and the call was never made](fast-clock-stretches-retry-after.md)
 - [`resolve` recorded -0.0 as 0.0](resolve-drops-sign-of-zero.md)
+- [Checking new keys used up an action's attempts](parallel-retry-spends-its-attempts.md)
 
 ### Limits and pacing
 
@@ -364,6 +365,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [After a late restore, a callback of the backup's work sent its call under a forgotten key](late-restore-resends-callbacks-call.md)
 - [Three repeated effects that a restore still allows](what-a-restore-cannot-know.md)
 - [`restore` failed on a folder of backups that macOS had copied](macos-attributes-stop-restore.md)
+- [After a restore, a saga whose input has the time charges again](restore-rekeys-dated-sagas-charge.md)
+- [A saga's callback paid again if another request started the saga after a restore](restore-rekeys-callback-of-other-starter.md)
+- [Hours after a clean restore, a polling chain stopped, and so did the purchases that it started](restore-stops-polling-hours-later.md)
+- [After a restore, a repeat that is delayed at one call can be charged again at its next](delayed-repeat-gets-fresh-ten-minutes.md)
 
 ### Repeats and order
 

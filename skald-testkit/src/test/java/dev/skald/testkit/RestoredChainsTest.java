@@ -22,6 +22,7 @@ import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,12 @@ class RestoredChainsTest {
             rest.action("book", (in, done) -> new Courier.Book());
             return rest.action("charge", (in, done) -> new Till.Charge());
           });
+
+  private static final Saga<Instant, String> DATED =
+      Saga.of(
+          "dated",
+          Instant.class,
+          plan -> plan.pointOfNoReturn().action("charge", (in, done) -> new Till.Charge()));
 
   record Till(List<String> keys) {
     record Charge() implements Action<Till, String> {
@@ -120,6 +127,15 @@ class RestoredChainsTest {
       }
     }
 
+    @Exposed
+    record Book() implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        turn.start(DATED, "booking", turn.now(), new Ended());
+        return shop;
+      }
+    }
+
     record Ended() implements Callback<Shop, String> {
       @Override
       public Shop apply(Shop shop, Outcome<String> outcome, Turn<Shop> turn) {
@@ -181,6 +197,18 @@ class RestoredChainsTest {
   }
 
   @Test
+  @ExpectedToFail("A saga's keys are made from its input, which its handler builds anew")
+  void aSagaAndItsCallbackKeepTheirKeysThoughItsInputHasTheTime() throws IOException {
+    Snapshot backup = backUp();
+    tell("book", "k");
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    tell("book", "k");
+
+    assertThat(keys).hasSize(2).isEqualTo(before);
+  }
+
+  @Test
   @ExpectedToFail("Each call of a repeat has ten minutes, however long an earlier one took")
   void aRepeatThatAnotherServiceHasDelayedSendsNoForgottenKey() throws IOException {
     Snapshot backup = backUp();
@@ -201,6 +229,7 @@ class RestoredChainsTest {
             .object("shop", new Shop(0))
             .saga(ORDER)
             .saga(DELIVERY)
+            .saga(DATED)
             .service(Service.of("till", Till.class, new Till(keys)))
             .service(
                 Service.of("courier", Courier.class, courier).withKeyLifetime(Duration.ofDays(7)));
