@@ -256,6 +256,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A number in a generic record that a migration returned came back as another class](generic-migration-loses-marks.md)
 - [A builder that copies itself kept only some added fields](copying-builder-loses-added-field.md)
 - [In a Spring Boot jar, an older build erased a newer subtype](spring-boot-jackson-erases-newer-subtype.md)
+- [A reader that converts an older form blocked every write](converting-reader-blocks-every-write.md)
+- [An older build erased an added field of a record inside one with its own deserializer](own-reader-erases-nested-added-field.md)
+- [An older build erases an added field of a record that is made from a tree or a map](delegating-creator-erases-added-field.md)
+- [An older build erases a field that it derives in a getter which returns null (open)](null-helper-erases-newer-field.md)
 
 ### Sagas and deploys
 
@@ -411,6 +415,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The Java client read an omitted `Long` 0 or `Boolean` false as null](client-reads-zero-as-null.md)
 - [The Java client read a hidden string as empty](client-reads-hidden-string-as-empty.md)
 - [With `ignoreUnknown`, the Java client read a migrated balance as 0](client-misses-rename-under-ignore-unknown.md)
+- [The Java client took a result with its own serializer for a rename](client-takes-own-serializer-for-rename.md)
+- [The Java client read a null `Long` or `Boolean` as 0 or false](client-reads-null-as-zero.md)
 
 ### Listings and the feed
 

@@ -73,6 +73,7 @@ class IgnoreUnknownTest {
     Codec<Line> message = Codec.of(Line.class);
 
     assertThat(rewrite(Cart.class, stored)).isEqualTo(stored);
+    assertThat(rewrite(Cart.class, stored.replace(" }", "}"))).as("unmarked").isEqualTo(stored);
     assertThat(message.fromStoreExactly(message.toStore(new Line(5))).cents).isEqualTo(5);
     assertThatThrownBy(() -> message.fromStoreExactly(json("{'cents':5,'x':1}")))
         .isInstanceOf(BadJsonException.class);
