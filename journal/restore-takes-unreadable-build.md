@@ -10,6 +10,7 @@ An independent tester then saw that a build with 0.2.0's jars was taken for a ba
 **Later.** It also took code that lacked a running saga's plan, because only a leader could count what stored work needs. That count reads nothing but rows, so it now takes any `Rows`, and the
 restore runs it on one replica of each shard. It hides what a split has given away, as a leader does. With `--classpath`, a restore thus reads all pending work once more, which was not measured.
 
-**What is left.** Messages in outboxes are not counted, since reading them takes a leader's channels. If only they need what the build lacks, they wait and are listed.
+**Later still.** Messages in outboxes were left out, in the belief that reading them takes a leader's channels. Only knowing which are confirmed does, so the restore now counts every stored one.
+A message that has been handled is thus counted while its receipt, or that of another message of its batch, is still to come.
 
-**Test.** `FoldersTest.aRestoreRefusesCodeThatLacksAMigrationUnlessItIsForced` and `aRestoreRefusesCodeThatLacksARunningSagasPlan`.
+**Test.** `FoldersTest.aRestoreRefusesCodeThatLacksAMigrationUnlessItIsForced` and `aRestoreRefusesCodeThatLacksARunningSagasPlan`, and `RestoreTest.aRestoreNoticesThatABuildLacksTheHandlerOfAMessageInAnOutbox`.

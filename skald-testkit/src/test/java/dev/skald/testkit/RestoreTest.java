@@ -770,7 +770,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail("Only a leader's channels can read an outbox")
   void aRestoreNoticesThatABuildLacksTheHandlerOfAMessageInAnOutbox() throws IOException {
     String door = doorCutOffFrom(new Address("door", "back"));
     ask(Request.call("door", door, "forward", Json.write(new Door.Forward("back")), ""));

@@ -5,6 +5,8 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.routing.Leaders;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import java.util.HashMap;
@@ -199,13 +201,26 @@ public final class Outbox {
     for (Channel channel : busy) {
       Backlog backlog = channel.backlog;
       for (long number = backlog.confirmed(); number < backlog.next(); number++) {
-        Input messages = new Input(backlog.parcel(number).bytes().toBytes());
-        while (messages.remaining() > 0) {
-          visit.accept(Envelope.read(messages));
-        }
+        forEachIn(backlog.parcel(number), visit);
       }
     }
     return true;
+  }
+
+  /** Shows the messages in a stored row. It keeps those of one batch until all are confirmed. */
+  public static void forEachStored(Rows rows, Key row, Consumer<Envelope> visit) {
+    if (PackedRows.isPacked(row)) {
+      PackedRows.forEachParcel(rows, row, (id, parcel) -> forEachIn(parcel, visit));
+    } else {
+      forEachIn(rows.require(row, Parcel::read), visit);
+    }
+  }
+
+  private static void forEachIn(Parcel parcel, Consumer<Envelope> visit) {
+    Input messages = new Input(parcel.bytes().toBytes());
+    while (messages.remaining() > 0) {
+      visit.accept(Envelope.read(messages));
+    }
   }
 
   public boolean full() {

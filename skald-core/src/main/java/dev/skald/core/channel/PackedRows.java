@@ -3,6 +3,7 @@ package dev.skald.core.channel;
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,16 +94,23 @@ final class PackedRows {
     return Table.OUTBOX.key().i32(context.shard.id()).i32(ANY_DESTINATION);
   }
 
+  static boolean isPacked(Key row) {
+    return row.from(1 + Integer.BYTES).i32() == ANY_DESTINATION;
+  }
+
+  static void forEachParcel(Rows rows, Key row, BiConsumer<Parcel.Id, Parcel> visit) {
+    Input in = new Input(rows.require(row, Row.Raw::read).bytes());
+    while (in.remaining() > 0) {
+      visit.accept(Parcel.Id.read(in), Parcel.read(new Input(in.bytes())));
+    }
+  }
+
   /** All that earlier leaders left in packed rows, confirmed or not. Nobody holds any of it yet. */
   Map<Parcel.Id, Entry> load() {
     Map<Parcel.Id, Entry> found = new HashMap<>();
     for (Key key : context.rows.keys(prefix(), Integer.MAX_VALUE)) {
       PackedRow row = new PackedRow(key);
-      Input in = new Input(context.rows.require(key, Row.Raw::read).bytes());
-      while (in.remaining() > 0) {
-        Parcel.Id id = Parcel.Id.read(in);
-        found.put(id, new Entry(id, Parcel.read(new Input(in.bytes())), row));
-      }
+      forEachParcel(context.rows, key, (id, parcel) -> found.put(id, new Entry(id, parcel, row)));
     }
     return found;
   }

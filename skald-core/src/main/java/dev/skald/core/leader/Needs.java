@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Counts the handlers, actions and plans that a shard's stored work refers to, a page of rows at a
@@ -51,9 +52,9 @@ public final class Needs {
     this.outbox = outbox;
   }
 
-  /** Reads all of a store that no leader runs. Messages in its outbox are left out. */
+  /** Reads all of a store that no leader runs. */
   public static void forEach(Rows rows, Consumer<String> needed) {
-    for (Table table : TABLES) {
+    for (Table table : Stream.concat(TABLES.stream(), Stream.of(Table.OUTBOX)).toList()) {
       Key start = Key.of(table.key());
       for (Key from = start; from != null; ) {
         KeyPage page = rows.page(from, start.endOfPrefix(), ROWS_PER_PAGE);
@@ -111,6 +112,8 @@ public final class Needs {
       case SAGA_INPUT ->
           SagaNeeds.partsNeeded(rows, Address.read(key.from(Table.OWNER_AT)), needed);
       case CALL -> Calls.partsNeeded(rows, key, needed);
+      case OUTBOX ->
+          Outbox.forEachStored(rows, key, message -> StoredWork.partsNeeded(rows, message, needed));
       default -> StoredWork.partsNeeded(rows, table, key, needed);
     }
   }
