@@ -24,7 +24,6 @@ import dev.skald.testkit.cluster.Network;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The check before an upgrade counts messages that no handler has taken yet. */
 class MessagesAcrossBuildsTest {
@@ -105,6 +104,7 @@ class MessagesAcrossBuildsTest {
   record Scales() {
     record Grams(long grams) {}
 
+    @Exposed
     record Weigh() implements Command<Scales, Grams> {
       @Override
       public Reply<Scales, Grams> apply(Scales scales, Turn<Scales> turn) {
@@ -127,6 +127,7 @@ class MessagesAcrossBuildsTest {
   record NextScales() {
     record Kilos(long kilos) {}
 
+    @Exposed
     record Weigh() implements Command<NextScales, Kilos> {
       @Override
       public Reply<NextScales, Kilos> apply(NextScales scales, Turn<NextScales> turn) {
@@ -147,7 +148,6 @@ class MessagesAcrossBuildsTest {
   }
 
   @Test
-  @ExpectedToFail("Commands' results are not compared, since most only go to clients")
   void aBuildThatCouldNotReadACommandsResultInARunningSagaIsRefused() {
     Sim sim = Sim.of(BEFORE.object("scales", new Scales()).saga(Scales.SHIP));
     sim.start(Scales.SHIP, "s", true);
@@ -155,5 +155,60 @@ class MessagesAcrossBuildsTest {
     App renaming = BEFORE.object("scales", new NextScales()).saga(NextScales.SHIP);
 
     assertThatThrownBy(() -> sim.upgrade(renaming)).hasMessageContaining("scales.weigh");
+  }
+
+  @Test
+  void aCommandsResultMayChangeWhileNoSagaHoldsIt() throws Refusal {
+    Sim sim = Sim.of(BEFORE.object("scales", new Scales()).saga(Scales.SHIP));
+    sim.call(new Scales.Weigh(), "s");
+
+    Deployment deployment =
+        sim.deploy(BEFORE.object("scales", new NextScales()).saga(NextScales.SHIP));
+
+    assertThat(sim.call(new Scales.Weigh(), "s")).isEqualTo(new Scales.Grams(1000));
+    deployment.finish();
+    assertThat(sim.call(new NextScales.Weigh(), "s")).isEqualTo(new NextScales.Kilos(1));
+  }
+
+  @Test
+  void aSagaThatStartsDuringTheRollGetsACommandsResultInItsNewForm() {
+    Saga<Boolean, Scales.Grams> before = weighing(new Scales.Weigh());
+    Saga<Boolean, NextScales.Kilos> after = weighing(new NextScales.Weigh());
+    Sim sim = Sim.of(BEFORE.object("scales", new Scales()).saga(before));
+    Deployment deployment = sim.deploy(BEFORE.object("scales", new NextScales()).saga(after));
+    sim.start(before, "s", true);
+    sim.advance(Duration.ofSeconds(1));
+    deployment.finish();
+    sim.advance(Duration.ofMinutes(1));
+
+    assertThat(sim.saga(after, "s").result(NextScales.Kilos.class))
+        .isEqualTo(new NextScales.Kilos(1));
+  }
+
+  private static <R> Saga<Boolean, R> weighing(Command<?, R> weigh) {
+    return Saga.of(
+        "weighing",
+        Boolean.class,
+        plan -> {
+          plan.pointOfNoReturn();
+          return plan.finish("weigh", (in, done) -> weigh.to("s"));
+        });
+  }
+
+  @Test
+  void aRunningSagaHoldsUpNoBuildThatReadsItsCommandsResult() {
+    App app = BEFORE.object("scales", new Scales()).saga(Scales.SHIP);
+    Sim sim = Sim.of(app);
+    sim.start(Scales.SHIP, "s", true);
+    sim.advance(Duration.ofSeconds(1));
+
+    sim.upgrade(
+        BEFORE
+            .object("scales", new NextScales())
+            .saga(NextScales.SHIP)
+            .migration(
+                NextScales.Kilos.class,
+                Scales.Grams.class,
+                old -> new NextScales.Kilos(old.grams / 1000)));
   }
 }

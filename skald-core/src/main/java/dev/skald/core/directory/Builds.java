@@ -221,12 +221,24 @@ public final class Builds {
     Set<String> everywhere = new HashSet<>(context.env.catalog().manifest().parts());
     builds.forEach(build -> everywhere.retainAll(build.parts()));
     builds.forEach(build -> everywhere.addAll(history.statesWithEveryField(build.schema())));
-    Set<String> staying = next != null && next.firm() ? new HashSet<>(next.build().parts()) : null;
+    Set<String> staying = next != null && next.firm() ? stayingIn(next.build()) : null;
     long retention = format >= Format.V3 ? longestRetention(nodes) : 0;
     if (!agreement.equals(
         new Agreement(agreement.revision(), format, everywhere, staying, retention))) {
       agree(new Agreement(agreement.revision() + 1, format, everywhere, staying, retention));
     }
+  }
+
+  /**
+   * The parts of {@code build} that may be used until every node runs it. Only sagas store work for
+   * a command, so one whose result changes is left out, which holds back none of its clients.
+   */
+  private Set<String> stayingIn(Manifest build) {
+    Set<String> parts = new HashSet<>(build.parts());
+    for (Manifest running : buildsOf(counted)) {
+      running.schema().commandsUnreadableBy(build.schema()).forEach(parts::remove);
+    }
+    return parts;
   }
 
   private void agree(Agreement later) {
@@ -292,7 +304,7 @@ public final class Builds {
     Set<String> leaving = new TreeSet<>();
     if (next != null) {
       buildsOf(counted).forEach(build -> leaving.addAll(build.parts()));
-      leaving.removeAll(next.build().parts());
+      leaving.removeAll(stayingIn(next.build()));
     }
     List<BuildsView.Node> nodes = new ArrayList<>();
     digestByNode.forEach(

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param format the format version in use
  * @param heard whether every live node has the latest {@link Agreement}
  * @param next the announced build
- * @param leaving the parts that some node has and the announced build lacks
+ * @param leaving the parts that some node has and the announced build lacks, and the commands whose
+ *     results it could not read
  */
 public record BuildsView(
     int format, boolean heard, List<Node> nodes, @Nullable String next, List<String> leaving) {

@@ -28,6 +28,7 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
   private static final String OMISSIBLE = "omissible ";
   private static final String NAMES = "names ";
   private static final String VALUE = "value ";
+  private static final String ANSWER = "answer ";
   private static final String COMMANDS = "results of commands";
 
   /** One object type's state: how many migrations it has, and its fields after the last. */
@@ -70,6 +71,27 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
   /** As {@link #addState}, for any other stored value. {@code what} is its name for operators. */
   public void addValue(String what, List<SortedSet<String>> shapes) {
     addState(VALUE + what, new TreeSet<>(), shapes);
+  }
+
+  /** As {@link #addValue}, for a command's result, which is stored only while a saga holds it. */
+  public void addAnswer(String command, List<SortedSet<String>> shapes) {
+    addState(ANSWER + command, new TreeSet<>(), shapes);
+  }
+
+  /** The commands whose results, as this build writes them, {@code build} could not read. */
+  public List<String> commandsUnreadableBy(Schema build) {
+    Schema written = empty().union(this);
+    List<String> commands = new ArrayList<>();
+    states.forEach(
+        (key, stored) -> {
+          State next = build.states.get(key);
+          if (next != null
+              && key.startsWith(ANSWER)
+              && !written.unreadableShapes(key, key, key, stored, next, build).isEmpty()) {
+            commands.add(key.substring(ANSWER.length()));
+          }
+        });
+    return commands;
   }
 
   /** {@code storedName} is one that stays the same when the class is renamed. */
@@ -195,7 +217,7 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
       if (build.lines(key).isEmpty()) {
         continue; // Its release of Skald tells no shapes.
       }
-      Set<String> written = entry.startsWith(VALUE) ? lines(key) : written(key, version, stored);
+      Set<String> written = entry.contains(" ") ? lines(key) : written(key, version, stored);
       ShapeChange change = new ShapeChange(written, build.lines(key));
       Set<String> paths = new TreeSet<>(change.retyped());
       if (version < next.migrations) {

@@ -54,7 +54,7 @@ public final class UpgradeCheck {
   public void run(long timeoutMillis, long firmTimeoutMillis) {
     try {
       // Running sagas may need any part in order to end, so at first only clients are held back.
-      drain(false, timeoutMillis, part -> !Parts.isAction(part));
+      drain(false, timeoutMillis, part -> lacks(part) && !Parts.isAction(part));
       drain(true, firmTimeoutMillis, part -> true);
     } catch (Refused refused) {
       cluster.withdraw();
@@ -74,10 +74,11 @@ public final class UpgradeCheck {
       if (view.leaving().isEmpty()) {
         return;
       }
-      Map<String, Long> stranded = stranded(counts);
+      Predicate<String> leaving = counts.and(part -> lacks(part) || view.leaving().contains(part));
+      Map<String, Long> stranded = stranded(leaving);
       if (firm && view.heard() && stranded.isEmpty()) {
         // A message may have gone from a shard that was read late to one that was read early.
-        stranded = stranded(counts);
+        stranded = stranded(leaving);
       }
       if (view.heard() && stranded.isEmpty()) {
         return;
@@ -97,7 +98,7 @@ public final class UpgradeCheck {
       JsonNode page = cluster.needs(cursor);
       for (JsonNode need : page.path("needs")) {
         String part = need.path("part").asString();
-        if (!build.parts().contains(part) && counts.test(part)) {
+        if (counts.test(part)) {
           stranded.merge(part, need.path("count").asLong(), Long::sum);
         }
       }
@@ -106,9 +107,17 @@ public final class UpgradeCheck {
     return stranded;
   }
 
-  private static String explain(Map<String, Long> stranded) {
+  private boolean lacks(String part) {
+    return !build.parts().contains(part);
+  }
+
+  private String describe(String part) {
+    return lacks(part) ? part : "a migration of the result of " + part;
+  }
+
+  private String explain(Map<String, Long> stranded) {
     return stranded.entrySet().stream()
-        .map(need -> need.getKey() + ", needed by " + need.getValue())
+        .map(need -> describe(need.getKey()) + ", needed by " + need.getValue())
         .collect(Collectors.joining("; ", "It lacks code that stored work needs: ", "."));
   }
 }

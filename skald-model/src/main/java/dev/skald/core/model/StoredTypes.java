@@ -4,7 +4,9 @@ import dev.skald.core.deploy.Parts;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.Shape;
+import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import tools.jackson.databind.JavaType;
 
@@ -13,16 +15,23 @@ final class StoredTypes {
   /** They share these lines of shapes, since a manifest must fit in a request. */
   private static final int MAX_LINES = 5000;
 
+  private static final int MAX_ANSWER_LINES = 2000;
+
   private final Map<String, JavaType> types = new TreeMap<>();
+
+  /** Commands' results, by handler. Most only answer clients, and then need no migration. */
+  private final Map<String, JavaType> answers = new TreeMap<>();
 
   void add(ObjectModel object) {
     for (Handler handler : object.handlers()) {
       if (handler.kind() != Handler.Kind.QUERY) {
         add("the message of " + handler.part(), handler.codec().type());
       }
-      // Most commands only answer clients, whose answers need no migration.
-      if (handler.kind() != Handler.Kind.QUERY && handler.kind() != Handler.Kind.COMMAND) {
-        add("the result of " + handler.part(), handler.resultCodec().type());
+      JavaType result = handler.resultCodec().type();
+      if (handler.kind() == Handler.Kind.COMMAND && !result.hasRawClass(Void.class)) {
+        answers.put(handler.part(), result);
+      } else if (handler.kind() != Handler.Kind.QUERY) {
+        add("the result of " + handler.part(), result);
       }
     }
     Declarations.collections(object.stateType())
@@ -59,12 +68,20 @@ final class StoredTypes {
   }
 
   void describeIn(Schema schema, RecordVersions records) {
+    shapesOf(types, MAX_LINES, records).forEach(schema::addValue);
+    shapesOf(answers, MAX_ANSWER_LINES, records).forEach(schema::addAnswer);
+  }
+
+  private static Map<String, List<SortedSet<String>>> shapesOf(
+      Map<String, JavaType> types, int maxLines, RecordVersions records) {
+    Map<String, List<SortedSet<String>>> shapes = new TreeMap<>();
     types.forEach(
         (what, type) ->
-            schema.addValue(
+            shapes.put(
                 what,
                 records.versionsOf(type).stream()
-                    .map(version -> Shape.of(version, MAX_LINES / types.size()))
+                    .map(version -> Shape.of(version, maxLines / types.size()))
                     .toList()));
+    return shapes;
   }
 }
