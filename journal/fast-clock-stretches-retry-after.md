@@ -11,7 +11,7 @@ its key was too old to repeat, and it waited for an operator. That fix had recor
 the call is queued again for what is left. When the time is certain nothing changes, and nothing new is stored.
 
 **Cost.** The timing is lost with its leader, and is kept for 4,096 calls. So a retry can come before its `Retry-After` if a clock is slow, the third replica is down, nothing shows which clock is wrong,
-and the leader changes within the wait. It has the same key, so the service can only refuse it again.
+and the leader changes within the wait. It has the same key, so the service can only refuse it again. [That is mended](new-leader-cuts-retry-after-short.md).
 
 **Not built.** Storing the later date and timing the earlier one. That errs the other way when the leader changes, and in this seed the shard was moved and split within three seconds.
 

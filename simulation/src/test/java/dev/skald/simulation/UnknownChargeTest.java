@@ -217,6 +217,33 @@ class UnknownChargeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
+  void aWaitThatASlowClockDatedOutlastsItsLeader(int slow) {
+    Stage.play(
+        1,
+        stage -> {
+          stage.provider.setRetryAfter(Duration.ofSeconds(8));
+          List<Long> times = new ArrayList<>();
+          leaveTwoClocks(stage, stage.cluster.node(slow), -3_600_000);
+          forgetWhatWasTimed(stage);
+          buy(
+              stage,
+              () -> {
+                times.add(stage.time.trueMillis());
+                return times.size() == 1 ? Mood.BUSY : Mood.NORMAL;
+              });
+          stage.await(() -> !times.isEmpty());
+          stage.time.runFor(300);
+          stage.cluster.node(slow).setClockError(0);
+          stage.cluster.node(2).start();
+          stage.blackout();
+
+          stage.await(() -> times.size() > 1);
+          assertThat(times.get(1) - times.get(0)).isBetween(8000L, 10_000L);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
   void retriesKeepTheirPaceWhileASlowClockHoldsTheShardsTimeBack(int slow) {
     Stage.play(
         1,

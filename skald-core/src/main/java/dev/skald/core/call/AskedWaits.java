@@ -1,52 +1,72 @@
 package dev.skald.core.call;
 
 import dev.skald.core.context.Context;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import dev.skald.core.wire.Format;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
 
 /**
  * Keeps the waits that services and actions ask for, as with {@code Retry-After}. While nothing
  * shows which of two clocks is wrong, no date is right for the end of one: by the later clock, it
- * may be after the call's key has expired. So the row is due by the earlier, and this leader times
- * the wait as well, in case that clock leaps.
+ * may be after the call's key has expired. So the row is due by the earlier, and leaders time the
+ * wait as well, in case that clock leaps.
  */
 final class AskedWaits {
-  /** The oldest are dropped, and end by the earlier clock. */
-  private static final int MOST_TIMED = 4096;
+  /**
+   * A wait that is being timed. The call stores it, from format 3.
+   *
+   * @param due the due time that it gave the row
+   * @param latestEnd when it is over by the later clock
+   * @param timer names the leader on whose monotonic clock it {@code began}
+   */
+  record Wait(long due, long latestEnd, long millis, long timer, long began) {
+    static Wait read(Input in) {
+      return new Wait(in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
+    }
 
-  /** The row's due time, and when the wait is over by the later clock and by the monotonic one. */
-  private record Wait(long due, long latestEnd, long monotonicEnd) {}
+    void writeTo(Output out) {
+      out.i64(due).i64(latestEnd).i64(millis).i64(timer).i64(began);
+    }
+  }
+
+  /** A call, and the due time of its row. */
+  record Queued(Call call, long due) {}
 
   private final Context context;
+  private final long openedAt;
 
-  /** By idempotency key. */
-  private final SequencedMap<String, Wait> timed = new LinkedHashMap<>();
+  /** This leader's {@link Wait#timer}, or 0 until it times a wait. */
+  private long timer;
 
   AskedWaits(Context context) {
     this.context = context;
+    openedAt = context.loop.millis();
   }
 
-  /** When a call that must wait so long is due, which is not before {@code earliest}. */
-  long begin(Call call, long millis, long earliest) {
+  /** How to queue a call that must wait so long, and is not due before {@code earliest}. */
+  Queued begin(Call call, long millis, long earliest) {
     long latestEnd = context.time.latest() + millis;
     if (context.time.certain()) {
-      return Math.max(earliest, latestEnd);
+      return new Queued(call, Math.max(earliest, latestEnd));
     }
     long due = Math.max(earliest, context.time.after(millis));
-    timed.putLast(call.idempotencyKey(), new Wait(due, latestEnd, context.loop.millis() + millis));
-    if (timed.size() > MOST_TIMED) {
-      timed.pollFirstEntry();
+    if (context.rows.format() < Format.V3) {
+      return new Queued(call, due);
     }
-    return due;
+    timer = timer != 0 ? timer : context.loop.random().nextLong() | 1;
+    return new Queued(
+        call.waiting(new Wait(due, latestEnd, millis, timer, context.loop.millis())), due);
   }
 
-  /** Ends the timing of a call whose row has fallen due, and says how much of its wait is left. */
-  long end(Call call, long due) {
-    Wait wait = timed.isEmpty() ? null : timed.remove(call.idempotencyKey());
+  /** How much is left of the wait of a call whose row has fallen due. */
+  long left(Call call, long due) {
+    Wait wait = call.askedWait();
     if (wait == null || wait.due != due) { // An operator's retry gives it another due time.
       return 0;
     }
+    // All that is sure of another leader's wait is that it began before this one took over.
+    long timed = context.loop.millis() - (wait.timer == timer ? wait.began : openedAt);
     long byDate = wait.latestEnd - context.time.passedForCalls();
-    return Math.max(0, Math.min(byDate, wait.monotonicEnd - context.loop.millis()));
+    return Math.max(0, Math.min(byDate, wait.millis - timed));
   }
 }

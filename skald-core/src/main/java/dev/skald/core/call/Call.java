@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the number behind a saga's call's idempotency key, or 0 if that comes from {@code
  *     key}
  * @param unsureAt its request's {@link Nonces#unsureAt}
+ * @param askedWait what its row's due time can't tell of the wait after its last attempt
  */
 public record Call(
     Address owner,
@@ -34,7 +35,8 @@ public record Call(
     String trace,
     History history,
     long name,
-    long unsureAt)
+    long unsureAt,
+    AskedWaits.@Nullable Wait askedWait)
     implements Row {
   /** The most bytes in an action's result. */
   public static final int MAX_RESULT = 64 << 10;
@@ -63,7 +65,8 @@ public record Call(
       byte[] body,
       byte[] result,
       @Nullable ReplyTo replyTo) {
-    return new Call(owner, key, purpose, action, body, result, replyTo, "", History.NONE, 0, 0);
+    return new Call(
+        owner, key, purpose, action, body, result, replyTo, "", History.NONE, 0, 0, null);
   }
 
   static Call read(Input in) {
@@ -81,8 +84,9 @@ public record Call(
       history = history.withLeftOpen();
     }
     long unsureAt = in.remaining() == 0 ? 0 : in.varlong(); // From format 3.
+    AskedWaits.Wait wait = in.remaining() == 0 ? null : AskedWaits.Wait.read(in); // From format 3.
     return new Call(
-        owner, key, purpose, action, body, result, replyTo, trace, history, name, unsureAt);
+        owner, key, purpose, action, body, result, replyTo, trace, history, name, unsureAt, wait);
   }
 
   @Override
@@ -91,14 +95,18 @@ public record Call(
     ReplyTo.write(replyTo, out);
     history.writeTo(out, body);
     out.string(trace);
-    if (name != 0 || history.leftOpen() || unsureAt != 0) {
+    boolean dated = unsureAt != 0 || askedWait != null;
+    if (name != 0 || history.leftOpen() || dated) {
       out.i64(name);
     }
-    if (history.leftOpen() || unsureAt != 0) {
+    if (history.leftOpen() || dated) {
       out.bool(history.leftOpen());
     }
-    if (unsureAt != 0) {
+    if (dated) {
       out.varint(unsureAt);
+    }
+    if (askedWait != null) {
+      askedWait.writeTo(out);
     }
   }
 
@@ -134,20 +142,24 @@ public record Call(
             traceparent,
             history,
             name,
-            unsureAt);
+            unsureAt,
+            askedWait);
   }
 
   public Call named(long given) {
     return given == name
         ? this
         : new Call(
-            owner, key, purpose, action, body, result, replyTo, trace, history, given, unsureAt);
+            owner, key, purpose, action, body, result, replyTo, trace, history, given, unsureAt,
+            askedWait);
   }
 
   public Call unsure(long at) {
     return at == unsureAt
         ? this
-        : new Call(owner, key, purpose, action, body, result, replyTo, trace, history, name, at);
+        : new Call(
+            owner, key, purpose, action, body, result, replyTo, trace, history, name, at,
+            askedWait);
   }
 
   /** When it was asked for, as far as a restore is concerned. One that is not in doubt is new. */
@@ -192,8 +204,14 @@ public record Call(
     return shown.toString();
   }
 
+  Call waiting(AskedWaits.Wait wait) {
+    return new Call(
+        owner, key, purpose, action, body, result, replyTo, trace, history, name, unsureAt, wait);
+  }
+
+  /** It has no {@link #askedWait}, which ends with the next attempt. */
   Call with(History changed) {
     return new Call(
-        owner, key, purpose, action, body, result, replyTo, trace, changed, name, unsureAt);
+        owner, key, purpose, action, body, result, replyTo, trace, changed, name, unsureAt, null);
   }
 }

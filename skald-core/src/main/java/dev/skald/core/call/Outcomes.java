@@ -1,6 +1,7 @@
 package dev.skald.core.call;
 
 import dev.skald.api.Retry;
+import dev.skald.core.call.AskedWaits.Queued;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.StalledWork;
@@ -101,26 +102,26 @@ final class Outcomes {
     long wait =
         Math.max(leastWait, context.time.backOff(call.history().failures(), flight.policy()));
     long due = context.time.after(wait);
-    if (askedWait > 0) {
-      due = askedWaits.begin(call, askedWait, due);
-    }
-    awaitRetry(calls, due, call, stalled, listener);
+    Queued next = askedWait > 0 ? askedWaits.begin(call, askedWait, due) : new Queued(call, due);
+    awaitRetry(calls, next, stalled, listener);
   }
 
   /** Queues a call again if a clock's leap has made it due within a wait that was asked for. */
   boolean putOffIfEarly(ServiceQueue calls, Key row, Call call, Calls.Listener listener) {
-    long left = askedWaits.end(call, calls.due(row));
+    long left = askedWaits.left(call, calls.due(row));
     if (left == 0) {
       return false;
     }
     calls.remove(row);
     boolean listed = isListed(ServiceQueue.queueOf(row), call);
-    awaitRetry(calls, askedWaits.begin(call, left, 0), call, listed, listener);
+    awaitRetry(calls, askedWaits.begin(call, left, 0), listed, listener);
     return true;
   }
 
   private void awaitRetry(
-      ServiceQueue calls, long due, Call call, boolean stalled, Calls.Listener listener) {
+      ServiceQueue calls, Queued next, boolean stalled, Calls.Listener listener) {
+    Call call = next.call();
+    long due = next.due();
     if (stalled) {
       list(calls, CallQueue.FAILING, due, call, call.history().lastFailure(), listener);
     } else {

@@ -78,6 +78,7 @@ class PacerTest {
         "",
         History.NONE,
         0,
-        0);
+        0,
+        null);
   }
 }
