@@ -12,6 +12,6 @@ since a paused answer's pace is unknown. The third is still kept for one that is
 
 **What remains.** Three stalled holders stop a service's waiting answers until one times out. Two that slow down, but not to a quarter of the pace that the others have shown, are waited for.
 
-**Test.** `AnswerBudgetTest.quickAnswersDoNotWaitForOnesThatStallOrSlowDown`. All eight cases failed before.
+**Test.** `AnswerBudgetTest.quickAnswersDoNotWaitForOnesThatStallOrSlowDown`. All eight cases failed before. `quickAnswersDoNotWaitForThreeThatStallTogether` is expected to fail.
 
 **On the way.** Looking only for silence would miss an answer that drops to a trickle. Taking the pass back from a stalled holder has no bound, as `answersThatAllStallStayWithinTheBudget` would show.

@@ -11,3 +11,4 @@
 **Cost.** A random key passes in an attempt that has confirmed a fixed one.
 
 **Test.** `ParallelRequestsTest`. Its first version passed without the fix, since the confirmed key also came first in the next attempt. It now reverses the order of the answers.
+`aRandomKeyIsNotSentAgainAfterAFixedOneWasConfirmed` shows the cost, and is expected to fail.

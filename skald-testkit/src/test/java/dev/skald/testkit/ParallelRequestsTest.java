@@ -8,6 +8,7 @@ import dev.skald.api.Attempt;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Http;
+import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
 import dev.skald.api.Service;
 import dev.skald.api.Turn;
@@ -17,6 +18,7 @@ import dev.skald.core.request.Request;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An action whose chains of requests run side by side, and leave out what is done. */
 class ParallelRequestsTest {
@@ -46,6 +49,24 @@ class ParallelRequestsTest {
       }
     }
 
+    /** A retry posts a note before the refund, whose key it has no way to repeat. */
+    record Refund() implements Action<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        return attempt
+            .fetch(Http.get(URI.create("http://bank.test/refunded")))
+            .thenCompose(
+                found ->
+                    found.status() == 200
+                        ? post(attempt, "/note")
+                        : CompletableFuture.completedStage("ok"))
+            .thenCompose(noted -> post(attempt, "/refund", "-" + attempt.number()))
+            .thenCompose(
+                refunded ->
+                    attempt.http(Http.get(URI.create("http://bank.test/balance")), Bank::ok));
+      }
+    }
+
     private static CompletionStage<String> bill(Attempt attempt, int item) {
       return attempt
           .fetch(Http.get(URI.create("http://bank.test/mailed/" + item)))
@@ -58,15 +79,21 @@ class ParallelRequestsTest {
     }
 
     private static CompletionStage<String> post(Attempt attempt, String path) {
+      return post(attempt, path, "");
+    }
+
+    private static CompletionStage<String> post(Attempt attempt, String path, String random) {
       return attempt.http(
-          Http.post(URI.create("http://bank.test" + path), path)
-              .header("Idempotency-Key", attempt.idempotencyKey() + path),
-          answer -> {
-            if (answer.status() != 200) {
-              throw answer.retryLater();
-            }
-            return "ok";
-          });
+          Http.post(URI.create("http://bank.test" + path), path + random)
+              .header("Idempotency-Key", attempt.idempotencyKey() + path + random),
+          Bank::ok);
+    }
+
+    private static String ok(Http.Response answer) {
+      if (answer.status() != 200) {
+        throw answer.retryLater();
+      }
+      return "ok";
     }
   }
 
@@ -76,6 +103,15 @@ class ParallelRequestsTest {
       @Override
       public Account apply(Account account, Turn<Account> turn) {
         turn.call(new Bank.Bill());
+        return account;
+      }
+    }
+
+    @Exposed
+    record Return() implements Event<Account> {
+      @Override
+      public Account apply(Account account, Turn<Account> turn) {
+        turn.call(new Bank.Refund());
         return account;
       }
     }
@@ -111,6 +147,32 @@ class ParallelRequestsTest {
     cluster.time().runFor(30_000);
 
     assertThat(posted).filteredOn(path -> path.startsWith("/mail/")).hasSize(ITEMS);
+  }
+
+  @Test
+  @ExpectedToFail("An attempt that has confirmed one new key checks no other")
+  void aRandomKeyIsNotSentAgainAfterAFixedOneWasConfirmed() throws Refusal {
+    Sim sim =
+        Sim.of(
+            App.named("shop")
+                .object("account", new Account(0))
+                .service(Service.of("bank", Bank.class, new Bank())));
+    sim.serve(
+        "bank.test",
+        request -> {
+          String path = request.path();
+          if (path.equals("/balance")) {
+            return FakeResponse.status(posted.contains("/note") ? 200 : 503);
+          } else if (path.equals("/refunded")) {
+            return FakeResponse.status(posted.contains("/refund") ? 200 : 404);
+          }
+          posted.add(path);
+          return FakeResponse.status(200);
+        });
+    sim.send(new Account.Return(), "a");
+    sim.advance(Duration.ofMinutes(1));
+
+    assertThat(posted).containsOnlyOnce("/refund");
   }
 
   /** The first charge of each odd item fails. */

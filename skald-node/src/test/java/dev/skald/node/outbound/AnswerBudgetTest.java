@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AnswerBudgetTest {
   private static final int LIMIT = 30_000_000;
@@ -102,6 +103,12 @@ class AnswerBudgetTest {
 
     assertThat(open).isEqualTo(slowed);
     assertThat(peak).isLessThan(LIMIT + 3 * 3_900_000 + count * READ);
+  }
+
+  @Test
+  @ExpectedToFail("A service has three passes, and each is kept until its answer ends")
+  void quickAnswersDoNotWaitForThreeThatStallTogether() {
+    quickAnswersDoNotWaitForOnesThatStallOrSlowDown(true, 60, 3, 0.9, 0);
   }
 
   @Test
