@@ -12,3 +12,7 @@ stay where they are, and the row of totals lists the lines in use. Serving the n
 **Test.** `FailingCallsTest`. Without the fix, the healthy call had made two of its four attempts after 2 s, or one if the others hung.
 
 `aCallIsRepeatedOnTimeThoughOthersOfItsActionKeepFailing` shows calls that share a line, and is expected to fail.
+
+**Considered for that, and not built.** Until it succeeds, a sound call looks like a dead one, and 700 dead webhooks look like a service that is down. More probes would break the pace that such a service is promised.
+A further line for calls that have failed only a few times would hold every dead call for its first tries: by calculation, 700 of them fill it for 70 s for each try, and a few new ones a second fill it for good.
+Serving the youngest call first has the same limit, and needs a second order of the rows.
