@@ -8,7 +8,7 @@ read null back, and refused it.
 **Fix.** The client reads an omitted collection or string as empty, unless the field is `@Nullable`. It and the test kit write every field that a node requires. A message or an input that
 would not come back the same is stored with those fields written out, which every release can read.
 
-**Cost.** A null in such a field that is not marked `@Nullable` looks the same in an answer, and now reads as empty. Copying a saga's mutable input takes a second read.
+**Cost.** A null in such a field that is not marked `@Nullable` looked the same in an answer, until [the node wrote it out](client-reads-zero-as-null.md). Copying a saga's mutable input takes a second read.
 
 **Tests.** `JacksonTypesTest.anOmittedEmptyValueIsReadAsEmptyAndIsSent` and `aMessageWithAnEmptyValueThatItWouldOmitIsStored`.
 

@@ -6,6 +6,6 @@
 
 **Fix.** That fix is taken back. An omitted boxed primitive is null, as in 0.2.0.
 
-**Cost.** A boxed zero or false is read as null again. Only the node could tell them apart, by writing one of them out. That would change the JSON that every client sees, and was not tried.
+**Cost.** A boxed zero or false was read as null again, until [the node wrote it out](client-reads-zero-as-null.md).
 
 **Test.** `JacksonTypesTest.anOmittedNullIsNotReadAsZero`.

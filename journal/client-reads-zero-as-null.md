@@ -1,15 +1,21 @@
 # The Java client read an omitted `Long` 0 or `Boolean` false as null
 
-**Found** by an independent tester, on a real node, under `@JsonInclude(NON_DEFAULT)`.
+**Found** by an independent tester, on a real node, under `@JsonInclude(NON_DEFAULT)`. A `Date` of 0, a nil `UUID`, an empty tree and a wrapper of `""` went the same way.
+By reading, so did an empty value in a `@Nullable` field or an ordinary class, and a null string or list was read as empty.
 
-**Cause.** The client knew only of omitted strings and collections.
+**Cause.** The answer omitted two values of one field, so no reader could tell them apart.
 
-**Fix.** A boxed primitive that is not `@Nullable` is read as its zero.
+**What failed.** The client read a boxed primitive as its zero. That [misread a null](client-reads-null-as-zero.md), and was taken back.
 
-**Cost.** A null in such a field is omitted too, and is now read as zero.
+**Fix.** The node writes a field that Jackson has omitted, unless the client gives an absent field that very value (`OmittedValues`). That applies to states, results and published results.
+Stored bytes and requests to services are as they were, so no fingerprint or key changes.
 
-**Still open.** An omitted `Date` of 0, nil `UUID`, empty tree or wrapper of `""` is read as null. There, a stray null is likelier than the empty value, and the answer does not say which it was.
+**Rejected.** Reading each answer back, and writing every field if it differs. One zero would have brought out every null.
 
-**Test.** `JacksonTypesTest.anOmittedZeroIsReadAsZeroEvenIfItIsBoxed`.
+**Cost.** Every client sees those fields: a boxed zero, say, or a null in a string under `NON_EMPTY` that is not `@Nullable`. An ordinary class is instantiated to see whether an omitted value is its initial one.
 
-**Taken back.** That cost was a regression, so this bug is open again and its test is expected to fail. See [client-reads-null-as-zero](client-reads-null-as-zero.md).
+**Left as it was.** What a `CUSTOM` filter or an own serializer's `isEmpty` omits, since it may be a secret. A null in an ordinary class, since a getter may give one that the setter does not take.
+By reading, the result of a saga with a callback is shown as it is stored, so a null that is not `@Nullable` may be absent there.
+
+**Test.** `JacksonTypesTest.anOmittedZeroIsReadAsZeroEvenIfItIsBoxed` and the four after it, and `ValuesTest.aZeroThatJsonIncludeWouldOmitReachesTheClient`.
+`StoredValuesTest.jsonIncludeDoesNotHideAnAddedField` used to assert an answer that the client misread.

@@ -8,4 +8,4 @@
 
 **Cost.** As in 0.2.0, the client does not notice a real rename in such a record.
 
-**Test.** `JacksonTypesTest.whatAnOwnSerializerAddsAndOmitsIsNoRename`.
+**Test.** `JacksonTypesTest.whatAnOwnSerializerAddsAndOmitsIsNoRename`. `aRenameIsNoticedInARecordWithItsOwnSerializer` is expected to fail, and shows the cost.

@@ -19,6 +19,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.skald.api.Added;
 import dev.skald.core.json.AnswerJson;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZonedDateTime;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +44,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
@@ -302,7 +305,6 @@ class JacksonTypesTest {
   }
 
   @Test
-  @ExpectedToFail("The answer omits a boxed zero just as it omits a null")
   void anOmittedZeroIsReadAsZeroEvenIfItIsBoxed() {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     record Wallet(Long cents, Boolean open, @Nullable Long limit) {}
@@ -311,6 +313,109 @@ class JacksonTypesTest {
 
     assertThat(read(new String(Codec.of(Wallet.class).write(empty), UTF_8), Wallet.class))
         .isEqualTo(empty);
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record Zeros(Long cents, @Nullable Boolean open, Date at, @Nullable String note, int n) {}
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record Empties(
+      UUID id,
+      JsonNode tree,
+      Id wrapped,
+      Optional<String> text,
+      Object any,
+      @Nullable List<String> list) {}
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record Retries(int n) {
+    Retries() {
+      this(3);
+    }
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Capped(@Added("5") Long cap) {}
+
+  record Flattened(@JsonUnwrapped(prefix = "z_") Zeros zeros) {}
+
+  static Stream<Object> omissible() {
+    Zeros zeros = new Zeros(0L, false, Date.from(Instant.EPOCH), "", 0);
+    return Stream.of(
+        zeros,
+        new Zeros(null, null, null, null, 0),
+        new Flattened(zeros),
+        new Empties(
+            new UUID(0, 0),
+            Json.mapper().createObjectNode(),
+            new Id(""),
+            Optional.of(""),
+            "",
+            List.of()),
+        new Empties(null, null, null, Optional.empty(), null, null),
+        new Cart(null, null, null, ""),
+        new Retries(),
+        new Capped(null));
+  }
+
+  @ParameterizedTest
+  @MethodSource("omissible")
+  void anAnswerHasWhatItsAbsenceWouldNotSay(Object value) {
+    JavaType type = Json.mapper().constructType(value.getClass());
+
+    for (byte[] answer : List.of(Codec.of(type).write(value), Json.writeAnswer(value))) {
+      assertThat(read(new String(answer, UTF_8), value.getClass())).isEqualTo(value);
+    }
+  }
+
+  static final class Redacting extends ValueSerializer<String> {
+    @Override
+    public boolean isEmpty(SerializationContext context, String text) {
+      return true;
+    }
+
+    @Override
+    public void serialize(String text, JsonGenerator out, SerializationContext context) {
+      out.writeString(text);
+    }
+  }
+
+  @Test
+  void andNothingElseThatIsToBeOmitted() {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    record Secret(@JsonSerialize(using = Redacting.class) String pin) {}
+
+    assertThat(
+            List.of(
+                new Cart(List.of(), Map.of(), "", null),
+                new Defaults(0, false, null, Optional.empty()),
+                new Zeros(null, null, null, null, 0),
+                new Secret("1234")))
+        .allSatisfy(value -> assertThat(Json.writeAnswer(value)).asString(UTF_8).isEqualTo("{}"));
+  }
+
+  @Test
+  void whatIsStoredOrSentToAServiceStillOmitsIt() {
+    Zeros zeros = new Zeros(0L, false, null, "", 0);
+
+    assertThat(List.of(Json.write(zeros), Json.writeExactly(zeros)))
+        .allSatisfy(json -> assertThat(json).asString(UTF_8).isEqualTo("{}"));
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  public static final class Basket {
+    public List<String> lines;
+    public List<String> gifts = List.of();
+    public String note = "none";
+  }
+
+  @Test
+  void anOrdinaryClassKeepsItsEmptyValueToo() {
+    Basket basket = new Basket();
+    basket.lines = List.of();
+    basket.note = "";
+
+    assertThat(Json.writeAnswer(basket)).asString(UTF_8).isEqualTo("{\"lines\":[],\"note\":\"\"}");
   }
 
   @Test
@@ -361,6 +466,13 @@ class JacksonTypesTest {
 
     assertThat(slip.cents()).isEqualTo(500);
     assertThat(slip.note()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("An own serializer may add and omit any field, so the two show no rename")
+  void aRenameIsNoticedInARecordWithItsOwnSerializer() {
+    assertThatThrownBy(() -> read("{'euros':5,'display':'$5'}", Slip.class))
+        .hasMessageContainingAll("cents", "euros");
   }
 
   private static <T> T read(String json, Class<T> type) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
@@ -62,6 +63,29 @@ class ValuesTest {
 
     assertThat(List.of("a", "b", "c").stream().map(key -> sim.state(Log.class, key).text()))
         .containsOnly("first");
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record Purse(Long cents) {}
+
+  @Test
+  void aZeroThatJsonIncludeWouldOmitReachesTheClient() {
+    Saga<Stops, Purse> saga =
+        Saga.of(
+            "spend",
+            Stops.class,
+            plan ->
+                plan.step("a", (stops, done) -> new Log.Write("").to("a"))
+                    .map(any -> new Purse(0L)));
+    Sim sim =
+        Sim.of(
+            App.named("shop").object("log", new Log("")).object("purse", new Purse(0L)).saga(saga));
+
+    SagaRun<Purse> run = sim.start(saga, "s", new Stops(List.of()));
+    run.await();
+
+    assertThat(List.of(run.result(Purse.class), sim.state(Purse.class, "p")))
+        .containsOnly(new Purse(0L));
   }
 
   sealed interface Payment {}

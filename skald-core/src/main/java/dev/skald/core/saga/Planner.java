@@ -387,7 +387,7 @@ final class Planner {
     Handler callback = replyTo == null || object == null ? null : object.handler(replyTo.handler());
     return callback != null
         ? callback.resultCodec().toStore(value)
-        : catalog.tagged(value, Json.write(value));
+        : catalog.tagged(value, Json.writeAnswer(value));
   }
 
   /** Use it only inside the application's code. */

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
@@ -104,7 +103,10 @@ final class AnswerRecords extends ValueInstantiator.Delegating {
           switch (omission) {
             case NEVER -> MissingFields.valueFor(type, field, context);
             case OF_A_STRAY_NULL -> MissingFields.statedValue(type, field, context);
-            case OF_A_VALUE -> field.optional() ? null : emptyValue(field.type(), context);
+            case OF_A_VALUE ->
+                isEmptyIfOmitted(field)
+                    ? context.findRootValueDeserializer(field.type()).getEmptyValue(context)
+                    : null;
           };
       if (value != null) {
         given.assignParameter(property, value);
@@ -120,10 +122,9 @@ final class AnswerRecords extends ValueInstantiator.Delegating {
     return record;
   }
 
-  private static @Nullable Object emptyValue(JavaType type, DeserializationContext context) {
-    return type.isContainerType() || type.hasRawClass(String.class)
-        ? context.findRootValueDeserializer(type).getEmptyValue(context)
-        : null;
+  static boolean isEmptyIfOmitted(RecordField field) {
+    return !field.optional()
+        && (field.type().isContainerType() || field.type().hasRawClass(String.class));
   }
 
   private record Gap(String missing, Set<String> written) {}

@@ -71,6 +71,8 @@ public final class Codec<T> {
   /** Leaves out all that {@code @JsonInclude} asks. */
   private final RootWriter shown;
 
+  private final RootWriter answers;
+
   private Codec(JavaType type, @Nullable Supplier<@Nullable Object> initial, Form form) {
     this(type, initial, form, Migrations.NONE, Set.of());
   }
@@ -95,6 +97,7 @@ public final class Codec<T> {
     writer =
         form.seals() && form != Form.DOCUMENT ? plain.withAttribute(OmittedNulls.NO_STATE) : plain;
     shown = form.seals() ? new RootWriter(Mappers.STORE, type) : writer;
+    answers = shown.withAttribute(OmittedValues.ANSWER);
   }
 
   private ObjectReader withInitial(ObjectReader plain) {
@@ -525,7 +528,7 @@ public final class Codec<T> {
 
   /** Writes a value that only goes to a client. */
   public byte[] write(@Nullable T value) {
-    return isUntyped(type) ? Json.write(value) : Json.validText(shown.write(value));
+    return isUntyped(type) ? Json.writeAnswer(value) : Json.validText(answers.write(value));
   }
 
   /** Whether no part of a value can be changed, so that turns may share it. */

@@ -37,6 +37,7 @@ public final class Json {
   private static final byte[] REPLACEMENT = {'F', 'F', 'F', 'D'};
   private static final ObjectWriter WRITER = Mappers.STORE.writer();
   private static final ObjectWriter SHOWN = WRITER.withAttribute(NoResult.SHOWN, true);
+  private static final ObjectWriter ANSWERS = SHOWN.withAttribute(OmittedValues.ANSWER, true);
   private static final ObjectWriter REQUESTS = Mappers.REQUESTS.writer();
   private static final ObjectReader TREES = Mappers.TREE.readerFor(JsonNode.class);
 
@@ -58,6 +59,11 @@ public final class Json {
   /** Writes a value by the classes that it has, with the type tags that those ask for. */
   public static byte[] write(@Nullable Object value) {
     return validText(writeExactly(SHOWN, itemsIfContainer(value)));
+  }
+
+  /** As {@link #write}, for a client, with every field that it could not do without. */
+  public static byte[] writeAnswer(@Nullable Object value) {
+    return validText(writeExactly(ANSWERS, itemsIfContainer(value)));
   }
 
   /** As {@link #write}, but half a character stays, for the reader to keep or refuse. */

@@ -58,7 +58,9 @@ final class Mappers {
 
   /** For what Skald writes and reads back. */
   static final JsonMapper STORE =
-      stored(JsonMapper.builder(factory(MAX_DEPTH, Json.MAX_NAME))).build();
+      stored(JsonMapper.builder(factory(MAX_DEPTH, Json.MAX_NAME)))
+          .addModule(new SimpleModule("omitted").setSerializerModifier(new OmittedValues()))
+          .build();
 
   /** As {@link #STORE}, for the values that have a {@link Seal}. */
   static final JsonMapper STATE =

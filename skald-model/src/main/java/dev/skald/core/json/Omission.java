@@ -32,6 +32,14 @@ enum Omission {
     };
   }
 
+  /** Whether values are left out, and not by a filter of the application's. */
+  static boolean followsJacksonsRule(@Nullable JsonInclude own, @Nullable JsonInclude ofClass) {
+    return switch (include(own, ofClass)) {
+      case NON_NULL, NON_ABSENT, NON_EMPTY, NON_DEFAULT -> true;
+      case ALWAYS, USE_DEFAULTS, CUSTOM -> false;
+    };
+  }
+
   private static JsonInclude.Include include(
       @Nullable JsonInclude own, @Nullable JsonInclude ofClass) {
     JsonInclude include =

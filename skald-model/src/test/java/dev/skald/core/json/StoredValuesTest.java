@@ -505,7 +505,9 @@ class StoredValuesTest {
     assertThat(codec.fromStore(Codec.withDefaults(new Before(0)).toStore(new Before(5))))
         .isEqualTo(new After(5, "EUR", "basic", "new", 500));
     assertThat(codec.fromStore(codec.toStore(blank))).isEqualTo(blank);
-    assertThat(codec.write(blank)).isEqualTo(json("{'cents':5}"));
+    assertThat(codec.write(blank))
+        .as("a client would take an absent currency for the one in @Added")
+        .isEqualTo(json("{'cents':5,'currency':null}"));
     assertThat(codec.fromStore(json("{'cents':5}")))
         .as("as format 2 stored it, with nulls and zeros left out")
         .isEqualTo(new After(5, "EUR", "basic", null, 0));
