@@ -10,6 +10,6 @@ an enum's field with `@JsonFormat`, and the creator of a class that stands for a
 **Two regressions went with it.** The fallback's own key could not be stored in a map with `@JsonSerialize(keyUsing)`, as a tester saw. Nor, by reading, could a `defaultImpl` that is not listed as a subtype,
 since its own tag is unknown to Jackson's reader.
 
-**Still open.** A field with its own `@JsonSerialize` takes the fallback, since only that serializer knows how the fallback itself is spelt. So does a class that is stored as a number, or whose `equals` goes by identity.
+**Still open.** A class that is stored as a number, or whose `equals` goes by identity, takes the fallback. For a field with its own `@JsonSerialize`, see [own-serializer-takes-fallback](own-serializer-takes-fallback.md).
 
 **Test.** `FallbacksTest`, and `UnknownFieldsTest.norDoesTheDefaultImplOfAField` and the two after it.

@@ -16,7 +16,6 @@ import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
-import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.deser.ContextualKeyDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
@@ -55,7 +54,7 @@ final class OwnFallbacks extends ValueDeserializerModifier {
     return standard instanceof BeanDeserializerBase
             && Annotations.any(bean.getBeanClass())
             && Annotations.describe(bean.getBeanClass()).findJsonValueAccessor() != null
-        ? new TextReader(standard)
+        ? new TextReader(standard, FieldSpelling.NONE)
         : standard;
   }
 
@@ -106,11 +105,6 @@ final class OwnFallbacks extends ValueDeserializerModifier {
     return constant instanceof Enum<?> named && Integer.toString(named.ordinal()).equals(stored);
   }
 
-  /** A field with a serializer of its own does not show how the fallback itself is stored. */
-  private static boolean isRespelt(@Nullable BeanProperty property) {
-    return property != null && property.getAnnotation(JsonSerialize.class) != null;
-  }
-
   private static RuntimeException unknown(JsonParser parser) {
     return Problems.field(parser, "has a constant that this build lacks");
   }
@@ -122,14 +116,17 @@ final class OwnFallbacks extends ValueDeserializerModifier {
     /** Whether its field's format stores a constant's position. */
     private final boolean byIndex;
 
+    private final FieldSpelling spelling;
+
     Reader(ValueDeserializer<?> own) {
-      this(own, false);
+      this(own, false, FieldSpelling.NONE);
     }
 
-    private Reader(ValueDeserializer<?> own, boolean byIndex) {
+    private Reader(ValueDeserializer<?> own, boolean byIndex, FieldSpelling spelling) {
       super(Enum.class);
       this.own = own;
       this.byIndex = byIndex;
+      this.spelling = spelling;
     }
 
     @Override
@@ -145,7 +142,7 @@ final class OwnFallbacks extends ValueDeserializerModifier {
       boolean index =
           format != null
               && (format.shape().isNumeric() || format.shape() == JsonFormat.Shape.ARRAY);
-      return isRespelt(property) ? reader : new Reader(reader, index);
+      return new Reader(reader, index, new FieldSpelling(property));
     }
 
     @Override
@@ -180,7 +177,8 @@ final class OwnFallbacks extends ValueDeserializerModifier {
       if (!isSpelt(constant, stored)
           && !(byIndex && isIndexOf(constant, stored))
           && (numeric ? NUMBERS : TEXTS)
-              .stream().anyMatch(text -> gives(own, constant, text, numeric, context))) {
+              .stream().anyMatch(text -> gives(own, constant, text, numeric, context))
+          && !spelling.mayWrite(constant, stored)) {
         throw unknown(parser);
       }
       return constant;
@@ -209,13 +207,16 @@ final class OwnFallbacks extends ValueDeserializerModifier {
 
   /** For a class with a {@code @JsonValue}. */
   private static final class TextReader extends DelegatingDeserializer {
-    TextReader(ValueDeserializer<?> own) {
+    private final FieldSpelling spelling;
+
+    TextReader(ValueDeserializer<?> own, FieldSpelling spelling) {
       super(own);
+      this.spelling = spelling;
     }
 
     @Override
     protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> own) {
-      return new TextReader(own);
+      return new TextReader(own, spelling);
     }
 
     @Override
@@ -223,7 +224,7 @@ final class OwnFallbacks extends ValueDeserializerModifier {
         DeserializationContext context, @Nullable BeanProperty property) {
       ValueDeserializer<?> reader = getDelegatee().createContextual(context, property);
       boolean formatted = property != null && property.getAnnotation(JsonFormat.class) != null;
-      return formatted || isRespelt(property) ? reader : new TextReader(reader);
+      return formatted ? reader : new TextReader(reader, new FieldSpelling(property));
     }
 
     @Override
@@ -232,7 +233,8 @@ final class OwnFallbacks extends ValueDeserializerModifier {
       Object value = super.deserialize(parser, context);
       if (stored != null
           && !isSpelt(value, stored)
-          && gives(getDelegatee(), value, TEXTS.getFirst(), false, context)) {
+          && gives(getDelegatee(), value, TEXTS.getFirst(), false, context)
+          && !spelling.mayWrite(value, stored)) {
         throw unknown(parser);
       }
       return value;
@@ -241,9 +243,15 @@ final class OwnFallbacks extends ValueDeserializerModifier {
 
   static final class KeyReader extends KeyDeserializer implements ContextualKeyDeserializer {
     private final KeyDeserializer own;
+    private final FieldSpelling spelling;
 
     KeyReader(KeyDeserializer own) {
+      this(own, FieldSpelling.NONE);
+    }
+
+    private KeyReader(KeyDeserializer own, FieldSpelling spelling) {
       this.own = own;
+      this.spelling = spelling;
     }
 
     @Override
@@ -258,14 +266,15 @@ final class OwnFallbacks extends ValueDeserializerModifier {
           own instanceof ContextualKeyDeserializer contextual
               ? contextual.createContextual(context, property)
               : own;
-      return isRespelt(property) ? reader : new KeyReader(reader);
+      return new KeyReader(reader, new FieldSpelling(property));
     }
 
     @Override
     public Object deserializeKey(String stored, DeserializationContext context) {
       Object constant = own.deserializeKey(stored, context);
       if (!isKey(constant, stored)
-          && TEXTS.stream().anyMatch(text -> gives(constant, text, context))) {
+          && TEXTS.stream().anyMatch(text -> gives(constant, text, context))
+          && !spelling.mayWriteKey(constant, stored)) {
         throw unknown(context.getParser());
       }
       return constant;

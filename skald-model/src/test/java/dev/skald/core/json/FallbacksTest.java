@@ -13,6 +13,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,7 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.util.StdConverter;
 
 /** An application's fallback reads what 0.2.0 stored, but never a newer build's constant. */
 class FallbacksTest {
@@ -228,13 +230,76 @@ class FallbacksTest {
   }
 
   @Test
-  @ExpectedToFail("A field with a serializer of its own does not show how the fallback is stored")
   void aFieldWithItsOwnSerializerTakesNoFallback() {
     record Older(@JsonSerialize(keyUsing = Initial.class) Map<Tier, Integer> counts) {}
 
     assertThatThrownBy(
             () -> Codec.withoutDefaults(Older.class).fromStore(json("{'counts':{'p':1}} ")))
         .isInstanceOf(UnreadableException.class);
+  }
+
+  static final class Lower extends ValueSerializer<Object> {
+    @Override
+    public void serialize(Object constant, JsonGenerator out, SerializationContext context) {
+      out.writeString(constant == null ? "none" : constant.toString().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  static final class ToLower extends StdConverter<Tier, String> {
+    @Override
+    public String convert(Tier tier) {
+      return tier.key();
+    }
+  }
+
+  static final class AllLower extends ValueSerializer<List<Tier>> {
+    @Override
+    public void serialize(List<Tier> tiers, JsonGenerator out, SerializationContext context) {
+      out.writeStartArray();
+      tiers.forEach(tier -> out.writeString(tier.key()));
+      out.writeEndArray();
+    }
+  }
+
+  record Respelt(
+      @JsonSerialize(using = Lower.class) Tier one,
+      @JsonSerialize(converter = ToLower.class) Tier converted,
+      @JsonSerialize(contentUsing = Lower.class) List<Tier> items,
+      @JsonSerialize(contentConverter = ToLower.class) List<Tier> convertedItems,
+      @JsonSerialize(contentUsing = Lower.class) Optional<Tier> maybe,
+      @JsonSerialize(keyUsing = Initial.class) Map<Tier, Tier> map,
+      @JsonSerialize(nullsUsing = Lower.class) @Nullable Nulled none,
+      @JsonSerialize(using = AllLower.class) List<Tier> whole) {}
+
+  private static final String RESPELT =
+      "{'one':'basic','converted':'basic','items':['basic'],'convertedItems':['basic'],"
+          + "'maybe':'basic','map':{'b':'BASIC'},'none':'none','whole':['basic']} ";
+
+  @Test
+  void butItStoresTheFallbackInItsOwnSpelling() {
+    Codec<Respelt> codec = Codec.withoutDefaults(Respelt.class);
+
+    assertThat(codec.toStore(codec.fromStore(json(RESPELT)))).isEqualTo(json(RESPELT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"one", "converted", "items", "convertedItems", "maybe", "b", "none"})
+  void norDoesAnyKindOfSerializerForOneConstant(String field) {
+    assertANewerConstantWaitsIn(field);
+  }
+
+  @Test
+  @ExpectedToFail("A serializer of a whole list can't be asked how it stores one item")
+  void norDoesASerializerOfAWholeList() {
+    assertANewerConstantWaitsIn("whole");
+  }
+
+  private static void assertANewerConstantWaitsIn(String field) {
+    byte[] newer = json(RESPELT.replaceFirst("('" + field + "':\\[?)'\\w+'", "$1'platinum'"));
+
+    assertThatThrownBy(() -> Codec.withoutDefaults(Respelt.class).fromStore(newer))
+        .isInstanceOf(UnreadableException.class)
+        .hasMessageContaining("a constant that this build lacks");
   }
 
   record Nulled(@JsonValue String text) {

@@ -1,0 +1,14 @@
+# An older build stored its fallback over a newer constant in a field with its own serializer
+
+**Found** by us, as what [an earlier fix](field-fallbacks-erase-newer-values.md) left.
+
+**Cause.** The guard must let the fallback itself through, and did not know how such a field spells it. So any `@JsonSerialize` turned the guard off.
+
+**Fix.** When a stored text gives the fallback, the field's serializer or converter is asked to write that constant (`FieldSpelling`). If it writes another text, the turn waits for the newer build.
+
+**Cost.** One or two calls of that code for each fallback that is read in its spelling. As for other fields, retiring a constant into the fallback takes a migration.
+
+**Still open.** Code that writes a whole list or map can't be asked about one item. Nor can code that throws outside its record, or never writes the same text twice.
+Waiting there would keep the fallback itself from being stored, which works on 0.2.0, so such a field takes the fallback.
+
+**Test.** `FallbacksTest.aFieldWithItsOwnSerializerTakesNoFallback` and the two after it. `norDoesASerializerOfAWholeList` is expected to fail.
