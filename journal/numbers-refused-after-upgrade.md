@@ -11,4 +11,4 @@ or with `shape = STRING`, a `TreeSet` under `@JsonDeserialize(as = LinkedHashSet
 
 **Test.** `ClassMarksTest.aViewGoesOnSortingUnderAnotherName` and `aFieldThatStatesItsOwnFormNeedsNoMark`, and two in `StoredValuesTest` that used to assert the refusals:
 `aNumberKeepsItsClassWhereTheTypeLeavesThatOpen` and `beforeATypesTagASortedMapIsRefused`.
-`beforeATypesTagANumberKeepsItsClass` is expected to fail: such a number keeps its value, but not its class.
+A number before a tag has [since kept its class](number-before-tag-changes-class.md).

@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -93,6 +94,9 @@ final class ClassMarks {
   /** Where those marks begin that have made a difference. */
   private final BitSet used = new BitSet();
 
+  /** Where the marked numbers in {@link MarkedBuffers} end, by the identity of their texts. */
+  private final IdentityHashMap<String, Integer> buffered = new IdentityHashMap<>(0);
+
   /** Whether a value was copied whose place in the JSON is not known. */
   private boolean copiedBlind;
 
@@ -113,21 +117,40 @@ final class ClassMarks {
   /** Call it at a number, which was read as {@code plain}. */
   Number number(JsonParser parser, Number plain) {
     String text = parser.getString();
-    int end = endOf(parser);
+    int end = buffered.getOrDefault(text, endOf(parser));
+    Number number = asMarked(text, end);
+    // A buffer may read a number's text as a wider class than it would have with no mark.
+    if (number == null || (number.getClass() == plain.getClass() && !buffered.containsKey(text))) {
+      return plain;
+    }
+    used.set(end);
+    return number;
+  }
+
+  /** Call it at a number. Gives the text by which a buffer keeps its mark, if it has one. */
+  @Nullable String textToBuffer(JsonParser parser) {
+    String text = parser.getString();
+    int end = buffered.getOrDefault(text, endOf(parser));
+    if (asMarked(text, end) == null) {
+      return null;
+    }
+    String unique = new String(text);
+    buffered.put(unique, end);
+    return unique;
+  }
+
+  private @Nullable Number asMarked(String text, int end) {
     for (NumberClass marked : NumberClass.values()) {
       if (marked.tabs() == tabsAt(end)) {
         try {
           Number number = marked.parse.apply(text);
-          if (number.getClass() != plain.getClass() && number.toString().equals(text)) {
-            used.set(end);
-            return number;
-          }
+          return number.toString().equals(text) ? number : null;
         } catch (NumberFormatException byChance) {
-          return plain;
+          return null;
         }
       }
     }
-    return plain;
+    return null;
   }
 
   /** Call it at the end of a map or a set, with its keys or its members. */

@@ -76,8 +76,8 @@ final class Mappers {
       STORE.rebuild().annotationIntrospector(new JacksonAnnotationIntrospector()).build();
 
   // As STORE and STATE, for JSON that has ClassMarks.
-  static final JsonMapper MARKED_STORE = STORE.rebuild().addModule(MarkedReaders.module()).build();
-  static final JsonMapper MARKED_STATE = STATE.rebuild().addModule(MarkedReaders.module()).build();
+  static final JsonMapper MARKED_STORE = marked(STORE);
+  static final JsonMapper MARKED_STATE = marked(STATE);
 
   /** For what Skald's own client sends. */
   static final JsonMapper REQUESTS =
@@ -112,6 +112,14 @@ final class Mappers {
 
   private static JsonMapper.Builder stored(JsonMapper.Builder builder) {
     return exact(common(builder))
+  private static JsonMapper marked(JsonMapper plain) {
+    return plain
+        .rebuild()
+        .addModule(MarkedReaders.module())
+        .deserializationContexts(new MarkedBuffers())
+        .build();
+  }
+
         .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .annotationIntrospector(new LosslessAnnotations())
         .addHandler(new SkippedFields.Collector())

@@ -38,7 +38,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonNaming;
@@ -399,26 +398,30 @@ class StoredValuesTest {
     assertThat(new String(stored, UTF_8)).endsWith("\"total\":7,\"added\":1} ");
   }
 
+  private static final List<Number> NUMBERS =
+      List.of(
+          5,
+          5L,
+          -5L,
+          2_000_000_000,
+          2_000_000_000L,
+          1L << 40,
+          Long.MAX_VALUE,
+          0.1,
+          1e20,
+          -0.0,
+          0.1f,
+          (short) 5,
+          (byte) 5,
+          BigInteger.TEN,
+          BigDecimal.TEN,
+          new BigDecimal("1.50"));
+
   @Test
   void aNumberKeepsItsClassWhereTheTypeLeavesThatOpen() {
     record Loose(Object one, Number number, Map<String, Object> more, List<Object> items) {}
-    List<Number> numbers =
-        List.of(
-            5,
-            5L,
-            -5L,
-            1L << 40,
-            0.1,
-            1e20,
-            -0.0,
-            0.1f,
-            (short) 5,
-            (byte) 5,
-            BigInteger.TEN,
-            BigDecimal.TEN,
-            new BigDecimal("1.50"));
 
-    for (Number number : numbers) {
+    for (Number number : NUMBERS) {
       Loose loose =
           new Loose(
               number,
@@ -457,12 +460,43 @@ class StoredValuesTest {
   }
 
   @Test
-  @ExpectedToFail("Jackson replays the fields before a tag from a buffer, which has no marks")
   void beforeATypesTagANumberKeepsItsClass() {
     record Log(TaggedLate entry) {}
-    Log log = new Log(new Late(Map.of("n", 2L), "late", 3L));
 
-    assertThat(roundTrip(log)).isEqualTo(log);
+    for (Number number : NUMBERS) {
+      Log log = new Log(new Late(Map.of("n", number, "all", List.of(2, number)), "late", number));
+      assertThat(roundTrip(log)).isEqualTo(log);
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.DEDUCTION)
+  sealed interface Guessed {}
+
+  record Leaf(Object any, long count, double share, JsonNode tree, int leaf) implements Guessed {}
+
+  record Branch(Object any, Guessed inner) implements Guessed {}
+
+  @Test
+  void soItDoesInABufferInsideAnother() {
+    record Log(Guessed entry) {}
+
+    for (Number number : NUMBERS) {
+      Leaf leaf = new Leaf(number, 2_000_000_000L, 0.1, Json.tree(json("[1,1.50]")), 1);
+      Log log = new Log(new Branch(number, new Branch(List.of(number), leaf)));
+      assertThat(roundTrip(log)).isEqualTo(log);
+    }
+  }
+
+  @Test
+  void anAddedFieldBeforeATagKeepsItsNumbersClassOrTheTurnWaits() {
+    record Log(TaggedLate entry) {}
+    Codec<Log> older = Codec.withoutDefaults(Log.class);
+    UnknownFields.Place place = new UnknownFields().at("");
+    byte[] stored = json("{'entry':{'more':2 \t,'before':{},'kind':'late','after':3}} ");
+
+    Log read = older.fromStore(stored, place);
+
+    assertThatThrownBy(() -> older.toStore(read, place)).isInstanceOf(UnreadableException.class);
   }
 
   @Test
