@@ -13,7 +13,7 @@ undoes a reader that renames a field, a constructor that prunes a map, and a get
 **Cost.** One more write at each turn's read of a type that is not made of plain records alone, and two more parses if the texts differ. Not measured.
 A field that such a reader retires is now kept, like one removed from a plain record, unless 0.2.0 wrote the value last.
 
-**Still open.** A field that the older build ignores by name (`@JsonIgnore`) is dropped: nothing tells one that is not stored yet from one that is no longer to be stored.
-By reading, so is one in a value that holds a raw JSON object, or that was too large to be written in full.
+**Still open.** By reading, a field is dropped from a value that holds a raw JSON object, or that was too large to be written in full.
+See also [ignored-name-erases-newer-field](ignored-name-erases-newer-field.md) and [schema-number-loses-added-field](schema-number-loses-added-field.md).
 
 **Test.** `SwallowedFieldsTest`, and `IgnoreUnknownTest.anAddedFieldOutlastsAnApplicationsOwnReader`.

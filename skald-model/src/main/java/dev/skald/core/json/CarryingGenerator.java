@@ -30,13 +30,17 @@ final class CarryingGenerator extends JsonGeneratorDelegate {
   /** Adds no marks, since those fields bring their own. */
   private final JsonGenerator plain;
 
-  private final Consumer<Source> ended;
+  /** Null unless it only traces. */
+  private final @Nullable Consumer<Source> ended;
 
   /** The values that their own serializers are writing, by the depth of their JSON objects. */
   private final Map<Integer, Object> ownByDepth = new HashMap<>();
 
   private CarryingGenerator(
-      JsonGenerator plain, boolean marked, Lineage.Bequest bequest, Consumer<Source> ended) {
+      JsonGenerator plain,
+      boolean marked,
+      Lineage.Bequest bequest,
+      @Nullable Consumer<Source> ended) {
     super(marked ? new ClassMarks.Generator(plain) : plain, false);
     this.plain = plain;
     this.bequest = bequest;
@@ -46,7 +50,7 @@ final class CarryingGenerator extends JsonGeneratorDelegate {
   /** With {@code marked}, it also writes {@link ClassMarks}. */
   static byte[] write(
       ObjectWriter writer, @Nullable Object value, Lineage.Bequest bequest, boolean marked) {
-    return write(writer, value, plain -> new CarryingGenerator(plain, marked, bequest, any -> {}));
+    return write(writer, value, plain -> new CarryingGenerator(plain, marked, bequest, null));
   }
 
   /** Carries nothing, and adds to {@code sources} as each object ends. */
@@ -78,6 +82,11 @@ final class CarryingGenerator extends JsonGeneratorDelegate {
     }
   }
 
+  /** Whether its JSON is only for comparing, and will not be stored. */
+  boolean traces() {
+    return ended != null;
+  }
+
   /** Whether the object that is being written will get a stored field of that name. */
   boolean carries(String name) {
     return fieldsOf(source()).containsKey(name);
@@ -102,7 +111,7 @@ final class CarryingGenerator extends JsonGeneratorDelegate {
   public JsonGenerator writeEndObject() {
     Source source = source();
     fieldsOf(source).forEach((name, value) -> value.serialize(plain.writeName(name)));
-    if (!(source.value() instanceof RootWriter.Holder<?>)) {
+    if (ended != null && !(source.value() instanceof RootWriter.Holder<?>)) {
       ended.accept(source);
     }
     return super.writeEndObject();

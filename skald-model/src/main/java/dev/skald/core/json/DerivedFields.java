@@ -66,7 +66,12 @@ final class DerivedFields extends ValueSerializerModifier {
       if (out instanceof CarryingGenerator carrying && carrying.carries(getName())) {
         return;
       }
-      if (!(owner instanceof Record) && OmittedNulls.isAskedFor(this) && get(owner) == null) {
+      // SwallowedFields must see the helper, to find a stored field of its name.
+      boolean traced = out instanceof CarryingGenerator carrying && carrying.traces();
+      if (!traced
+          && !(owner instanceof Record)
+          && OmittedNulls.isAskedFor(this)
+          && get(owner) == null) {
         return;
       }
       int before = out.streamWriteContext().getEntryCount();

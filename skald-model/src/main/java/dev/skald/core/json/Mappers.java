@@ -69,6 +69,8 @@ final class Mappers {
           .addModule(new SimpleModule("fallbacks").setDeserializerModifier(new OwnFallbacks()))
           .addModule(new SimpleModule("nulls").setSerializerModifier(new OmittedNulls()))
           .addModule(new SimpleModule("derived").setSerializerModifier(new DerivedFields()))
+          .addModule(
+              new SimpleModule("values").setSerializerModifier(new OwnSerializer.OfJsonValues()))
           .build();
 
   /** As {@link #STORE}, but {@code ignoreUnknown} has its way, as it had in earlier formats. */
@@ -110,8 +112,6 @@ final class Mappers {
         .build();
   }
 
-  private static JsonMapper.Builder stored(JsonMapper.Builder builder) {
-    return exact(common(builder))
   private static JsonMapper marked(JsonMapper plain) {
     return plain
         .rebuild()
@@ -120,6 +120,8 @@ final class Mappers {
         .build();
   }
 
+  private static JsonMapper.Builder stored(JsonMapper.Builder builder) {
+    return exact(common(builder))
         .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .annotationIntrospector(new LosslessAnnotations())
         .addHandler(new SkippedFields.Collector())

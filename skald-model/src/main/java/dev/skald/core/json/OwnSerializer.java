@@ -1,12 +1,20 @@
 package dev.skald.core.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import java.lang.reflect.Field;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.jackson.JsonValueSerializer;
 import tools.jackson.databind.ser.std.DelegatingSerializer;
 
 /** Tells a {@link CarryingGenerator} which value the application's own code is about to write. */
@@ -40,6 +48,32 @@ final class OwnSerializer extends DelegatingSerializer {
       carrying.writeFor(value, () -> super.serialize(value, out, context));
     } else {
       super.serialize(value, out, context);
+    }
+  }
+
+  /**
+   * Traces a value whose {@code @JsonValue} is an object. Not one that only wraps that object, for
+   * an entry that it drops is no field.
+   */
+  static final class OfJsonValues extends ValueSerializerModifier {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public ValueSerializer<?> modifySerializer(
+        SerializationConfig config, BeanDescription.Supplier bean, ValueSerializer<?> standard) {
+      AnnotatedMember json =
+          standard instanceof JsonValueSerializer ? bean.get().findJsonValueAccessor() : null;
+      if (json == null || !isObject(json.getRawType())) {
+        return standard;
+      }
+      List<Field> fields = Fields.stored(bean.getBeanClass());
+      return fields.size() == 1 && isObject(fields.getFirst().getType())
+          ? standard
+          : new OwnSerializer(standard);
+    }
+
+    private static boolean isObject(Class<?> type) {
+      return Map.class.isAssignableFrom(type) || JsonNode.class.isAssignableFrom(type);
     }
   }
 }

@@ -28,7 +28,7 @@ import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * Finds the stored fields that a read has passed over without telling, by comparing the stored JSON
- * with what this build writes for the value that it read. They are of two kinds:
+ * with what this build writes for the value that it read. They are of three kinds:
  *
  * <ul>
  *   <li>A field that its writer stored, and that this build only {@linkplain DerivedFields
@@ -36,6 +36,8 @@ import tools.jackson.databind.util.TokenBuffer;
  *   <li>A field that the application's own reader {@linkplain PassedOverFields seems to have passed
  *       over}. If the rest of the record is not as it was stored, that reader has converted an
  *       older form, and nothing is kept.
+ *   <li>A field that this build {@linkplain IgnoredNames ignores by name}. It may have been retired
+ *       too, so it is kept in the same way.
  * </ul>
  */
 final class SwallowedFields {
@@ -182,7 +184,7 @@ final class SwallowedFields {
               keep(record, name, before); // Without its mark it would pass for a real field.
             }
           } else if (now == null) {
-            if (swallows && owner != null) {
+            if (owner != null && (ownRead ? swallows : isIgnored(owner, name, before))) {
               skipped.addPassedOver(owner, name, copy(before));
             }
           } else if (record != null
@@ -192,6 +194,10 @@ final class SwallowedFields {
             keep(record, name, before);
           }
         });
+  }
+
+  private static boolean isIgnored(Object owner, String name, JsonSpan stored) {
+    return !stored.isDerived() && IgnoredNames.has(owner.getClass(), name);
   }
 
   private void keep(Object record, String name, JsonSpan field) {
@@ -215,7 +221,15 @@ final class SwallowedFields {
         && (written.isScalar()
             ? stored.text().strip().equals(written.text().strip())
             : stored.items.size() == written.items.size()
-                && stored.fields.size() >= written.fields.size());
+                && stored.fields.size()
+                    >= written.fields.values().stream()
+                        .filter(field -> !isDerivedNull(field))
+                        .count());
+  }
+
+  /** It is traced, but may not have been stored. */
+  private static boolean isDerivedNull(JsonSpan field) {
+    return field.isDerived() && field.isScalar() && field.text().strip().equals("null");
   }
 
   /** A set may be written in another order, so items are paired by their scalar fields. */

@@ -9,11 +9,14 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -278,11 +281,80 @@ class SwallowedFieldsTest {
   }
 
   @Test
-  @ExpectedToFail("The map's JSON object is not traced to the record that it stands for")
   void anAddedFieldOutlastsARecordThatIsWrittenAsAMap() {
     String stored = "{'city':'a','zip':'1'} ";
 
     assertThat(rewrite(AsMap.class, stored)).isEqualTo(stored);
+    assertThat(turn(AsMap.class, stored, any -> new AsMap("b")))
+        .isEqualTo("{'city':'b','zip':'1'} ");
+  }
+
+  record AsTree(String city) {
+    @JsonCreator
+    static AsTree of(JsonNode tree) {
+      return new AsTree(tree.path("city").asString());
+    }
+
+    @JsonValue
+    JsonNode json() {
+      return Json.mapper().createObjectNode().put("city", city);
+    }
+  }
+
+  @Test
+  void orAsATreeWhereverItIs() {
+    record Both(List<AsMap> maps, Map<String, AsTree> trees, Optional<AsMap> maybe) {}
+    String stored =
+        "{'maps':[{'city':'a','zip':'1'},{'city':'b'}],'trees':{'t':{'city':'c','zip':3}},"
+            + "'maybe':{'city':'d','zip':'4'}} ";
+
+    assertThat(rewrite(Both.class, stored)).isEqualTo(stored);
+  }
+
+  record Tags(@JsonValue Map<String, String> all) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    Tags {
+      all = new LinkedHashMap<>(all);
+      all.remove("stale");
+    }
+  }
+
+  @Test
+  void anEntryThatAMapsWrapperDropsIsNoField() {
+    assertThat(rewrite(Tags.class, "{'a':'1','stale':'2'} ")).isEqualTo("{'a':'1'} ");
+  }
+
+  @JsonSerialize(using = NumberedWriter.class)
+  @JsonDeserialize(using = NumberedReader.class)
+  record Numbered(String city) {}
+
+  static final class NumberedWriter extends ValueSerializer<Numbered> {
+    @Override
+    public void serialize(Numbered place, JsonGenerator out, SerializationContext context) {
+      out.writeStartObject().writeNumberProperty("schema", 1);
+      out.writeStringProperty("city", place.city()).writeEndObject();
+    }
+  }
+
+  static final class NumberedReader extends ValueDeserializer<Numbered> {
+    @Override
+    public Numbered deserialize(JsonParser parser, DeserializationContext context) {
+      return new Numbered(context.readTree(parser).path("city").asString());
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Another schema number looks like an older form that the reader has converted")
+  void anAddedFieldOutlastsASerializerThatWritesASchemaNumber() {
+    String stored = "{'schema':2,'city':'a','zip':1} ";
+
+    try {
+      stored = rewrite(Numbered.class, stored);
+    } catch (UnreadableException waits) {
+      // A value that waits for the newer build loses nothing either.
+    }
+
+    assertThat(stored).contains("'schema':2", "'zip':1");
   }
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -296,11 +368,35 @@ class SwallowedFieldsTest {
   }
 
   @Test
-  @ExpectedToFail("An omitted helper leaves nothing to compare the stored field with")
   void aStoredFieldOutlastsAHelperWhoseNullIsOmitted() {
     String stored = "{'due':5,'note':'disputed'} ";
 
     assertThat(rewrite(Reminder.class, stored)).isEqualTo(stored);
+  }
+
+  @Test
+  void thatNullIsStillOmittedAndReplacesTheHelpersEarlierResult() {
+    UnaryOperator<Reminder> charge =
+        reminder -> {
+          reminder.due = 5;
+          return reminder;
+        };
+
+    assertThat(turn(Reminder.class, "{'due':0,'note':'paid' } ", charge)).isEqualTo("{'due':5} ");
+    assertThat(rewrite(Reminder.class, "{'due':5,'note':'paid' } ")).isEqualTo("{'due':5} ");
+    assertThat(rewrite(Reminder.class, "{'due':5} ")).isEqualTo("{'due':5} ");
+  }
+
+  record Debt(Reminder reminder) {
+    @JsonAnySetter
+    void discard(String name, Object value) {}
+  }
+
+  @Test
+  void norDoesItPassForAConversionByAReaderAroundIt() {
+    String stored = "{'reminder':{'due':5},'zip':1} ";
+
+    assertThat(rewrite(Debt.class, stored)).isEqualTo(stored);
   }
 
   record Stop(String city) {}
@@ -323,11 +419,59 @@ class SwallowedFieldsTest {
   }
 
   @Test
-  @ExpectedToFail("Nothing tells a field that is no longer stored from one that is not stored yet")
   void aStoredFieldOutlastsABuildThatIgnoresItByName() {
     record Older(long due, @JsonIgnore @Nullable String note) {}
     String stored = "{'due':5,'note':'waived'} ";
 
     assertThat(rewrite(Older.class, stored)).isEqualTo(stored);
+  }
+
+  static final class Cached {
+    public long due;
+
+    @JsonIgnore
+    public boolean isPaid() {
+      return due == 0;
+    }
+  }
+
+  @Test
+  void soItDoesInAClassButAHelpersResultGoes() {
+    assertThat(rewrite(Cached.class, "{'due':5,'paid':true} ")).isEqualTo("{'due':5,'paid':true} ");
+    assertThat(rewrite(Cached.class, "{'due':5,'paid':true } ")).isEqualTo("{'due':5} ");
+  }
+
+  @Test
+  void aFieldThatIsIgnoredHoldsUpNoTurnAndIsDroppedFromAnEarlierFormat() {
+    record Line(long due, @JsonIgnore @Nullable String note) {}
+    record Lines(List<Line> all) {}
+    String stored = "{'all':[{'due':5,'note':'waived'}]} ";
+
+    assertThat(turn(Lines.class, stored, any -> new Lines(List.of(new Line(7, null)))))
+        .isEqualTo("{'all':[{'due':7}]} ");
+    assertThat(rewrite(Lines.class, stored.strip())).isEqualTo("{'all':[{'due':5}]} ");
+  }
+
+  @Test
+  void aStoredFieldOutlastsAClassThatListsItsNames() {
+    @JsonIgnoreProperties("note")
+    record Without(long due) {}
+    @JsonIncludeProperties("due")
+    record Only(long due) {}
+    String stored = "{'due':5,'note':'waived'} ";
+
+    assertThat(List.of(rewrite(Without.class, stored), rewrite(Only.class, stored)))
+        .containsOnly(stored);
+  }
+
+  @Test
+  @ExpectedToFail("Only a class's own annotations are asked which names it ignores")
+  void andAHolderThatListsThem() {
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    record Town(String city) {}
+    record Trip(@JsonIncludeProperties("city") Town to) {}
+    String stored = "{'to':{'city':'a','zip':1}} ";
+
+    assertThat(rewrite(Trip.class, stored)).isEqualTo(stored);
   }
 }
