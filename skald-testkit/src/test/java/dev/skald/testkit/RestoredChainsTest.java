@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -58,6 +59,14 @@ class RestoredChainsTest {
       Saga.of(
           "dated",
           Instant.class,
+          plan -> plan.pointOfNoReturn().action("charge", (in, done) -> new Till.Charge()));
+
+  record Numbers(List<Long> all) {}
+
+  private static final Saga<Numbers, String> NUMBERED =
+      Saga.of(
+          "numbered",
+          Numbers.class,
           plan -> plan.pointOfNoReturn().action("charge", (in, done) -> new Till.Charge()));
 
   record Till(List<String> keys) {
@@ -122,6 +131,8 @@ class RestoredChainsTest {
     record CheckOut() implements Event<Shop> {
       @Override
       public Shop apply(Shop shop, Turn<Shop> turn) {
+        // It reads the time, but leaves that out of the input.
+        turn.schedule("clear", turn.now().plus(Duration.ofDays(9)), new Skip());
         turn.start(DELIVERY, "cart", true, new Ended());
         return shop;
       }
@@ -132,6 +143,67 @@ class RestoredChainsTest {
       @Override
       public Shop apply(Shop shop, Turn<Shop> turn) {
         turn.start(DATED, "booking", turn.now(), new Ended());
+        return shop;
+      }
+    }
+
+    @Exposed
+    record Stamp() implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        return new Choose(List.of(turn.now().toEpochMilli())).apply(shop, turn);
+      }
+    }
+
+    @Exposed
+    record Reserve() implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        turn.start(DATED, "booking", turn.now().plus(Duration.ofMinutes(15)), new Ended());
+        return shop;
+      }
+    }
+
+    @Exposed
+    record Choose(List<Long> numbers) implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        turn.schedule("clear", turn.now().plus(Duration.ofDays(9)), new Skip());
+        turn.start(NUMBERED, "booking", new Numbers(numbers), new Ended());
+        return shop;
+      }
+    }
+
+    @Exposed
+    record Count() implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        return new Choose(List.of((long) shop.polls)).apply(new Shop(shop.polls + 1), turn);
+      }
+    }
+
+    @Exposed
+    record Skip() implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        return new Shop(shop.polls + 1);
+      }
+    }
+
+    /** The first of three links: it books twice, and then charges. */
+    @Exposed
+    record Ship() implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        turn.call(new Courier.Book(), new Shipped());
+        return shop;
+      }
+    }
+
+    record Shipped() implements Callback<Shop, String> {
+      @Override
+      public Shop apply(Shop shop, Outcome<String> outcome, Turn<Shop> turn) {
+        turn.call(new Courier.Book(), new Ended());
         return shop;
       }
     }
@@ -197,15 +269,97 @@ class RestoredChainsTest {
   }
 
   @Test
-  @ExpectedToFail("A saga's keys are made from its input, which its handler builds anew")
   void aSagaAndItsCallbackKeepTheirKeysThoughItsInputHasTheTime() throws IOException {
+    assertARepeatKeepsItsKeys("book");
+  }
+
+  @Test
+  void soDoTheyIfItHasTheTimeAsANumber() throws IOException {
+    assertARepeatKeepsItsKeys("stamp");
+  }
+
+  @Test
+  @ExpectedToFail("Nothing tells a value that is worked out from the time from any other")
+  void soDoTheyIfItHasADeadline() throws IOException {
+    assertARepeatKeepsItsKeys("reserve");
+  }
+
+  @Test
+  @ExpectedToFail("A saga's keys are made from its input, which its handler builds anew")
+  void soDoTheyIfItHasACounter() throws IOException {
     Snapshot backup = backUp();
-    tell("book", "k");
+    tell("count", "first");
     List<String> before = List.copyOf(keys);
     restoreAndRelease(backup, Duration.ofMinutes(1));
-    tell("book", "k");
+    tell("skip", "other");
+    tell("count", "first");
 
     assertThat(keys).hasSize(2).isEqualTo(before);
+  }
+
+  private void assertARepeatKeepsItsKeys(String handler) throws IOException {
+    Snapshot backup = backUp();
+    tell(handler, "k");
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    tell(handler, "k");
+
+    assertThat(keys).hasSize(2).isEqualTo(before);
+  }
+
+  @Test
+  void anotherRequestsDatedSagaUnderALostIdHasKeysOfItsOwn() throws IOException {
+    Snapshot backup = backUp();
+    tell("book", "lost");
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    tell("book", "new");
+
+    assertThat(keys).hasSize(2).doesNotContainAnyElementsOf(before);
+  }
+
+  @Test
+  void soHasThatOfARequestThatIsReusedAfterItsRetention() {
+    for (int day = 0; day < 3; day++) {
+      tell("book", "k");
+      pass(Duration.ofHours(25));
+    }
+
+    assertThat(keys).hasSize(6).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aTimeFromTheClientIsNotTakenForTheTurnsOwn() throws IOException {
+    Snapshot backup = backUp();
+    long now = cluster.time().trueMillis();
+    // One of these is the time of the turn.
+    List<Long> times = LongStream.range(now - 200, now + 200).boxed().toList();
+    Request choose = Request.call("shop", "s", "choose", Json.write(new Shop.Choose(times)), "k");
+    ask(choose);
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    ask(choose);
+
+    assertThat(keys).hasSize(2).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail("After a prompt restore, each later link has ten minutes of its own")
+  void aLaterLinkThatAnOutageHasDelayedSendsNoForgottenKey() throws IOException {
+    courier.down = true;
+    tell("ship", "k");
+    Snapshot backup = backUp();
+    courier.down = false;
+    pass(Duration.ofMinutes(10));
+    List<String> before = List.copyOf(keys);
+    courier.down = true;
+    restoreAndRelease(backup, Duration.ofHours(12));
+    pass(Duration.ofHours(13));
+    courier.down = false;
+    pass(Duration.ofMinutes(30));
+
+    assertThat(before).hasSize(1);
+    assertThat(keys).as("calls under a key that is over a day old").isEmpty();
   }
 
   @Test
@@ -230,6 +384,7 @@ class RestoredChainsTest {
             .saga(ORDER)
             .saga(DELIVERY)
             .saga(DATED)
+            .saga(NUMBERED)
             .service(Service.of("till", Till.class, new Till(keys)))
             .service(
                 Service.of("courier", Courier.class, courier).withKeyLifetime(Duration.ofDays(7)));

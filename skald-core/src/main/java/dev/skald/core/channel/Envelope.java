@@ -51,13 +51,14 @@ public sealed interface Envelope {
       case 4 ->
           new StepReply(
               Address.read(in), StepKey.read(in), in.oneOf(StepReply.KINDS), in.name(), in.bytes());
-      case 5 ->
+      case 5, 14 -> // The second is from format 3.
           new Start(
               Address.read(in),
               Address.read(in),
               SagaModel.Terms.read(in),
               in.bytes(),
               ReplyTo.read(in),
+              kind == 5 ? 0 : in.i64(),
               unsureAt);
       case 6 -> new Congested(in.i32(), Address.read(in));
       case 7 -> new Waiting(in.i32(), StepKey.read(in));
@@ -304,13 +305,18 @@ public sealed interface Envelope {
     }
   }
 
-  /** A handler's start of a saga. */
+  /**
+   * A handler's start of a saga.
+   *
+   * @param cause what the saga's keys are made from in place of its input, or 0
+   */
   record Start(
       Address from,
       Address saga,
       SagaModel.Terms terms,
       byte[] input,
       @Nullable ReplyTo replyTo,
+      long cause,
       long unsureAt)
       implements Envelope {
     @Override
@@ -320,8 +326,11 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      terms.writeTo(saga.writeTo(from.writeTo(begin(out, 5, unsureAt))));
+      terms.writeTo(saga.writeTo(from.writeTo(begin(out, cause == 0 ? 5 : 14, unsureAt))));
       ReplyTo.write(replyTo, out.bytes(input));
+      if (cause != 0) {
+        out.i64(cause);
+      }
     }
   }
 

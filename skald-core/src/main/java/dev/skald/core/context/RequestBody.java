@@ -33,6 +33,7 @@ public final class RequestBody {
   /** 0 until it is needed. A turn asks once for each of its calls. */
   private long loose;
 
+  private long cause;
   private boolean gaveNonce;
   private long meaning;
 
@@ -57,6 +58,12 @@ public final class RequestBody {
   /** What a handler has sent to a saga. */
   public static RequestBody fromHandler(TurnContext context, Address saga, byte[] stored) {
     return new RequestBody(context, saga, "", Migrations.untagged(stored));
+  }
+
+  /** Has {@link #forNonce} give that in place of a hash of the body, unless it is 0. */
+  public RequestBody causedBy(long nonce) {
+    cause = nonce;
+    return this;
   }
 
   /** What to store, for {@link #repeats}. */
@@ -91,7 +98,9 @@ public final class RequestBody {
    */
   public long forNonce() {
     gaveNonce = true;
-    if (!context.namesCalls()) {
+    if (cause != 0) {
+      return cause;
+    } else if (!context.namesCalls()) {
       return weak;
     }
     loose = loose == 0 ? BodyDigest.loose(handler, json) : loose;

@@ -1,5 +1,6 @@
 package dev.skald.core.object;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -68,6 +69,9 @@ final class BufferedTurn implements Turn<Object> {
   private SideJob.@Nullable LoopAccess loop;
 
   private long effectBytes;
+  private boolean readTime;
+  private byte[] message = Bytes.EMPTY;
+  private byte[] outcome = Bytes.EMPTY;
   private boolean deletes;
   private boolean storesResult;
   private @Nullable TurnEntries entries;
@@ -152,6 +156,7 @@ final class BufferedTurn implements Turn<Object> {
     if (!nowIsCertain) {
       throw guard.fail(new NotReadyException(ShardTime.DOUBT));
     }
+    readTime = true;
     return Instant.ofEpochMilli(now);
   }
 
@@ -232,6 +237,12 @@ final class BufferedTurn implements Turn<Object> {
     cause = name;
   }
 
+  /** Says what its handler is given: a message and, for a callback, an outcome. */
+  void given(byte[] message, byte[] outcome) {
+    this.message = message;
+    this.outcome = outcome;
+  }
+
   /** Whether it can be known again when it runs once more after a restore. */
   private boolean isNamed() {
     return request != null || causeNonce != 0;
@@ -307,17 +318,31 @@ final class BufferedTurn implements Turn<Object> {
       throw guard.fail(new UnavailableCodeException(named.part()));
     }
     Address to = address(saga.name(), "A saga's id", id);
+    byte[] json = encode(model.input(), input);
+    // No repeat after a restore can have that input, so this turn names the saga.
+    long cause = isDated(json) ? causeFor(to, "input") : 0;
     add(
         new Effect.Post(
             new Envelope.Start(
                 object.address,
                 to,
                 model.terms(),
-                encode(model.input(), input),
+                json,
                 replyTo,
+                cause,
                 unsureAtHandedOn()),
             to),
         id);
+  }
+
+  /** Whether it has this turn's time, and not from a sender whose clock gave the same. */
+  private boolean isDated(byte[] input) {
+    return readTime && hasTime(input) && !hasTime(message) && !hasTime(outcome);
+  }
+
+  private boolean hasTime(byte[] json) {
+    String text = new String(json, ISO_8859_1);
+    return text.contains(Instant.ofEpochMilli(now).toString()) || text.contains(Long.toString(now));
   }
 
   @Override
@@ -470,12 +495,14 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   private ReplyTo replyFrom(Saga<?, ?> saga, String id, String what, Callback<Object, ?> callback) {
-    String to = address(saga.name(), "A saga's id", id).toString();
-    return replyTo(
-        callback,
-        isNamed()
-            ? useShard(() -> context.rows.format() >= Format.V3 ? nextNonce(to, what) : 0L)
-            : 0);
+    return replyTo(callback, causeFor(address(saga.name(), "A saga's id", id), what));
+  }
+
+  /** A number that is the same if this turn runs again after a restore, or 0 if there is none. */
+  private long causeFor(Address saga, String what) {
+    return isNamed()
+        ? useShard(() -> context.rows.format() >= Format.V3 ? nextNonce(saga.toString(), what) : 0L)
+        : 0;
   }
 
   private ReplyTo replyTo(Callback<Object, ?> callback, long cause) {

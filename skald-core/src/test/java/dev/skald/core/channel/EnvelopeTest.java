@@ -41,7 +41,9 @@ class EnvelopeTest {
                 new SagaModel.Terms(2, (int) nonce, 30_000, true),
                 body,
                 new ReplyTo(from, "paid", body, 7, 9),
+                0,
                 9),
+            new Envelope.Start(from, to, new SagaModel.Terms(2, 1, 30_000, true), body, null, 7, 0),
             new ReplyTo(from, "paid", body, 7, 9).done(to, body),
             new Envelope.Cancel(from, to, new ReplyTo(from, "paid", body, 7, 0)),
             new Envelope.Congested(from.hash(), to))) {
