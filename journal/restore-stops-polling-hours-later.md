@@ -10,4 +10,4 @@ only if that age is too great for its service, and is otherwise treated as any r
 
 **Cost.** If an outage delays a chain after a prompt restore, its later links can be sent under forgotten keys, as they could in 0.2.0. That is [the open bug of delayed repeats](delayed-repeat-gets-fresh-ten-minutes.md).
 
-**Test.** `RestoredChainsTest.aChainOfCallbacksGoesOn*` and `soDoesASagaThatItStarts*`. `everyLinkIsListed*` guards the late restore.
+**Test.** `RestoredChainsTest.aChainOfCallbacksGoesOn*` and `soDoesASagaThatItStarts*`. `everyLinkIsListed*` guards the late restore. `aLaterLinkThatAnOutageHasDelayed*` shows the cost, and is expected to fail.

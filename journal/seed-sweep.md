@@ -51,9 +51,9 @@ These ran on crowded cores, at 200 to 230 ms of CPU for each seed.
 
 - **41001202,** from an earlier sweep on e7606a63, was [a wait that a fast clock stretched](fast-clock-stretches-retry-after.md). It is mended.
 - **42101537** was [a split that never ended](lone-node-split-never-ends.md). It is mended.
-- **42114674** fails `STEPS_APPLY_ONCE` after its restore, and is **not mended**. Its only whole backup was taken 0.37 s after the founding, while two shards still had secrets of format 2.
-  The cut of a later backup, which then failed, replaced them. A purchase after that was repeated on the restored cluster under the older secret, and so under another key. This is the open bug of
-  `NoncesTest.aRepeatGetsItsNonceThoughTheOldClusterHadReplacedTheSecret`. The seed adds that a new cluster's first moments count as 0.2.0 does, and that a backup need not succeed to replace a secret.
+- **42114674** fails `STEPS_APPLY_ONCE` after its restore, and [is mended](restore-misses-replaced-secret.md). Its only whole backup was taken 0.37 s after the founding, while two shards still had secrets of format 2.
+  The cut of a later backup, which then failed, replaced them. A purchase after that was repeated on the restored cluster under the older secret, and so under another key.
+  The seed showed that a new cluster's first moments count as 0.2.0 does, and that a backup need not succeed to replace a secret.
   The audit is right, and is unchanged.
 
 Seeds 31064298 and 31024707 pass with the fix of 6f556397, though they are no longer the same runs.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.deploy.Announcement;
+import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.deploy.Manifest;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Catalog;
@@ -113,6 +114,11 @@ class BackupMomentTest {
           @Override
           public Optional<ShardCut> describe(int node, int shard, long number) throws IOException {
             return taker.describe(node, shard, number);
+          }
+
+          @Override
+          public BuildsView builds() throws IOException {
+            return taker.builds();
           }
 
           @Override

@@ -31,6 +31,8 @@ import java.util.concurrent.CompletionStage;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
@@ -377,18 +379,36 @@ class RestoredChainsTest {
     assertThat(keys).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aBackupFromAClustersFirstMomentsHasTheKeysOfWhatFollowsTheNext(long seed)
+      throws IOException {
+    cluster = new Cluster(app(), new Layout(3, 1, 1, Settings.DEFAULT), seed, null, null);
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    Snapshot backup = backUp();
+    pass(Duration.ofSeconds(5));
+    backUp();
+    tell("checkOut", "k");
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    tell("checkOut", "k");
+
+    assertThat(keys).hasSize(2).isEqualTo(before);
+  }
+
+  private App app() {
+    return App.named("shop")
+        .object("shop", new Shop(0))
+        .saga(ORDER)
+        .saga(DELIVERY)
+        .saga(DATED)
+        .saga(NUMBERED)
+        .service(Service.of("till", Till.class, new Till(keys)))
+        .service(Service.of("courier", Courier.class, courier).withKeyLifetime(Duration.ofDays(7)));
+  }
+
   private Cluster start(@Nullable Snapshot backup, long seed) {
-    App app =
-        App.named("shop")
-            .object("shop", new Shop(0))
-            .saga(ORDER)
-            .saga(DELIVERY)
-            .saga(DATED)
-            .saga(NUMBERED)
-            .service(Service.of("till", Till.class, new Till(keys)))
-            .service(
-                Service.of("courier", Courier.class, courier).withKeyLifetime(Duration.ofDays(7)));
-    Cluster started = new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), seed, null, backup);
+    Cluster started = new Cluster(app(), new Layout(1, 1, 1, Settings.DEFAULT), seed, null, backup);
     started.time().runUntil(started::healthy, 60_000);
     started.time().runFor(3000); // It agrees on its format.
     return started;

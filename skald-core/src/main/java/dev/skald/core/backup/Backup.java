@@ -1,7 +1,9 @@
 package dev.skald.core.backup;
 
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.request.Request;
+import dev.skald.core.wire.Format;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.function.IntFunction;
 public final class Backup {
   private static final long POLL_MILLIS = 50;
   private static final long CHECKPOINT_TIMEOUT_MILLIS = 120_000;
+  private static final long FORMAT_TIMEOUT_MILLIS = 10_000;
 
   /**
    * What a shard's leader answers.
@@ -28,6 +31,8 @@ public final class Backup {
 
     /** Empty while the node is still saving it. Throws if the node does not have it. */
     Optional<ShardCut> describe(int node, int shard, long number) throws IOException;
+
+    BuildsView builds() throws IOException;
 
     void sleep(long millis) throws IOException;
   }
@@ -52,6 +57,9 @@ public final class Backup {
       shards.add(lookAt(hash));
     }
     long number = shards.stream().mapToLong(Reached::number).max().orElseThrow() + 1;
+    if (number == 1) {
+      awaitFormat();
+    }
     if (hold) {
       askEach(shards, shard -> new Request.Hold(shard, 0));
     }
@@ -85,6 +93,21 @@ public final class Backup {
       cuts.add(cut);
     }
     return cuts;
+  }
+
+  /**
+   * A new cluster is at format 2 until all its nodes have reported. A backup from then would hold
+   * secrets that the next one replaces. A founder may stay away, so the wait is bounded.
+   */
+  private void awaitFormat() throws IOException {
+    for (long waited = 0; waited < FORMAT_TIMEOUT_MILLIS; waited += POLL_MILLIS) {
+      BuildsView builds = cluster.builds();
+      if ((builds.format() >= Format.V3 && builds.heard())
+          || builds.nodes().stream().anyMatch(node -> node.format() < Format.V3)) {
+        return;
+      }
+      cluster.sleep(POLL_MILLIS);
+    }
   }
 
   private Reached lookAt(int hash) throws IOException {

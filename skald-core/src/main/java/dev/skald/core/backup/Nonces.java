@@ -54,9 +54,10 @@ public final class Nonces {
     this.retention = retention;
     this.random = random;
     secret = Secret.load(rows);
-    if (secret instanceof Brief(long value, long madeAt, long endsAt, long usedUntil)
+    if (secret
+            instanceof Brief(long value, long madeAt, long endsAt, long usedUntil, long unsureFrom)
         && madeAt + retention.getAsLong() < endsAt) {
-      save(new Brief(value, madeAt, madeAt + retention.getAsLong(), usedUntil));
+      save(new Brief(value, madeAt, madeAt + retention.getAsLong(), usedUntil, unsureFrom));
     }
   }
 
@@ -71,13 +72,13 @@ public final class Nonces {
     boolean unmarked = brief.usedUntil() == 0;
     boolean stillMarked = brief.equals(brief.restored()) && !restoration.holdsCalls();
     if ((unmarked || stillMarked) && passed >= brief.endsAt()) {
-      save(new Brief(brief.value(), brief.madeAt(), brief.endsAt(), 0));
+      save(new Brief(brief.value(), brief.madeAt(), brief.endsAt(), 0, 0));
     } else if (unmarked || stillMarked) {
       Brief held = brief.restored();
       save(
           restoration.holdsCalls()
               ? held
-              : held.released(restoration.releasedAt(), retention.getAsLong()));
+              : held.released(restoration.releasedAt(), retention.getAsLong()).sure());
     }
   }
 
@@ -96,9 +97,11 @@ public final class Nonces {
     if (secret != null) {
       long millis = retention.getAsLong();
       Secret last =
-          secret instanceof Lasting lasting
-              ? lasting.at(passed, millis).lost(backupAt, now, millis)
-              : secret;
+          switch (secret) {
+            case Lasting lasting -> lasting.at(passed, millis).lost(backupAt, now, millis);
+            // Format 2 can hold nothing, and a hold must not begin later with no warning.
+            case Brief brief -> rows.format() >= Format.V3 ? brief : brief.sure();
+          };
       save(last.released(now, millis));
     }
   }
@@ -117,13 +120,17 @@ public final class Nonces {
   /**
    * Gives {@code now} if a request that comes now may repeat one that the cluster that was backed
    * up gave another nonce, and otherwise 0. It may if an era began in the time that was lost, or if
-   * that time was long enough for its id to be used twice. The result goes with every step, start
-   * and callback that the request leads to, on whichever shard.
+   * that time was long enough for its id to be used twice or for a secret of format 2 to be
+   * replaced. The result goes with every step, start and callback that the request leads to, on
+   * whichever shard.
    *
    * <p>Work whose keys are known, but may have been used by that cluster, carries {@link
    * Restoration#markOf} in the same field. That is negative, and holds no call but dates it.
    */
   public long unsureAt(long backupAt, long passed, long now) {
+    if (secret instanceof Brief brief) {
+      return rows.format() >= Format.V3 && brief.isUnsure(now) ? now : 0;
+    }
     if (backupAt == 0 || !(secret instanceof Lasting lasting)) {
       return 0;
     }
@@ -133,8 +140,8 @@ public final class Nonces {
 
   /** Ends the time in which requests are {@linkplain #unsureAt unsure}. */
   public void acceptNewKeys() {
-    if (secret instanceof Lasting lasting) {
-      save(lasting.sure());
+    if (secret != null) {
+      save(secret.sure());
     }
   }
 
@@ -148,6 +155,9 @@ public final class Nonces {
 
   /** Null if requests that come from now on are sure of their keys. */
   public @Nullable Unsure unsure(Restoration restoration, long now) {
+    if (secret instanceof Brief brief && brief.isUnsure(now)) {
+      return new Unsure(brief.unsureFrom(), brief.usedUntil(), restoration.releasedAt());
+    }
     if (!(secret instanceof Lasting lasting) || lasting.unsureUntil() <= now) {
       return null;
     }
@@ -258,7 +268,7 @@ public final class Nonces {
     return save(
         rows.format() >= Format.V3
             ? Lasting.of(random.getAsLong(), passed, retention.getAsLong())
-            : new Brief(random.getAsLong(), passed, passed + retention.getAsLong(), 0));
+            : new Brief(random.getAsLong(), passed, passed + retention.getAsLong(), 0, 0));
   }
 
   private Secret save(Secret next) {

@@ -21,15 +21,18 @@ sealed interface Secret extends Row {
     long from = in.varlong();
     long until = in.varlong();
     if (in.remaining() == 0) { // Format 2 ends here.
-      return new Brief(value, from, until, 0);
+      return new Brief(value, from, until, 0, 0);
     }
     return in.u8() == Lasting.TAG
         ? new Lasting(value, from, until, in.varlong(), in.varlong(), in.varlong(), in.varlong())
-        : new Brief(value, from, until, in.varlong());
+        : new Brief(value, from, until, in.varlong(), in.varlong());
   }
 
   /** The cluster that was backed up has stopped, so its clients have a retention left to repeat. */
   Secret released(long now, long retention);
+
+  /** With no time in which requests are {@linkplain Nonces#unsureAt unsure}. */
+  Secret sure();
 
   /** Rows that expire from this time on must be kept, once {@code passed} has passed. */
   long keepsFrom(long passed);
@@ -40,8 +43,10 @@ sealed interface Secret extends Row {
    *
    * @param endsAt no id that is used with it expires sooner
    * @param usedUntil the end of one that came with a restore, or 0
+   * @param unsureFrom since when the cluster that was backed up may have had another, or 0
    */
-  record Brief(long value, long madeAt, long endsAt, long usedUntil) implements Secret {
+  record Brief(long value, long madeAt, long endsAt, long usedUntil, long unsureFrom)
+      implements Secret {
     private static final int TAG = 0;
     private static final long HELD = Long.MAX_VALUE;
 
@@ -49,7 +54,7 @@ sealed interface Secret extends Row {
     public void writeTo(Output out) {
       out.i64(value).varint(madeAt).varint(endsAt);
       if (usedUntil != 0) {
-        out.u8(TAG).varint(usedUntil);
+        out.u8(TAG).varint(usedUntil).varint(unsureFrom);
       }
     }
 
@@ -57,14 +62,32 @@ sealed interface Secret extends Row {
       return Math.max(endsAt, usedUntil);
     }
 
-    /** As it comes out of a backup, until it is {@link #released}. */
+    /**
+     * As it comes out of a backup, until it is {@link #released}. Any later backup may have
+     * replaced it in the second half of its life, unless it had come with a restore.
+     */
     Brief restored() {
-      return new Brief(value, madeAt, endsAt, HELD);
+      if (usedUntil == HELD) {
+        return this;
+      }
+      long replaceable = usedUntil == 0 ? (madeAt + endsAt) / 2 : lastsUntil();
+      return new Brief(value, madeAt, endsAt, HELD, unsureFrom != 0 ? unsureFrom : replaceable);
+    }
+
+    boolean isUnsure(long givenAt) {
+      return unsureFrom != 0 && unsureFrom <= givenAt && givenAt < usedUntil;
+    }
+
+    @Override
+    public Brief sure() {
+      return new Brief(value, madeAt, endsAt, usedUntil, 0);
     }
 
     @Override
     public Brief released(long now, long retention) {
-      return usedUntil == HELD ? new Brief(value, madeAt, endsAt, now + retention) : this;
+      return usedUntil == HELD
+          ? new Brief(value, madeAt, endsAt, now + retention, isUnsure(now) ? unsureFrom : 0)
+          : this;
     }
 
     @Override
@@ -150,7 +173,8 @@ sealed interface Secret extends Row {
       return unsureFrom <= givenAt && givenAt < unsureUntil;
     }
 
-    Lasting sure() {
+    @Override
+    public Lasting sure() {
       return new Lasting(value, from, until, usesExpireAt, oldRetention, 0, 0);
     }
 

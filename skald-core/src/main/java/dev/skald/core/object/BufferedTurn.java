@@ -324,13 +324,7 @@ final class BufferedTurn implements Turn<Object> {
     add(
         new Effect.Post(
             new Envelope.Start(
-                object.address,
-                to,
-                model.terms(),
-                json,
-                replyTo,
-                cause,
-                unsureAtHandedOn()),
+                object.address, to, model.terms(), json, replyTo, cause, unsureAtHandedOn()),
             to),
         id);
   }

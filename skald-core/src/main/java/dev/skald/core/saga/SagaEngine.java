@@ -127,7 +127,8 @@ public final class SagaEngine {
   /** Starts a saga for a handler, unless the id is taken. */
   public void start(Envelope.Start start) {
     if (store.load(start.saga()) == null) {
-      RequestBody body = RequestBody.fromHandler(context, start.saga(), start.input()).causedBy(start.cause());
+      RequestBody body =
+          RequestBody.fromHandler(context, start.saga(), start.input()).causedBy(start.cause());
       SagaRow saga = draft(start.saga(), start.terms(), body);
       // It is held for either reason, and dated by the request that led to it.
       long ledAt =

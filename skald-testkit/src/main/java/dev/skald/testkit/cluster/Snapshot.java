@@ -3,11 +3,13 @@ package dev.skald.testkit.cluster;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.host.CutReader;
 import dev.skald.core.host.Restore;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Output;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -71,19 +73,24 @@ public final class Snapshot {
     public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
       List<Backup.Reached> answers = new ArrayList<>();
       for (Request.OfCut request : requests) {
-        answers.add(send(request));
+        answers.add(send(request, Backup.Reached.class));
       }
       return answers;
     }
 
-    private Backup.Reached send(Request request) throws IOException {
+    @Override
+    public BuildsView builds() throws IOException {
+      return send(new Request.Cluster("builds", "", Bytes.EMPTY), BuildsView.class);
+    }
+
+    private <T> T send(Request request, Class<T> type) throws IOException {
       sleep(random.nextInt(8)); // So that stamps often get to a shard first.
       Node node = cluster.node(random.nextInt(cluster.nodes().size()));
       Response answer = cluster.ask(node, request);
       if (!answer.code().succeeded()) {
         throw new IOException(node + " answered " + answer.status());
       }
-      return Json.read(answer.body(), Backup.Reached.class);
+      return Json.read(answer.body(), type);
     }
 
     @Override
