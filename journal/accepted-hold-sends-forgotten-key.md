@@ -14,7 +14,7 @@ Counting the ten minutes from the start of any saga would list every long saga o
 
 **Cost.** In that time, a new purchase whose call waits for over ten minutes, in an outage, a queue or the hold, is listed for an operator.
 
-**Not covered.** A repeat that comes in the last ten minutes of its key's life, or later. And if a repeat that was never held is listed and resolved as applied, its next call has ten minutes of its own.
+**Not covered.** A repeat that comes in the last ten minutes of its key's life, or later. The call after one that is listed and resolved [was mended later](call-after-too-old-repeat-is-sent.md).
 
 **Test.** `RestoreTest.endingTheHoldSendsNoCall*`, and `aRepeatIsNotSentOnce*`, which was expected to fail. `aNewPurchaseOutlastsAShortOutage*` guards the ten minutes.
 `aHeldPurchaseWaitsAndGoesOn*` now ends the hold after eight minutes, and not an hour.

@@ -732,8 +732,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "A request that came after the release hands on no date, so each call has ten minutes")
   void norIsTheCallAfterOneThatWasListedAsTooOld() throws IOException {
     Snapshot backup = backUp();
     tell("ask", "k");

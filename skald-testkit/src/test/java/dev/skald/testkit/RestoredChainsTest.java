@@ -223,6 +223,7 @@ class RestoredChainsTest {
 
   private final List<String> keys = new ArrayList<>();
   private final Courier courier = new Courier();
+  private Duration courierKeyLifetime = Duration.ofDays(7);
   private Cluster cluster = start(null, 1);
 
   @Test
@@ -379,6 +380,24 @@ class RestoredChainsTest {
     assertThat(keys).isEmpty();
   }
 
+  @Test
+  void aSagasCallAfterOneThatWasListedAsTooOldIsListedToo() throws IOException {
+    Snapshot backup = backUp();
+    Request start = Request.start("delivery", "lost", Json.write(true), 0);
+    ask(start);
+    courierKeyLifetime = Duration.ofDays(1);
+    restoreAndRelease(backup, Duration.ofHours(23));
+    courier.down = true;
+    ask(start);
+    pass(Duration.ofMinutes(90));
+    String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
+    byte[] applied = Json.write(Map.of("applied", true, "result", "ok"));
+    ask(Request.resolve("delivery", "lost", call, applied));
+
+    assertThat(keys).as("calls under a key that is over a day old").isEmpty();
+    assertThat(stalled()).contains("till may soon forget its key");
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void aBackupFromAClustersFirstMomentsHasTheKeysOfWhatFollowsTheNext(long seed)
@@ -404,7 +423,7 @@ class RestoredChainsTest {
         .saga(DATED)
         .saga(NUMBERED)
         .service(Service.of("till", Till.class, new Till(keys)))
-        .service(Service.of("courier", Courier.class, courier).withKeyLifetime(Duration.ofDays(7)));
+        .service(Service.of("courier", Courier.class, courier).withKeyLifetime(courierKeyLifetime));
   }
 
   private Cluster start(@Nullable Snapshot backup, long seed) {

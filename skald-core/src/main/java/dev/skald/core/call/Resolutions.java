@@ -262,12 +262,29 @@ final class Resolutions {
         : call.purpose() != Call.Purpose.UNDO;
   }
 
+  /**
+   * A call that may be a repeat, and whose key became too old, has used up its request's time. What
+   * follows it is marked as the backup's own work is, so that it gets no time afresh.
+   */
+  private Call datedIfTooOld(String service, Call call) {
+    Restoration restoration = context.restoration();
+    boolean mayBeRepeat =
+        call.purpose() == Call.Purpose.ACTION
+            ? call.unsureAt() < 0 && !restoration.covers(call.askedAt())
+            : call.unsureAt() == 0;
+    return mayBeRepeat
+            && restoration.covers(call.askedAt() - context.retentionMillis())
+            && ages.mayBeForgotten(service, call)
+        ? call.unsure(context.markOf(restoration.backupAt()))
+        : call;
+  }
+
   private void record(ServiceQueue calls, Key row, Resolution resolution, Calls.Listener listener) {
     Call call = calls.get(row);
     calls.remove(row);
     outcomes.forget(call, true);
     if (resolution.applied) {
-      listener.applied(calls.name, call, resolution.result);
+      listener.applied(calls.name, datedIfTooOld(calls.name, call), resolution.result);
     } else if (resolution.repeat) {
       listener.stalled(call, "");
       Call repeat = call.with(call.history().underNewKey());

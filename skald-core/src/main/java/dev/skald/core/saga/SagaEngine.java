@@ -343,11 +343,15 @@ public final class SagaEngine {
   }
 
   public void callApplied(Call call, byte[] result) {
+    SagaRow saga = running(call.owner());
+    if (saga.unsureAt == 0 && !context.restoration().covers(saga.startedAt)) {
+      saga.unsureAt = call.unsureAt(); // A resolution may have marked it.
+    }
     if (call.purpose() == Call.Purpose.UNDO) {
-      machine.undone(running(call.owner()), call.key().branch());
+      machine.undone(saga, call.key().branch());
     } else {
       machine.applied(
-          running(call.owner()),
+          saga,
           call.key().branch(),
           new SagaStore.Detail(call.action(), call.body(), result, call.name()));
     }
