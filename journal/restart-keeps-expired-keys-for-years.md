@@ -7,9 +7,12 @@ and a new window got an eighth of the time since 1970. It then held every later 
 
 **Fix.** Windows are sized by the time that has passed, as in 0.2.0. Only leaving rows out goes by what must be kept.
 
-**On the way.** That alone would add a column family every quarter of a retention for as long as expiry is held. So the width doubles for every 16 windows that are kept past their ends. No test covers that.
+**On the way.** That alone would add a column family every quarter of a retention for as long as expiry is held. So the width doubles for every 16 windows that are kept past their ends.
 Sizing by the oldest such window would have made a wide one after any long stop.
 
 **What remains.** A wide window that an unreleased build has made stays until it ends, or until the replica is rebuilt.
 
-**Test.** `ErasureTest.keysThatWereSavedWhileAllHadToBeKeptExpireOnTime`.
+`skald_erased_before_seconds` covers what was deleted, and advances while windows are kept past their ends. Holding it at the oldest such window would raise the alert
+after every raise of the retention and every restore, which keep windows on purpose, so it is left as it is.
+
+**Tests.** `ErasureTest.keysThatWereSavedWhileAllHadToBeKeptExpireOnTime`, and `windowsWidenWhileExpiryIsHeldAndAllGoOnceItIsNot`.

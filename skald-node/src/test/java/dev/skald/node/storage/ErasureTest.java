@@ -113,6 +113,23 @@ class ErasureTest {
   }
 
   @Test
+  void windowsWidenWhileExpiryIsHeldAndAllGoOnceItIsNot() {
+    store.keepFrom(0);
+    for (int i = 1; i <= 64; i++) {
+      store.expire(i * StoreContract.WINDOW);
+      save(new Rows().put(key(2, i), secret(i * StoreContract.WINDOW)));
+    }
+    assertThat(((RocksStore) store).live.current().windows()).hasSizeBetween(17, 40);
+    for (int i = 1; i <= 64; i++) {
+      assertThat(store.get(key(2, i))).isNotNull();
+    }
+
+    store.keepFrom(68 * StoreContract.WINDOW);
+    store.expire(68 * StoreContract.WINDOW);
+    await(() -> filesWithSecret().isEmpty());
+  }
+
+  @Test
   void aLongLivedRowDoesNotKeepThoseThatExpireShortlyBeforeIt() {
     byte[] longLived = key(2, 1);
     longLived[Table.OWNER_AT] = (byte) Store.LONG_LIVED;
