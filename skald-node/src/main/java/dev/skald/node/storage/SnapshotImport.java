@@ -41,7 +41,9 @@ final class SnapshotImport {
     long before = received[part];
     received[part] += bytes.length;
     require(received[part] <= parts.get(part).size(), "a part is longer than announced");
-    Files.createDirectories(folder);
+    if (!Folders.exists(folder)) {
+      Files.createDirectory(folder); // Never those above it, which may have been renamed.
+    }
     Files.write(pathOf(parts.get(part)), bytes, CREATE, APPEND);
     if (before / SYNC_BYTES != received[part] / SYNC_BYTES) {
       Folders.sync(pathOf(parts.get(part)));
