@@ -27,14 +27,24 @@ public final class WriteAheadLog {
    * this is the only copy: then it changes nothing and throws {@code DamagedException}.
    *
    * @param random gives segments their salts, and must differ between runs of a process
+   * @param stores the shards whose stores are on the disk
    */
   public WriteAheadLog(
-      Disk disk, LogLimits limits, LogThreads threads, RandomGenerator random, boolean onlyCopy)
+      Disk disk,
+      LogLimits limits,
+      LogThreads threads,
+      RandomGenerator random,
+      boolean onlyCopy,
+      List<Integer> stores)
       throws IOException {
     SegmentCatalog catalog = new SegmentCatalog(limits.retained());
     String damage = new Recovery(disk, onlyCopy).recoverInto(catalog);
     if (damage != null) {
       LOG.error("DAMAGE: {}. What came after is set aside, and peers will supply it", damage);
+    }
+    if (catalog.newest() == null) {
+      // The first segment's opening records this, so a later start still knows it.
+      stores.forEach(shard -> catalog.shard(shard).vote = Log.FORGOTTEN_VOTE);
     }
     SegmentPool pool = new SegmentPool(disk, limits, threads, random, catalog);
     Runnable onSynced = () -> notifiers.forEach(SyncNotifier::synced);

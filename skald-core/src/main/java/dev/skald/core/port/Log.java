@@ -16,6 +16,9 @@ public interface Log {
   /** The vote of a replica that has not voted in its term. */
   int NO_VOTE = -1;
 
+  /** The vote, in term 0, of a replica whose store was found without the node's log. */
+  int FORGOTTEN_VOTE = -2;
+
   /** The first entry of a shard that its cluster is founded with. */
   Entry FOUNDING_ENTRY = new Entry(1, 1, 0, Bytes.EMPTY);
 
@@ -27,7 +30,7 @@ public interface Log {
 
   int term();
 
-  /** The node voted for in {@link #term}, or {@link #NO_VOTE}. */
+  /** The node voted for in {@link #term}, or {@link #NO_VOTE} or {@link #FORGOTTEN_VOTE}. */
   int vote();
 
   void saveTerm(int term, int vote);

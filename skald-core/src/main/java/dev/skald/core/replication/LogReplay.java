@@ -50,9 +50,9 @@ final class LogReplay {
       throw beyondRepair(
           "a store at entry %d, but a log of entries %d to %d"
               .formatted(stored.index(), log.firstIndex(), log.lastIndex()));
-    } else if (log.firstIndex() > log.lastIndex()) {
+    } else if (log.firstIndex() > log.lastIndex() || context.storeLost()) {
       finish();
-    } else if (log.lastIndex() < stored.index() || log.firstIndex() > stored.index() + 1) {
+    } else if (log.lastIndex() < stored.index()) {
       dropLog();
     } else if (log.lastIndex() == stored.index()) {
       read(stored.index(), this::checkLastEntry);
@@ -66,8 +66,7 @@ final class LogReplay {
    * log, which is trimmed only behind them. A log that has been cleared says nothing.
    */
   private boolean lostEntries() {
-    return log.firstIndex() > stored.index() + 1
-        || (log.lastIndex() > 0 && log.lastIndex() < stored.index());
+    return context.storeLost() || (log.lastIndex() > 0 && log.lastIndex() < stored.index());
   }
 
   private BeyondRepairException beyondRepair(String found) {

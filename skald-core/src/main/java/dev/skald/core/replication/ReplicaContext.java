@@ -93,6 +93,16 @@ final class ReplicaContext {
     }
   }
 
+  /** Whether the store lacks entries that the log has dropped. Only a bad disk does that. */
+  boolean storeLost() {
+    return log.firstIndex() > store.position().index() + 1;
+  }
+
+  /** Whether the store has outlived its log, and the replica has not joined its group since. */
+  boolean logLost() {
+    return log.vote() == Log.FORGOTTEN_VOTE && store.position().index() > 0;
+  }
+
   /** See {@link Replica#end}. */
   void end(long index, int floor) {
     lastIndex = index;

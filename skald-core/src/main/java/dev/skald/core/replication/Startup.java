@@ -8,12 +8,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Says when a replica that has started may join its group: once its log is recovered, and its
  * {@link RestartGuard} has heard enough from its peers. It exchanges the probes that this takes.
+ *
+ * <p>A replica that has lost its store or its log answers no probe, and keeps what it has, until it
+ * has heard enough itself. So two such replicas wait for each other, and the files may yet return.
  */
 final class Startup {
+  private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
+
   private final ReplicaContext context;
   private final RestartGuard guard;
   private final Set<Integer> probedBack = new HashSet<>();
@@ -29,7 +36,9 @@ final class Startup {
   void recovered(RaftLog log) {
     recovered = log;
     guard.recovered(log.last(), log.inSync.provenOut());
-    if (!context.outlived()) {
+    if (unfitToReport()) {
+      LOG.warn("Shard {}: {}, so it waits for sound peers", context.spec.id(), loss());
+    } else if (!context.outlived()) {
       answeredEarly.forEach((peer, probe) -> context.send(peer, report(probe, null)));
     }
     answeredEarly.clear();
@@ -44,6 +53,9 @@ final class Startup {
         || context.outlived()
         || (context.peers.isEmpty() && start.last().index() == 0)) {
       return null;
+    }
+    if (context.storeLost()) {
+      context.log.clear();
     }
     recovered = null;
     return start;
@@ -61,7 +73,7 @@ final class Startup {
     // Had the node lost its map, such a term could belong to a later group. The log will tell.
     boolean doubtful =
         context.log.term() - context.store.position().term() >= Replica.TERMS_BETWEEN_GROUPS;
-    if (!(replaying && doubtful)) {
+    if (!(replaying && doubtful) && !unfitToReport()) {
       context.send(peer, report(probe, raft));
     }
     if (replaying) {
@@ -77,9 +89,22 @@ final class Startup {
     if (recovered == null) {
       return "replaying its log";
     }
-    return guard.informed()
-        ? "its only copy is lost"
-        : "waiting to hear from " + guard.unheard().stream().map(ReplicaContext::name).toList();
+    if (guard.informed()) {
+      return "its only copy is lost";
+    }
+    String waiting =
+        "waiting to hear from " + guard.unheard().stream().map(ReplicaContext::name).toList();
+    return unfitToReport() ? waiting + ", since " + loss() : waiting;
+  }
+
+  private boolean unfitToReport() {
+    return !guard.informed() && (context.storeLost() || context.logLost());
+  }
+
+  private String loss() {
+    return context.storeLost()
+        ? "its store is missing or older than its log"
+        : "its log is missing";
   }
 
   void close() {

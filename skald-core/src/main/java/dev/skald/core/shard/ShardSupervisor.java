@@ -243,7 +243,6 @@ final class ShardSupervisor {
         spec.id(),
         damage.getMessage());
     stopReplica();
-    log.clear();
     store.discard(() -> open(false));
   }
 

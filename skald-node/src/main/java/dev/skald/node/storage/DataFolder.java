@@ -1,7 +1,6 @@
 package dev.skald.node.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.wire.Format;
 import java.io.Closeable;
@@ -14,7 +13,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The layout of a data folder, whose it is, and the lock that keeps a second process out. */
 final class DataFolder implements AutoCloseable {
@@ -29,7 +28,7 @@ final class DataFolder implements AutoCloseable {
 
   private final Path root;
   private final Closeable lock;
-  private volatile @Nullable PinnedFile identityFile;
+  private final List<PinnedFile> pinned = new CopyOnWriteArrayList<>();
 
   private DataFolder(Path root, Closeable lock) {
     this.root = root;
@@ -156,14 +155,16 @@ final class DataFolder implements AutoCloseable {
     Folders.sync(root);
   }
 
-  /** Notes which folder this is, once it has been claimed, since its files are used by path. */
+  /** Notes which folders these are, once they have been claimed, since files are used by path. */
   void pin() throws IOException {
-    identityFile = new PinnedFile(root.resolve(IDENTITY));
+    for (Path path : List.of(root.resolve(IDENTITY), log(), stores())) {
+      pinned.add(new PinnedFile(path));
+    }
   }
 
-  /** Whether its path still leads to the folder that was pinned. */
+  /** Whether the paths still lead to the folders that were pinned. */
   boolean isInPlace() {
-    return look() == PinnedFile.Found.SAME;
+    return pinned.stream().allMatch(each -> each.look() == PinnedFile.Found.SAME);
   }
 
   /** Whether a file of the pinned folder exists. While the folder is away, that can't be told. */
@@ -171,28 +172,25 @@ final class DataFolder implements AutoCloseable {
     boolean wasInPlace = isInPlace();
     boolean exists = Folders.exists(file);
     if (!wasInPlace || !isInPlace()) {
-      throw new IOException(root + " has been renamed, unmounted or emptied");
+      throw new IOException(root + " or a folder in it has been renamed, unmounted or emptied");
     }
     return exists;
   }
 
-  /** Throws if another data folder has taken its path, whose files the node would overwrite. */
+  /**
+   * Throws if another folder has taken one of those paths, whose files the node would overwrite.
+   */
   void requireNotReplaced() {
-    if (look() == PinnedFile.Found.ANOTHER) {
-      throw refusal("is no longer the one that this node opened");
+    if (pinned.stream().anyMatch(each -> each.look() == PinnedFile.Found.ANOTHER)) {
+      throw refusal("is no longer the one that this node opened, or its log or stores are not");
     }
-  }
-
-  private PinnedFile.Found look() {
-    return requireNonNull(identityFile, "the folder is not pinned").look();
   }
 
   @Override
   public void close() throws IOException {
     try (lock) {
-      PinnedFile pinned = identityFile;
-      if (pinned != null) {
-        pinned.close();
+      for (PinnedFile each : pinned) {
+        each.close();
       }
     } finally {
       IN_USE.remove(root);

@@ -63,7 +63,8 @@ public final class NodeStorage implements Storage, AutoCloseable {
             LogLimits.retaining(limits.retainedLogBytes()),
             threads,
             new SecureRandom(),
-            onlyCopy);
+            onlyCopy,
+            found);
     settings = new RocksSettings(limits);
     scrubber = new Scrubber(stores.values(), settings, threads);
     scrubber.start();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.Position;
+import dev.skald.core.port.Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A folder that is renamed under its node has lost nothing, and that can strike every node. */
 class MovedFolderTest {
@@ -39,15 +42,16 @@ class MovedFolderTest {
     storage.close();
   }
 
-  @Test
-  void aStoreWaitsForItsDataFolderToComeBack() throws IOException {
-    Path away = Files.move(data, temp.resolve("away"));
+  @ParameterizedTest
+  @ValueSource(strings = {"data", "data/stores"})
+  void aStoreWaitsForItsFolderToComeBack(String folder) throws IOException {
+    Path away = Files.move(temp.resolve(folder), temp.resolve("away"));
     CompletableFuture<Void> saved = new CompletableFuture<>();
     save(2, () -> saved.complete(null));
     ErasureTest.await(() -> store.trouble() != null || store.damaged());
     assertThat(store.damaged()).isFalse();
 
-    Files.move(away, data);
+    Files.move(away, temp.resolve(folder));
     loop.runUntil(saved::isDone);
     assertThat(store.get(key(4, 1))).isEqualTo(value(1, 100));
     assertThat(store.get(key(4, 2))).isEqualTo(value(2, 100));
@@ -90,6 +94,28 @@ class MovedFolderTest {
     Files.move(other, data);
 
     assertThat(fatal.get(60, SECONDS)).hasMessageContaining("is no longer the one");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "stores"})
+  void aNodeHaltsOnceAVolumeAppearsInItsDataFolder(String folder) throws Exception {
+    Files.move(data.resolve(folder), temp.resolve("away"));
+    Files.createDirectory(data.resolve(folder));
+
+    assertThat(fatal.get(60, SECONDS)).hasMessageContaining("is no longer the one");
+  }
+
+  @Test
+  void anArrivingSnapshotDoesNotMakeTheDataFolderAgain() throws IOException {
+    Store.Import arriving = store.beginImport(List.of(new Store.Part("1.sst", 1)));
+    Files.move(data, temp.resolve("away"));
+
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
+    arriving.append(0, new byte[1], written::complete);
+    loop.runUntil(written::isDone);
+
+    assertThat(data).doesNotExist();
+    assertThat(written).isCompletedWithValue(false);
   }
 
   private void open() {

@@ -98,7 +98,9 @@ public final class SimStorage {
     try {
       // Recovery needs no new room.
       disk.log.full = false;
-      log = new WriteAheadLog(disk.log, limits, started, random, onlyCopy);
+      log =
+          new WriteAheadLog(
+              disk.log, limits, started, random, onlyCopy, List.copyOf(disk.stores.keySet()));
       disk.log.forgetFlips();
       return new Running(log, started);
     } catch (IOException e) {
@@ -178,8 +180,12 @@ public final class SimStorage {
     StoreContents contents = contents(shard);
     if (!contents.rows.isEmpty()) {
       List<byte[]> keys = List.copyOf(contents.rows.keySet());
-      contents.damagedKey = keys.get(random.nextInt(keys.size()));
+      damageStore(shard, keys.get(random.nextInt(keys.size())));
     }
+  }
+
+  void damageStore(int shard, byte[] key) {
+    contents(shard).damagedKey = key;
   }
 
   /** Whether damage that has not yet cost anything still could. */

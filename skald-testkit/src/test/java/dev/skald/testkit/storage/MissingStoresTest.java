@@ -10,15 +10,18 @@ import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.core.state.Table;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every node starts once with its log but without its stores, whose volume is not yet mounted. */
+/** Nodes start with their logs but not their stores, or the other way round. */
 class MissingStoresTest {
   record Counter(int count) {
     @Exposed
@@ -37,28 +40,137 @@ class MissingStoresTest {
           1,
           null);
 
-  @Test
-  @ExpectedToFail(
-      "A log that does not follow on from its store is cleared, though no peer has more")
-  void noWriteIsLostOnceTheStoresAreBack() {
+  private List<SimStorage.Image> whole;
+
+  @BeforeEach
+  void writeAndStop() {
     cluster.time().runUntil(cluster::healthy, 60_000);
     add(300, "x".repeat(1000)); // The logs are trimmed behind the checkpoints.
     cluster.time().runFor(5000);
     add(3, "");
     cluster.nodes().forEach(Node::crash);
-    List<byte[]> stores = cluster.nodes().stream().map(node -> Exports.of(node.disk(), 0)).toList();
+    whole = cluster.nodes().stream().map(node -> node.disk().copy()).toList();
+  }
 
-    cluster.nodes().forEach(node -> node.disk().putStore(0, new StoreContents().encode()));
+  @Test
+  void noWriteIsLostOnceTheStoresAreBack() {
+    List<byte[]> stores = cluster.nodes().stream().map(node -> Exports.of(node.disk(), 0)).toList();
+    cluster.nodes().forEach(MissingStoresTest::loseStore);
+    cluster.nodes().forEach(Node::start);
+
+    for (Node node : cluster.nodes().reversed()) {
+      cluster.time().runFor(10_000);
+      node.crash();
+      node.disk().putStore(0, stores.get(node.index()));
+      node.start();
+    }
+
+    assertAllIsThere();
+  }
+
+  @Test
+  void storesThatAreDamagedEverywhereAtOnceLeaveTheLogsAlone() {
+    List<byte[]> stores = cluster.nodes().stream().map(node -> Exports.of(node.disk(), 0)).toList();
+    cluster.nodes().forEach(node -> node.disk().damageStore(0, Table.META.key().toBytes()));
     cluster.nodes().forEach(Node::start);
     cluster.time().runFor(10_000);
+    assertThat(cluster.nodes()).allMatch(node -> node.disk().position(0).index() == 0);
+
     cluster.nodes().forEach(Node::crash);
     cluster.nodes().forEach(node -> node.disk().putStore(0, stores.get(node.index())));
     cluster.nodes().forEach(Node::start);
-    cluster.time().runUntil(cluster::healthy, 60_000);
+    assertAllIsThere();
+  }
 
+  @Test
+  void storesWithoutTheirLogsAreNotServedEvenAfterAnotherStart() {
+    cluster.nodes().forEach(MissingStoresTest::loseLog);
+    for (int start = 0; start < 2; start++) {
+      cluster.nodes().forEach(Node::start);
+      cluster.time().runFor(5000);
+      cluster.nodes().forEach(node -> node.disk().eraseLog()); // This writes to the new log.
+      cluster.time().runFor(5000);
+      assertThat(cluster.leaders()).isEmpty();
+      assertThat(cluster.status(cluster.node(0)).toString()).contains("its log is missing");
+      cluster.nodes().forEach(Node::crash);
+    }
+
+    cluster.nodes().forEach(node -> node.disk().restore(whole.get(node.index())));
+    cluster.nodes().forEach(Node::start);
+    assertAllIsThere();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneLostStoreHealsByItself(int node) {
+    loseStore(cluster.node(node));
+    cluster.nodes().forEach(Node::start);
+    assertAllIsThere();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneLostLogHealsByItself(int node) {
+    loseLog(cluster.node(node));
+    cluster.nodes().forEach(Node::start);
+    assertAllIsThere();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eitherHealsBesideANodeThatIsLeftOut(boolean log) {
+    cluster.nodes().forEach(Node::start);
+    assertAllIsThere();
+    cluster.node(2).crash();
+    cluster.time().runFor(10_000);
+    cluster.nodes().forEach(Node::crash);
+    if (log) {
+      loseLog(cluster.node(1));
+    } else {
+      loseStore(cluster.node(1));
+    }
+
+    cluster.node(0).start();
+    cluster.node(1).start();
+    cluster.time().runFor(10_000);
+    assertThat(count()).isEqualTo(303);
+  }
+
+  @Test
+  void twoLostStoresWaitUntilOneOfThoseDisksIsEmptied() {
+    loseStore(cluster.node(1));
+    loseStore(cluster.node(2));
+    cluster.nodes().forEach(Node::start);
+    cluster.time().runFor(10_000);
+    assertThat(cluster.leaders()).isEmpty();
+
+    cluster.node(2).crash();
+    cluster.node(2).disk().wipe();
+    cluster.node(2).start();
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    assertThat(count()).isBetween(300, 303);
+  }
+
+  private static void loseStore(Node node) {
+    node.disk().putStore(0, new StoreContents().encode());
+  }
+
+  private static void loseLog(Node node) {
+    byte[] store = Exports.of(node.disk(), 0);
+    node.disk().wipe();
+    node.disk().putStore(0, store);
+  }
+
+  private void assertAllIsThere() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    assertThat(cluster.healthy()).isTrue();
+    assertThat(count()).isEqualTo(303);
+  }
+
+  private int count() {
     Response read = cluster.ask(cluster.node(0), Request.read("counter", "c"));
     assertThat(read.status()).isEqualTo(200);
-    assertThat(Json.tree(read.body()).at("/state/count").asInt()).isEqualTo(303);
+    return Json.tree(read.body()).at("/state/count").asInt();
   }
 
   private void add(int times, String padding) {
