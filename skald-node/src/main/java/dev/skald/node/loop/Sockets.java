@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -26,6 +27,9 @@ import java.util.function.Consumer;
 /** Opens sockets on loops, with epoll where there is one. */
 public final class Sockets {
   private static final boolean EPOLL = Epoll.isAvailable();
+
+  /** A listener takes this many connections in a round. Each may bring a TLS handshake. */
+  private static final int ACCEPTS_A_ROUND = 16;
 
   private Sockets() {}
 
@@ -63,6 +67,11 @@ public final class Sockets {
             .group(loop)
             .channelFactory(channels)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false) // Otherwise epoll stops after one.
+                    .maxMessagesPerRead(ACCEPTS_A_ROUND))
             .handler(
                 new ChannelInboundHandlerAdapter() {
                   @Override

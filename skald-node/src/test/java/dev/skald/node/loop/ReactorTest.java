@@ -138,6 +138,39 @@ class ReactorTest {
   }
 
   @Test
+  void connectionsThatHaveWaitedAreAcceptedManyInARound() throws Exception {
+    assertThat(acceptedByRound(48, Integer.MAX_VALUE)).containsExactly(16, 16, 16);
+  }
+
+  @Test
+  void aListenerThatIsToldToStopAcceptsNoMoreInThatRound() throws Exception {
+    assertThat(acceptedByRound(48, 5)).containsExactly(5);
+  }
+
+  /** Lets connections gather in the kernel, and then accepts until it has {@code enough}. */
+  private List<Integer> acceptedByRound(int waiting, int enough) throws Exception {
+    Map<Long, Integer> byRound = new ConcurrentHashMap<>();
+    AtomicInteger accepted = new AtomicInteger();
+    var listener =
+        Sockets.listen(
+            loop,
+            new InetSocketAddress(LOOPBACK, 0),
+            channel -> {
+              byRound.merge(loop.rounds(), 1, Integer::sum);
+              channel.parent().config().setAutoRead(accepted.incrementAndGet() < enough);
+              channel.unsafe().closeForcibly();
+            });
+    loop.submit(() -> listener.config().setAutoRead(false)).sync();
+    for (int i = 0; i < waiting; i++) {
+      new Socket(LOOPBACK, ((InetSocketAddress) listener.localAddress()).getPort()).close();
+    }
+    listener.config().setAutoRead(true);
+    eventually(() -> assertThat(accepted).hasValue(Math.min(waiting, enough)));
+    loop.after(1, () -> {}).sync();
+    return List.copyOf(byRound.values());
+  }
+
+  @Test
   void aSpinningHandlerLosesItsThreadAndTheLoopKeepsItsSocketsAndTimers() throws Exception {
     var listener =
         Sockets.listen(
