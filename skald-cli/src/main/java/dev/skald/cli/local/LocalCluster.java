@@ -21,6 +21,7 @@ import java.util.Optional;
 final class LocalCluster implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration GRACE = Duration.ofSeconds(20);
+  private static final int POLLS_A_LOOK_FOR_REMOVED = 20;
   private static final int LOG_TAIL_BYTES = 2000;
 
   private final ClusterFile file;
@@ -80,12 +81,15 @@ final class LocalCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + timeout.toNanos();
     for (Program awaited : programs) {
-      while (!Probe.healthy(awaited)) {
+      for (int polls = 1; !Probe.healthy(awaited); polls++) {
         for (Map.Entry<Program, Process> entry : started.entrySet()) {
           if (!entry.getValue().isAlive()) {
             stop(List.copyOf(started.keySet()));
             throw new IOException(entry.getKey().name() + " exited. " + logTail(entry.getKey()));
           }
+        }
+        if (polls % POLLS_A_LOOK_FOR_REMOVED == 0) {
+          requireNotRemoved(List.of(awaited));
         }
         if (System.nanoTime() - deadline > 0) {
           throw new IOException(
@@ -93,6 +97,18 @@ final class LocalCluster implements AutoCloseable {
                   .formatted(awaited.name(), timeout.toSeconds(), logTail(awaited)));
         }
         Thread.sleep(POLL);
+      }
+    }
+  }
+
+  /** Fails if {@code up} has started one of these, and it is a node that will never be ready. */
+  void requireNotRemoved(List<? extends Program> programs) throws IOException {
+    List<String> removed = Probe.removedNodes(file);
+    for (Program program : programs) {
+      if (removed.contains(program.name()) && startedByUp(program)) {
+        throw new IOException(
+            "%1$s has been removed from the cluster, but this folder still lists it. Run: skald remove-node %1$s --dir %2$s"
+                .formatted(program.name(), dir));
       }
     }
   }

@@ -1,10 +1,13 @@
 package dev.skald.cli.local;
 
 import dev.skald.cli.local.ClusterFile.Program;
+import dev.skald.core.directory.Overview;
+import dev.skald.core.json.Json;
 import dev.skald.node.config.Endpoint;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.NodeStorage;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -13,8 +16,10 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /** Asks a program on this machine how it is. */
 final class Probe {
@@ -81,6 +86,26 @@ final class Probe {
     }
   }
 
+  /** The names of the nodes that the directory has removed, or none if it can't be asked now. */
+  static List<String> removedNodes(ClusterFile cluster) {
+    return cluster.nodes().stream()
+        .filter(node -> isOnLoopback(node) && healthy(node))
+        .findFirst()
+        .map(node -> removedNodes(node, cluster.adminToken()))
+        .orElse(List.of());
+  }
+
+  private static List<String> removedNodes(ClusterFile.Node asked, String token) {
+    try (InputStream body = open(asked.http().resolve("/v1/admin/nodes"), token).getInputStream()) {
+      return Json.mapper().readValue(body, Overview.class).nodes().stream()
+          .filter(node -> node.state().equals("removed"))
+          .map(Overview.Node::name)
+          .toList();
+    } catch (IOException | JacksonException e) {
+      return List.of();
+    }
+  }
+
   private static boolean isOnLoopback(ClusterFile.Node node) {
     return new Endpoint(node.http().getHost(), node.http().getPort()).loopback();
   }
@@ -110,17 +135,22 @@ final class Probe {
   }
 
   private static int status(URI uri, @Nullable String token) throws IOException {
-    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    HttpURLConnection connection = open(uri, token);
     try {
-      connection.setConnectTimeout(TIMEOUT_MILLIS);
-      connection.setReadTimeout(TIMEOUT_MILLIS);
-      connection.setInstanceFollowRedirects(false);
-      if (token != null) {
-        connection.setRequestProperty("Authorization", "Bearer " + token);
-      }
       return connection.getResponseCode();
     } finally {
       connection.disconnect();
     }
+  }
+
+  private static HttpURLConnection open(URI uri, @Nullable String token) throws IOException {
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    connection.setConnectTimeout(TIMEOUT_MILLIS);
+    connection.setReadTimeout(TIMEOUT_MILLIS);
+    connection.setInstanceFollowRedirects(false);
+    if (token != null) {
+      connection.setRequestProperty("Authorization", "Bearer " + token);
+    }
+    return connection;
   }
 }

@@ -32,6 +32,7 @@ public final class RestartCommand extends FolderCommand {
   void run() throws IOException, InterruptedException {
     try (LocalCluster local = LocalCluster.lock(dir)) {
       List<ClusterFile.Node> nodes = local.file().nodes();
+      local.requireNotRemoved(nodes);
       for (ClusterFile.Node node : nodes) {
         if (words.isEmpty() && !local.startedByUp(node)) {
           throw new ConfigException(

@@ -49,6 +49,7 @@ public final class UpgradeCommand extends FolderCommand {
     try (LocalCluster local = LocalCluster.lock(dir)) {
       ClusterFile before = local.file();
       Probe.requireNoCopy(before);
+      local.requireNotRemoved(before.nodes());
       Libraries libraries = new Libraries(classpath);
       libraries.requireClass(JavaCommand.mainClassOf(before.nodes().getFirst().command()));
       String installed = libraries.installIn(Path.of(before.dir()));
