@@ -2,7 +2,10 @@ package dev.skald.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.node.config.NodeConfig;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -42,6 +45,49 @@ class GrowingTest {
       for (int i = 0; i < WALLETS; i++) {
         assertThat(grown.state("wallet/w" + i).path("balance").asInt()).isEqualTo(5);
       }
+    }
+  }
+
+  @Test
+  @Timeout(480)
+  void aGrownClusterIsRestoredWithAsManyShardsForEachNode(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    Path dir = folder.resolve("cluster");
+    Path backups = folder.resolve("backups");
+    try (RealCluster founded = RealCluster.up(dir, "--shards", 3)) {
+      Cli.succeed("add-node", "--dir", dir);
+      awaitNodes(founded, "4 shards, settled");
+      Cli.succeed("backup", "--dir", dir, "--to", backups);
+    }
+    Path restored = folder.resolve("restored");
+    Cli.succeed("restore", "--from", backups, "--dir", restored, "--port", RealCluster.freePorts());
+
+    assertThat(NodeConfig.load(restored.resolve("n4/node.toml")).shardsPerNode()).isEqualTo(1);
+  }
+
+  @Test
+  @Timeout(480)
+  void commandsNameARemovedNodeThatTheFolderStillLists(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    Path dir = folder.resolve("cluster");
+    try (RealCluster cluster = RealCluster.up(dir, "--nodes", 4, "--shards", 2)) {
+      // This leaves what an interrupted remove-node does.
+      Path file = dir.resolve("cluster.json");
+      String withAll = Files.readString(file);
+      Cli.succeed("remove-node", "n4", "--dir", dir);
+      Files.writeString(file, withAll);
+
+      for (String command : List.of("up", "upgrade", "restart")) {
+        assertThat(Cli.run(command, "--dir", dir).err()).contains("skald remove-node n4");
+      }
+      Cli.succeed("remove-node", "n4", "--dir", dir);
+      Cli.succeed("up", "--dir", cluster.dir());
+    }
+  }
+
+  private static void awaitNodes(RealCluster cluster, String text) throws InterruptedException {
+    while (!Cli.run("nodes", "--dir", cluster.dir()).out().contains(text)) {
+      Thread.sleep(200);
     }
   }
 }

@@ -129,6 +129,18 @@ final class ClusterOptions {
     }
   }
 
+  /**
+   * The default of {@code shardsPerNode} counts only the founding shards, but all restored nodes
+   * are founders. This counts the {@code saved} ones, and rounds down so that none splits at once.
+   */
+  void keepGrowing(BackupFolder.Origin origin, int saved) {
+    int founders = Math.max(1, separateHosts() ? hosts.size() : nodeCount());
+    int each = Math.min(saved / Math.max(founders, origin.nodes()), NodeConfig.MAX_SHARDS_PER_NODE);
+    if (each > origin.shards() / founders) {
+      settings.putIfAbsent("shardsPerNode", Integer.toString(each));
+    }
+  }
+
   /** As {@link #create}, but the caller adds the data, the cache and {@code cluster.json}. */
   ClusterFile prepareWithoutData(Path folder, Example example) throws IOException {
     return prepare(folder, example, ClusterSetup::forRestore);

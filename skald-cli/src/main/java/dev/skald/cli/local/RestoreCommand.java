@@ -136,6 +136,7 @@ public final class RestoreCommand extends FolderCommand {
     BackupFolder.Origin origin = backup.origin();
     Path code = Folders.create(dir).toRealPath().resolve("code-from-backup");
     options.inherit(origin, options.namesCode() ? "" : Origins.unpack(origin, folder, code));
+    options.keepGrowing(origin, backup.shards().size());
     ClusterFile cluster = options.prepareWithoutData(dir, example);
     Folders.delete(code);
     List<NodeConfig> configs =

@@ -103,7 +103,9 @@ final class ConfigReader {
         root.duration("eraseWithin", defaultEraseWithin(retention), "4s"),
         root.flag("directReads"),
         root.duration("rebuildAfter", Growth.DEFAULT_REBUILD_AFTER, "5s"),
-        root.has("shardsPerNode") ? root.number("shardsPerNode", 0, 64) : shards / founders,
+        root.has("shardsPerNode")
+            ? root.number("shardsPerNode", 0, NodeConfig.MAX_SHARDS_PER_NODE)
+            : shards / founders,
         peer(root.table("peer"), nodes.get(node)),
         http(root.table("http"), nodes.get(node), identity(root.table("peer")), memory),
         root.has("traces") ? root.parsed("traces", ConfigReader::url) : null,

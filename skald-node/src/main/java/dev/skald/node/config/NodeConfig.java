@@ -5,6 +5,7 @@ import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
+import dev.skald.node.storage.NodeStorage;
 import dev.skald.node.storage.StorageLimits;
 import java.net.URI;
 import java.nio.file.Path;
@@ -66,6 +67,9 @@ public record NodeConfig(
 
   /** How the id of a {@linkplain #restored restored} cluster begins. */
   public static final String RESTORED_PREFIX = "skald-restored-";
+
+  /** The most that {@code shardsPerNode} can be set to. */
+  public static final int MAX_SHARDS_PER_NODE = 64;
 
   /** Throws {@link ConfigException} if the file is missing or wrong. */
   public static NodeConfig load(Path file) {
@@ -169,10 +173,11 @@ public record NodeConfig(
     return Math.clamp(ConfigReader.openFiles(15) / replicas(), 20, 512);
   }
 
-  /** How many replicas a node is meant to hold. */
+  /** How many replicas a node is meant to hold, or more if it does, as after a restore. */
   private int replicas() {
     int founded = Math.ceilDiv(Math.min(3, founders) * shards, founders);
-    return founders == 1 ? founded : Math.max(founded, 3 * shardsPerNode);
+    int meant = founders == 1 ? founded : Math.max(founded, 3 * shardsPerNode);
+    return Math.max(meant, NodeStorage.storesIn(data));
   }
 
   /** How many connections the application's calls may have open. */

@@ -19,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class DataFolder implements AutoCloseable {
   private static final String IDENTITY = "identity.properties";
   private static final String LOG = "log";
+  private static final String STORES = "stores";
   private static final String LOCK = "lock";
 
   /**
@@ -71,7 +72,19 @@ final class DataFolder implements AutoCloseable {
   }
 
   Path stores() {
-    return root.resolve("stores");
+    return root.resolve(STORES);
+  }
+
+  /** The shards that have a store in the folder at {@code path}. */
+  static List<Integer> shardsIn(Path path) throws IOException {
+    return Folders.names(path.resolve(STORES)).stream()
+        .filter(name -> name.matches("[0-9]{1,10}"))
+        .map(Integer::parseUnsignedInt)
+        .toList();
+  }
+
+  List<Integer> shards() throws IOException {
+    return shardsIn(root);
   }
 
   /** The node's copy of the cluster's map. */

@@ -46,11 +46,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
     this.folder = folder;
     this.onlyCopy = onlyCopy;
     RocksLibrary.load(folder.scratch());
-    found =
-        Folders.names(folder.stores()).stream()
-            .filter(name -> name.matches("[0-9]{1,10}"))
-            .map(Integer::parseUnsignedInt)
-            .toList();
+    found = folder.shards();
     if (onlyCopy && !found.isEmpty() && !WriteAheadLog.exists(new FileDisk(folder.log()))) {
       throw new DamagedException("it has stores, but its log is gone", null);
     }
@@ -97,6 +93,15 @@ public final class NodeStorage implements Storage, AutoCloseable {
       WriteAheadLog.format(new FileDisk(folder.log()), shards, new SecureRandom());
     } catch (IOException e) {
       throw unusable(dataDir, e);
+    }
+  }
+
+  /** How many stores the folder holds. 0 if it is new or unusable, which {@link #open} reports. */
+  public static int storesIn(Path dataDir) {
+    try {
+      return DataFolder.shardsIn(dataDir).size();
+    } catch (IOException | NumberFormatException e) {
+      return 0;
     }
   }
 

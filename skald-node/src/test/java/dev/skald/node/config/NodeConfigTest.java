@@ -67,6 +67,20 @@ class NodeConfigTest {
   }
 
   @Test
+  void buffersAndFilesAreSharedOutAmongAllTheStoresThatTheFolderHolds() throws IOException {
+    NodeConfig foundedSo = load(TEXT.replace("shards = 12", "shards = 48"));
+    int checkpointBytes = foundedSo.settings().checkpointBytes();
+    int files = foundedSo.filesPerStore();
+    for (int shard = 0; shard < 48; shard++) {
+      Files.createDirectories(dir.resolve("data/stores/" + shard));
+    }
+
+    NodeConfig restored = load(TEXT);
+    assertThat(restored.settings().checkpointBytes()).isEqualTo(checkpointBytes);
+    assertThat(restored.filesPerStore()).isEqualTo(files);
+  }
+
+  @Test
   void filesAsWindowsSavesThemReadTheSameOrSayWhyNot() throws IOException {
     assertThat(load("\uFEFF" + TEXT.replace("\n", "\r\n"))).isEqualTo(load(TEXT));
     Path wide = Files.writeString(dir.resolve("wide.toml"), TEXT, UTF_16LE);
