@@ -20,7 +20,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node comes to lead a shard before the directory has told it of a raised retention. */
 class MissedRaiseTest {
@@ -62,7 +61,6 @@ class MissedRaiseTest {
   }
 
   @Test
-  @ExpectedToFail("A shard that had no leader since the raise has no record of it")
   void norIfItsShardHasHadNoLeaderSinceTheRaise() {
     start(5);
     depositInEach();
@@ -72,7 +70,14 @@ class MissedRaiseTest {
     cluster.time().runFor(5000);
     raiseOn(0, 1, 2);
     cluster.time().runFor(60_000);
-    cluster.network().trap(frame -> frame.to() >= 3 && frame.kind() == Frames.Kind.HEARTBEAT_REPLY);
+    long heardAt = cluster.time().micros() + 60_000_000;
+    cluster
+        .network()
+        .trap(
+            frame ->
+                frame.to() >= 3
+                    && frame.kind() == Frames.Kind.HEARTBEAT_REPLY
+                    && cluster.time().micros() < heardAt);
     absent.forEach(Node::resume);
     cluster.time().runFor(30_000);
     assertThat(cluster.leaders().values()).anyMatch(shard -> shard.leader() >= 3);

@@ -7,6 +7,7 @@ import dev.skald.core.backup.Retention;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Settings;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
@@ -120,6 +121,24 @@ public sealed class BatchContext permits TurnContext {
 
   /** Whether a client's key or an ended saga that was given that {@link #expiry} is forgotten. */
   public boolean isForgotten(long expiry) {
+    return knowsRetention() && hasExpired(expiry);
+  }
+
+  /** False while this node may have missed a raise. It then forgets nothing. */
+  public boolean knowsRetention() {
+    return retentionIsCurrent.getAsBoolean();
+  }
+
+  /** Refuses a key or id that is remembered only because a raise may have been missed. */
+  public void requireUnexpired(long expiry) throws Failure {
+    if (hasExpired(expiry)) {
+      throw new Failure(
+          ResultCode.BUSY,
+          "that key or id has been used before, and this node can't tell whether it has expired until the directory confirms the retention");
+    }
+  }
+
+  private boolean hasExpired(long expiry) {
     return expiry < retention.keepsFrom(retentionMillis(), passed())
         && expiry < nonces.keepsIdsFrom(passed());
   }

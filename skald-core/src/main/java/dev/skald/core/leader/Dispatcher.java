@@ -7,6 +7,7 @@ import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.NotReadyException;
 import dev.skald.core.context.Scan;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.directory.Directory;
@@ -18,6 +19,7 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.request.Search;
+import dev.skald.core.saga.ExpiredIds;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
@@ -72,11 +74,20 @@ final class Dispatcher {
       case Envelope.FreeKey message -> objects.freeKey(message);
       case Envelope.Event event -> objects.deliver(event);
       case Envelope.Undo undo -> objects.undo(undo);
-      case Envelope.Start start -> sagas.start(start);
+      case Envelope.Start start -> start(start);
       case Envelope.Signal signal -> sagas.signal(signal);
       case Envelope.Cancel cancel -> sagas.cancel(cancel);
       case Envelope.Congested notice -> outbox.receive(notice);
     }
+  }
+
+  private void start(Envelope.Start start) {
+    try {
+      ExpiredIds.requireFreeOrTaken(context, start.saga());
+    } catch (Failure unsure) {
+      throw new NotReadyException("it starts " + start.saga() + ", but " + unsure.reason());
+    }
+    sagas.start(start);
   }
 
   /** These requests are about to be run. */
@@ -91,7 +102,10 @@ final class Dispatcher {
   /** Runs one request, and answers it now or later. */
   void run(Request request, Consumer<Response> answer) throws Failure {
     switch (request) {
-      case Request.Start start -> sagas.start(start.address(), start, answer);
+      case Request.Start start -> {
+        ExpiredIds.requireFreeOrTaken(context, start.address());
+        sagas.start(start.address(), start, answer);
+      }
       case Request.Call call -> answer.accept(objects.call(call.address(), call));
       case Request.Read read -> answer.accept(objects.read(read.address()));
       case Request.Journal page ->

@@ -79,7 +79,7 @@ final class RepeatedCommands {
   }
 
   /** Only its key tells a copy from a wish for yet another attempt. */
-  void retry(Request.Retry request, Consumer<Response> answer, Resumable command) {
+  void retry(Request.Retry request, Consumer<Response> answer, Resumable command) throws Failure {
     if (request.idempotencyKey().isEmpty()) {
       command.run(null, unused -> {}, answer);
       return;
@@ -87,6 +87,7 @@ final class RepeatedCommands {
     Key key = Key.of(key(request.address(), Verb.RETRY, request.idempotencyKey()));
     Remembered earlier = recall(key);
     if (earlier != null && (earlier.progress == null || underWay.contains(key))) {
+      context.requireUnexpired(earlier.expiresAt);
       answer.accept(earlier.response);
       return;
     }

@@ -84,6 +84,7 @@ final class ClientCalls {
     RequestBody body = RequestBody.fromClient(context, address, request.handler(), request.body());
     Remembered earlier = recall(key);
     if (earlier != null) {
+      context.requireUnexpired(earlier.expiresAt());
       if (!body.repeats(
           earlier.fingerprint(),
           earlier.meaning(),
