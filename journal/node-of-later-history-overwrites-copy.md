@@ -29,4 +29,7 @@ A mark of the history in every map was weighed, and would not close these: at th
 
 **Later.** "A known node would tell it" was wrong when that node is down, and [the rule was changed](old-disk-ignores-its-only-peer.md).
 
+**Weighed, and not built.** An empty disk could wait 30 s as others do. That only turns its case into that of a founder that is alone, and delays every replaced disk whose fellow founders have gone.
+Closing all three seems to need the directory to record each run of each node, so that a stranger can be asked whether it knows this disk's last one.
+
 **Test.** `StrangersTest`. Its first test failed with one added node and with three, and the other two guard the nodes that were down.

@@ -15,5 +15,6 @@ So a stranger that the directory has not listed in ten answers since its first c
 For the same reason the wait was not shortened: nodes that are started together must have time to find each other.
 
 **Test.** `StrangersTest.anOldDiskRejoinsItsOnlyLivePeerThoughThatWasAddedSince`. The test of the copy now also takes two founders down for a minute, which failed before with three added nodes.
+`itDoesSoAtOnce` shows the wait, and is expected to fail.
 
 **On the way.** The new test still failed after the fix. A leaderless peer says where the directory is only in its connection's greeting, which the simulated network lacks, so the test delivers it.

@@ -164,6 +164,16 @@ class StrangersTest {
 
   @Test
   void anOldDiskRejoinsItsOnlyLivePeerThoughThatWasAddedSince() {
+    assertAnOldDiskRejoinsWithin(45_000);
+  }
+
+  @Test
+  @ExpectedToFail("It first waits 30 s for a node that it knows, in case the peer is a leftover")
+  void itDoesSoAtOnce() {
+    assertAnOldDiskRejoinsWithin(10_000);
+  }
+
+  private static void assertAnOldDiskRejoinsWithin(long millis) {
     play(
         (stage, operator) -> {
           Node old = stage.cluster.node(2);
@@ -186,7 +196,7 @@ class StrangersTest {
           byte[] greeting = stage.cluster.node(3).host().clusterMap().introducing(3).toFrame();
           old.host().worker(0).receive(3, greeting);
 
-          assertThat(stage.time.runUntil(old::saysHealthy, 45_000)).isTrue();
+          assertThat(stage.time.runUntil(old::saysHealthy, millis)).isTrue();
           assertThat(old.host().clusterMap().nodes()).hasSize(4);
           stage.cluster.node(1).start();
         });
