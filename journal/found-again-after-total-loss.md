@@ -7,8 +7,12 @@ It was a known issue, with a test that was expected to fail. With all volumes em
 **Fix.** The operator's folder does last. `found --dir` leaves `authority/founded` there, as do `backup` and `add-node`, which covers a cluster that 0.2.0 founded, and any that has moved to added nodes.
 With that mark the command sends `hasRun=true`, and the nodes then hand out no new ticket. A repeat still finishes an interrupted founding. The manual now runs the command with `--dir`.
 
-**What remains.** Without `--dir`, or with one that can't be written, nothing can remember. The command says so. Refusing that form would break the manual of 0.2.0, and the only way in for those who can't reach their pods.
+**Later.** Without `--dir` nothing could remember, and a `found --dir` that timed out left no mark though it may have founded the cluster. Now the nodes give a code for their empty volumes, and the command
+founds only the volumes whose code it sends. That replaces `hasRun`. With `--dir` it writes the code into the mark before it founds. Without one it prints the code, which the operator gives back as `--new-volumes`.
+A plain flag was rejected, since it would stay in a script. Refusing outright would shut out those who can't reach their pods.
 
-**Cost.** None.
+**What remains.** An operator can confirm wrongly, and a bare `POST /v1/admin/found` founds any empty volumes, as it did in 0.2.0.
 
-**Test.** `ContainersTest.aClusterThatHasLostEveryVolumeIsNotFoundedAgain`.
+**Cost.** The command in the manual of 0.2.0 now takes two steps. If a volume is replaced in the seconds between the mark and the founding, the cluster must be made again with `init`.
+
+**Test.** `ContainersTest.aClusterThatHasLostEveryVolumeIsNotFoundedAgain` and `notEvenFromInsideAPod`.

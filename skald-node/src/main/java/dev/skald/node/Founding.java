@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -32,9 +33,6 @@ final class Founding {
 
   private static final String RESTORED =
       "This cluster was made from a backup, so founding it would hide its data. A node with an empty disk copies its shards from its peers. If they are empty too, give each node the data folder that skald restore wrote for it";
-
-  private static final String LOST =
-      "This cluster has run before, and all its founders now have empty disks. Founding it again would hide that. Mount their volumes, or let them reach the cluster's other nodes. If all data is lost, restore a backup, or make a new cluster with skald init";
 
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
 
@@ -123,9 +121,9 @@ final class Founding {
   /**
    * The operator's command. A repeat finishes what an earlier one began, and does no more.
    *
-   * @param hasRun whether the operator knows that the cluster has run
+   * @param volumes the code of the only empty volumes that may be founded, or empty for any
    */
-  CompletableFuture<Answer> found(boolean hasRun) {
+  CompletableFuture<Answer> found(String volumes) {
     if (config.restored()) {
       return completedFuture(Answer.problem(409, RESTORED));
     }
@@ -138,8 +136,18 @@ final class Founding {
               if (!first.stream().allMatch(state -> state.filter(Founding::blank).isPresent())) {
                 return CompletableFuture.supplyAsync(() -> conclude(first), OffLoop.THREADS);
               }
-              return hasRun ? completedFuture(Answer.problem(409, LOST)) : askAgainLater(first);
+              String code = codeOf(first);
+              return volumes.isEmpty() || volumes.equals(code)
+                  ? askAgainLater(first)
+                  : completedFuture(Answer.json(Map.of("founded", false, "volumes", code)));
             });
+  }
+
+  /** It changes whenever one of these volumes is replaced. */
+  private static String codeOf(List<Optional<State>> founders) {
+    String ids =
+        founders.stream().flatMap(Optional::stream).map(State::id).collect(Collectors.joining());
+    return UUID.nameUUIDFromBytes(ids.getBytes(UTF_8)).toString();
   }
 
   private static boolean blank(State state) {

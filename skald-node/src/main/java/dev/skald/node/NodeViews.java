@@ -76,8 +76,8 @@ final class NodeViews implements Views {
   }
 
   @Override
-  public CompletableFuture<Answer> found(boolean hasRun) {
-    return node.founding.found(hasRun);
+  public CompletableFuture<Answer> found(String volumes) {
+    return node.founding.found(volumes);
   }
 
   @Override

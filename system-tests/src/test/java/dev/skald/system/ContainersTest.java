@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands of the Dockerfile and the StatefulSet, as plain processes with empty volumes. */
 @Timeout(240)
@@ -85,32 +84,47 @@ class ContainersTest {
   }
 
   @Test
-  @ExpectedToFail("Only the folder that is given as --dir remembers a founding")
   void notEvenFromInsideAPod() throws Exception {
-    foundAndLoseEveryVolume();
+    install();
+    startEmptyPods();
+    Cli first = foundInPod();
+    assertThat(first.exit()).isNotZero();
+    String code = first.err().strip().replaceFirst("(?s).*--new-volumes ", "");
+    Cli confirmed = foundInPod("--new-volumes", code);
+    assertThat(confirmed.exit()).as(confirmed.err()).isZero();
+    assertThat(foundInPod().exit()).isZero();
+    stop();
+    startEmptyPods();
+
+    for (Cli again : List.of(foundInPod(), foundInPod("--new-volumes", code))) {
+      assertThat(again.exit()).as(again.out()).isNotZero();
+      assertThat(again.err()).contains("has run before");
+    }
+    assertThat(health(1).status()).isEqualTo(503);
+  }
+
+  private Cli foundInPod(String... more) throws Exception {
     Path token =
         Files.writeString(
             temp.resolve("token"), cluster.description().path("adminToken").asString());
+    Stream<Object> usual =
+        Stream.of("found", "--token-file", token, "--url", url(1), "--timeout", 60);
+    return Cli.run(Stream.concat(usual, Stream.of(more)).toArray());
+  }
 
-    Cli again = Cli.run("found", "--token-file", token, "--url", url(1), "--timeout", 60);
-
-    assertThat(again.exit()).as(again.out()).isNotZero();
-    assertThat(again.err()).contains("has run before");
-    assertThat(health(1).status()).isEqualTo(503);
+  private void startEmptyPods() throws Exception {
+    for (int index = 1; index <= 3; index++) {
+      startPod(index);
+      health(index);
+    }
   }
 
   private void foundAndLoseEveryVolume() throws Exception {
     install();
-    for (int index = 1; index <= 3; index++) {
-      startPod(index);
-      health(index);
-    }
+    startEmptyPods();
     assertThat(found(60).exit()).isZero();
     stop();
-    for (int index = 1; index <= 3; index++) {
-      startPod(index);
-      health(index);
-    }
+    startEmptyPods();
   }
 
   @Test

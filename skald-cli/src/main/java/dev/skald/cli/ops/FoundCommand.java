@@ -18,19 +18,50 @@ final class FoundCommand extends ClusterCommand {
   /** The nodes first listen for a cluster that runs elsewhere. */
   private static final Duration LISTENING = Duration.ofSeconds(5);
 
+  /** No volumes have this code, so it only finishes an earlier founding. */
+  private static final String NONE = "none";
+
+  private static final String LOST =
+      "This cluster has run before, or its founding began on other volumes, and all its founders now have empty disks. Founding it again would hide that. Mount their volumes, or let them reach the cluster's other nodes. If all data is lost, restore a backup, or make a new cluster with skald init";
+
+  private static final String UNSURE =
+      "Nothing was founded. All the founders have empty disks, and only a --dir that can be written shows whether this cluster has run before. If it has, mount its volumes or restore a backup. Only if it has never run, repeat this command with --new-volumes ";
+
+  @CommandLine.Option(
+      names = "--new-volumes",
+      paramLabel = "CODE",
+      description =
+          "Without --dir: confirms that the cluster has never run. A first try prints it.")
+  private String confirmed = NONE;
+
   @Override
   JsonNode ask(Transport cluster) {
     Path dir = connection.dir();
-    HttpCall found = HttpCall.of("POST", "v1", "admin", "found").withHold(LISTENING);
-    boolean hasRun = dir != null && FoundedMark.isIn(dir);
-    JsonNode answer = cluster.send(hasRun ? found.query("hasRun", "true") : found).join();
-    if (dir == null || !FoundedMark.leaveIn(dir)) {
-      err()
-          .line(
-              "skald: only a --dir that can be written keeps a record of this founding. Without one, never run found again on empty volumes: it would hide their loss");
+    boolean marked = dir != null && FoundedMark.isIn(dir);
+    JsonNode answer =
+        found(cluster, dir != null && marked ? FoundedMark.volumesIn(dir).orElse(NONE) : confirmed);
+    if (answer.has("volumes") && !marked) {
+      String volumes = answer.path("volumes").asString();
+      // The mark comes first, since the founding may succeed though its answer never comes.
+      if (dir == null || !FoundedMark.leaveIn(dir, volumes)) {
+        throw new Refused(UNSURE + volumes);
+      }
+      answer = found(cluster, volumes);
+    }
+    if (answer.has("volumes")) {
+      throw new Refused(LOST);
+    }
+    if (dir != null) {
+      FoundedMark.leaveIn(dir);
     }
     cluster.send(HttpCall.of("GET", "health")).join();
     return answer;
+  }
+
+  /** Empty volumes with another code are not founded, and the answer has theirs. */
+  private static JsonNode found(Transport cluster, String volumes) {
+    HttpCall call = HttpCall.of("POST", "v1", "admin", "found").withHold(LISTENING);
+    return cluster.send(call.query("volumes", volumes.isBlank() ? NONE : volumes)).join();
   }
 
   @Override

@@ -309,8 +309,8 @@ public final class Api implements Router {
   }
 
   private Action found(Incoming in) throws Rejection {
-    boolean hasRun = in.parameter("hasRun").equals("true");
-    return later(() -> views.found(hasRun));
+    String volumes = in.parameter("volumes");
+    return later(() -> views.found(volumes));
   }
 
   private Action journal(Incoming in) throws Rejection {

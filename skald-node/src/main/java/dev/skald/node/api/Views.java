@@ -33,5 +33,5 @@ public interface Views {
 
   CompletableFuture<Answer> assumeLost(String node);
 
-  CompletableFuture<Answer> found(boolean hasRun);
+  CompletableFuture<Answer> found(String volumes);
 }
