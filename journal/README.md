@@ -137,6 +137,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A folder that was renamed while its nodes started had every log cleared](rename-during-start-clears-logs.md)
 - [A replica fetched snapshots without end if the log turned over during each](writes-outrun-snapshots.md)
 - [A one-node cluster that crashed during a split stopped serving the lower half](lone-node-split-never-ends.md)
+- [Stores or logs that were missing on every node lost confirmed writes](missing-stores-clear-logs.md)
+- [An arriving snapshot made a renamed data folder again](snapshot-recreates-data-folder.md)
 
 ### Outside calls
 
@@ -196,6 +198,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Accepted sagas missed their deadlines in bulk after a host died](retries-miss-deadlines.md)
 - [A healthy service's slow tail got a third of purchases refused](slow-tail-starts-pacing-with-no-fault.md)
 - [After a pause, regular batches were paced below their usual rate](backlog-after-pause-refuses-usual-batches.md)
+- [A new leader could repeat a call before its `Retry-After`](new-leader-cuts-retry-after-short.md)
 
 ### Values
 
@@ -224,6 +227,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A value of a `defaultImpl` that is not also in `@JsonSubTypes` could no longer be stored](default-impl-cannot-be-stored.md)
 - [Numbers and sorted collections that 0.2.0 stored were refused](numbers-refused-after-upgrade.md)
 - [A published `Optional<Void>` showed as `true`](published-void-shows-true.md)
+- [A number before a type's tag came back as another class](number-before-tag-changes-class.md)
 
 ### Migrations and added fields
 
@@ -259,7 +263,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A reader that converts an older form blocked every write](converting-reader-blocks-every-write.md)
 - [An older build erased an added field of a record inside one with its own deserializer](own-reader-erases-nested-added-field.md)
 - [An older build erases an added field of a record that is made from a tree or a map](delegating-creator-erases-added-field.md)
-- [An older build erases a field that it derives in a getter which returns null (open)](null-helper-erases-newer-field.md)
+- [An older build erased a field that it derives in a getter which returns null](null-helper-erases-newer-field.md)
+- [An older build erased a newer build's field that it ignores by name](ignored-name-erases-newer-field.md)
+- [An older build stored its fallback over a newer constant in a field with its own serializer](own-serializer-takes-fallback.md)
+- [An older build erases an added field of a record whose own serializer writes a schema number (open)](schema-number-loses-added-field.md)
 
 ### Sagas and deploys
 
@@ -296,6 +303,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A saga passed its point of no return unchecked when its look ahead was put off](put-off-look-ahead-passes-no-return.md)
 - [`skald upgrade` took a newly added node for the one with the oldest build](upgrade-takes-added-node-for-oldest.md)
 - [A failed upgrade left its copy of the code](failed-upgrade-leaves-its-code.md)
+- [`skald upgrade` took a build that could not read a command's result in a running saga](upgrade-misses-command-results.md)
 
 ### Schedules and time
 
@@ -369,10 +377,13 @@ an entry says so if its bug is still open. The independent testers are models.
 - [After a late restore, a callback of the backup's work sent its call under a forgotten key](late-restore-resends-callbacks-call.md)
 - [Three repeated effects that a restore still allows](what-a-restore-cannot-know.md)
 - [`restore` failed on a folder of backups that macOS had copied](macos-attributes-stop-restore.md)
-- [After a restore, a saga whose input has the time charges again](restore-rekeys-dated-sagas-charge.md)
+- [After a restore, a saga whose input has the time charged again](restore-rekeys-dated-sagas-charge.md)
 - [A saga's callback paid again if another request started the saga after a restore](restore-rekeys-callback-of-other-starter.md)
 - [Hours after a clean restore, a polling chain stopped, and so did the purchases that it started](restore-stops-polling-hours-later.md)
 - [After a restore, a repeat that is delayed at one call can be charged again at its next](delayed-repeat-gets-fresh-ten-minutes.md)
+- [After a restore, the call after one that was listed as too old went out under a forgotten key](call-after-too-old-repeat-is-sent.md)
+- [A repeat got new keys if the old cluster had replaced a secret of format 2](restore-misses-replaced-secret.md)
+- [A restored cluster that had split filled its heap](restore-of-split-cluster-fills-heap.md)
 
 ### Repeats and order
 
@@ -492,6 +503,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Many slowly streamed answers made a service's quick answers time out](many-slow-answers-stop-sound-answers.md)
 - [Batches got 429 behind a handler that had not answered yet](unanswered-handler-holds-up-batches.md)
 - [One answer that went silent near its end made a service's other large answers time out](answer-stalled-near-its-end-stops-others.md)
+- [A busy node answered no new connection after a pause](busy-node-takes-no-new-connections.md)
 
 ### Handlers and quarantine
 
@@ -558,6 +570,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The console said "Trying again" when nothing was sent](console-retry-says-done-but-sends-nothing.md)
 - [Commands exited with 0 though their output was lost](unwritten-output-exits-with-zero.md)
 - [`skald down` reported success, and left a renamed cluster's nodes running](down-misses-renamed-cluster.md)
+- [After an interrupted `remove-node`, `up` and `upgrade` timed out](interrupted-remove-node-breaks-up.md)
 
 ### The test kit and the simulation
 
