@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 final class AttemptHandle implements Attempt {
+  /**
+   * Blocking work that has asked for nothing for this long is taken to be waiting for an answer.
+   */
+  private static final long QUIET_MILLIS = 100;
+
   private final InFlightCall flight;
   private final Requests requests;
   private volatile boolean opened;
@@ -41,12 +46,21 @@ final class AttemptHandle implements Attempt {
   private boolean returnedLastChange;
 
   /** A request that waits for the action to ask for the saved ones that it could be taken for. */
-  private record Early(Requests.Asked asked, CompletableFuture<Requests.Asked> turn) {}
+  private record Early(
+      Requests.Asked asked,
+      CompletableFuture<Requests.Asked> turn,
+      @Nullable BlockingWork askedBy) {}
 
   private final List<Early> early = new ArrayList<>(0);
 
   /** The stages whose continuations have yet to run, and one until the action has returned. */
   private int unfinished = 1;
+
+  /** The blocking work among those. */
+  private final List<BlockingWork> working = new ArrayList<>(0);
+
+  /** Counts the stages that have begun or finished, to tell whether the action has been quiet. */
+  private int progress;
 
   AttemptHandle(InFlightCall flight, Requests requests) {
     this.flight = flight;
@@ -92,18 +106,28 @@ final class AttemptHandle implements Attempt {
   private void finishedOne() {
     synchronized (this) {
       unfinished--;
+      progress++;
     }
-    releaseEarly();
+    releaseEarly(false);
   }
 
   /**
    * Once the action waits for nothing but early requests, sends those that are no longer early. If
-   * there is none, it will ask for no more, so they meet their objection.
+   * there is none, it will ask for no more, so they meet their objection. Blocking work that has
+   * asked for one may be waiting for it, and is taken to be once the action has been {@code quiet}.
    */
-  private void releaseEarly() {
+  private void releaseEarly(boolean quiet) {
     List<Early> due;
     synchronized (this) {
-      if (early.isEmpty() || unfinished > early.size() || closed) {
+      if (early.isEmpty() || closed) {
+        return;
+      }
+      long waiting = workThatMayWait();
+      if (unfinished > early.size() + waiting) {
+        return;
+      } else if (waiting > 0 && !quiet) {
+        int since = progress;
+        flight.schedule(QUIET_MILLIS, () -> releaseIfQuiet(since));
         return;
       }
       List<Early> cleared = early.stream().filter(each -> !requests.isEarly(each.asked)).toList();
@@ -111,6 +135,25 @@ final class AttemptHandle implements Attempt {
       early.removeAll(due);
     }
     due.forEach(each -> each.turn.complete(each.asked));
+  }
+
+  private long workThatMayWait() {
+    return working.isEmpty()
+        ? 0
+        : early.stream()
+            .flatMap(each -> BlockingWork.withOuter(each.askedBy))
+            .distinct()
+            .filter(working::contains)
+            .count();
+  }
+
+  private void releaseIfQuiet(int since) {
+    synchronized (this) {
+      if (progress != since) {
+        return;
+      }
+    }
+    releaseEarly(true);
   }
 
   synchronized void timedOut() {
@@ -178,13 +221,13 @@ final class AttemptHandle implements Attempt {
       return change(send(asked), noting).answering(asked.fresh().key());
     }
     // Chains that run side by side need not ask in the order of the last attempt.
-    Early held = new Early(asked, new CompletableFuture<>());
+    Early held = new Early(asked, new CompletableFuture<>(), BlockingWork.current());
     CompletionStage<T> answer =
         change(held.turn.thenCompose(this::send), noting).answering(asked.fresh().key());
     synchronized (this) {
       early.add(held);
     }
-    releaseEarly();
+    releaseEarly(false);
     return answer;
   }
 
@@ -210,16 +253,29 @@ final class AttemptHandle implements Attempt {
     requests.lookedUp();
     // What the work throws says nothing of its effects, even if it comes from an unsent request.
     AtomicBoolean began = new AtomicBoolean();
+    BlockingWork self = new BlockingWork();
     Callable<T> noted =
         () -> {
           requireInTime();
           began.set(true);
-          return work.call();
+          BlockingWork before = BlockingWork.switchTo(self);
+          try {
+            return work.call();
+          } finally {
+            BlockingWork.switchTo(before);
+          }
         };
+    synchronized (this) {
+      working.add(self);
+    }
     return watch(
-        flight.block(noted),
+        flight.block(noted).whenComplete((result, thrown) -> ended(self)),
         cause -> cause instanceof NotSentException && !began.get(),
         result -> result);
+  }
+
+  private synchronized void ended(BlockingWork work) {
+    working.remove(work);
   }
 
   /** It throws at once, or an action that tries again at each failure would never stop. */
@@ -246,9 +302,11 @@ final class AttemptHandle implements Attempt {
       @Nullable Predicate<Throwable> neverLeft,
       Converter<A, T> converter) {
     ChainedStage<T> watched = new ChainedStage<>();
+    BlockingWork askedBy = BlockingWork.current();
     synchronized (this) {
       underWay = true;
       unfinished++;
+      progress++;
       if (neverLeft != null) {
         changes++;
         lastChange = watched;
@@ -260,6 +318,7 @@ final class AttemptHandle implements Attempt {
           note(neverLeft, answer, cause);
           flight.continueInTurn(
               () -> {
+                BlockingWork before = BlockingWork.switchTo(askedBy);
                 try {
                   requests.answered();
                   return cause != null
@@ -268,6 +327,7 @@ final class AttemptHandle implements Attempt {
                 } catch (Refusal | RuntimeException notApplied) {
                   return watched.completeExceptionally(notApplied);
                 } finally {
+                  BlockingWork.switchTo(before);
                   finishedOne();
                 }
               });

@@ -326,6 +326,11 @@ final class InFlightCall {
     return http(outgoing, timeLeft(), deadline);
   }
 
+  /** Runs {@code task} on the loop after a delay. Any thread may call it. */
+  void schedule(long millis, Runnable task) {
+    loop.execute(() -> loop.schedule(millis, task));
+  }
+
   <T> CompletionStage<T> block(Callable<T> work) {
     return open.stage(loop.blocking(code.service(), open.thread(work), timeLeft()));
   }
