@@ -121,6 +121,14 @@ final class BufferedTurn implements Turn<Object> {
   byte[] writeState(ObjectModel model, Object state) {
     byte[] json = model.write(state, unknown.at(object.address));
     unknown.requireAllKept();
+    Map<byte[], byte[]> corrections = unknown.corrections();
+    if (!corrections.isEmpty()) {
+      effects.replaceAll(
+          effect ->
+              effect instanceof Effect.SetEntry set && corrections.containsKey(set.value())
+                  ? new Effect.SetEntry(set.collection(), set.key(), corrections.get(set.value()))
+                  : effect);
+    }
     return json;
   }
 

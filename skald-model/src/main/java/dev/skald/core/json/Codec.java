@@ -3,6 +3,7 @@ package dev.skald.core.json;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
@@ -452,16 +453,34 @@ public final class Codec<T> {
     byte[] plain = toStore(value);
     Lineage.Bequest bequest = place.replace(value);
     byte[] stored = bequest.heirs() == 0 ? plain : carrying(value, bequest, bequest.heirs(), plain);
-    Map<Object, Map<String, TokenBuffer>> passedOver = place.passedOverFor(value);
-    if (!passedOver.isEmpty()) {
-      try {
-        byte[] fuller = carrying(value, bequest.and(passedOver), bequest.heirs(), plain);
-        stored = fuller.length < Json.MAX_BYTES ? fuller : stored;
-      } catch (RuntimeException noticed) {
-        // The reader does take notice of them, so they belong to a form that it has converted.
-      }
+    Function<Map<Object, Map<String, TokenBuffer>>, byte[]> with =
+        passedOver -> {
+          byte[] json = withPassedOver(value, bequest, passedOver, plain).orElse(stored);
+          return form == Form.DOCUMENT && place.mayLackOmittedFields() ? Seal.withhold(json) : json;
+        };
+    PassedOverFields.Share share = place.passedOverFor(value);
+    byte[] written = with.apply(share.all());
+    if (!share.lenders().isEmpty()) {
+      place.lent(share, written, with.apply(share.own()));
     }
-    return form == Form.DOCUMENT && place.mayLackOmittedFields() ? Seal.withhold(stored) : stored;
+    return written;
+  }
+
+  private Optional<byte[]> withPassedOver(
+      T value,
+      Lineage.Bequest bequest,
+      Map<Object, Map<String, TokenBuffer>> passedOver,
+      byte[] plain) {
+    if (passedOver.isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      byte[] fuller = carrying(value, bequest.and(passedOver), bequest.heirs(), plain);
+      return fuller.length < Json.MAX_BYTES ? Optional.of(fuller) : Optional.empty();
+    } catch (RuntimeException noticed) {
+      // The reader does take notice of them, so they belong to a form that it has converted.
+      return Optional.empty();
+    }
   }
 
   /**

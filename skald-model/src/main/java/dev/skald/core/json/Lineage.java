@@ -62,6 +62,9 @@ final class Lineage {
   private final Set<Object> reused = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<Object> changed = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** For each new instance that has taken a record's place, that record. */
+  private final Map<Object, Object> predecessors = new IdentityHashMap<>();
+
   /** The classes of which the turn has written new instances. */
   private final Set<Class<?>> instantiated = new HashSet<>();
 
@@ -74,6 +77,16 @@ final class Lineage {
 
   boolean wasRead(Object record) {
     return read.containsKey(record);
+  }
+
+  /** Whether the turn has written the very instance that it read. */
+  boolean wasReused(Object record) {
+    return reused.contains(record);
+  }
+
+  /** The record whose place a new instance last took, if any. */
+  @Nullable Object predecessorOf(Object record) {
+    return predecessors.get(record);
   }
 
   Bequest replace(@Nullable ValueTree before, @Nullable ValueTree after) {
@@ -132,6 +145,7 @@ final class Lineage {
       return null;
     }
     changed.add(former.value());
+    predecessors.put(record, former.value());
     return former;
   }
 

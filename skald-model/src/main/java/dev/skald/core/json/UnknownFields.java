@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * The stored fields that one turn has read and this build's records lack, because a newer build
@@ -38,6 +37,14 @@ public final class UnknownFields {
     if (lineage != null) {
       lineage.requireCertain();
     }
+  }
+
+  /**
+   * What to store instead of some of the turn's writes, by their identity, since a later one has
+   * shown that they gave a record another's fields. The last write is never among them.
+   */
+  public Map<byte[], byte[]> corrections() {
+    return passedOver.takenBack();
   }
 
   /** Where one value is stored: an object's state, or an entry of one of its collections. */
@@ -130,8 +137,15 @@ public final class UnknownFields {
     }
 
     /** As {@link #replace}, for the {@link PassedOverFields}. */
-    Map<Object, Map<String, TokenBuffer>> passedOverFor(@Nullable Object value) {
+    PassedOverFields.Share passedOverFor(@Nullable Object value) {
       return passedOver.replace(name, value);
+    }
+
+    /**
+     * Notes what was written with {@code share}, and the same {@code without} its borrowed fields.
+     */
+    void lent(PassedOverFields.Share share, byte[] written, byte[] without) {
+      passedOver.lent(name, share, written, without);
     }
 
     /** The value here has been removed. */
