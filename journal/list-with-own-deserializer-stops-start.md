@@ -7,3 +7,6 @@
 **Fix.** It gives one in that case. It costs nothing.
 
 **Test.** `FallbacksTest.butItsFallbackItselfIsStored`.
+
+**Later,** an independent tester found that a handler whose result is such a list still stopped the node at start-up. So did a bare map, set or array, and a subclass of a list.
+The property also let null items through, since it did not ask for them to be refused. `OwnItems` now gives every such container a property that does, wherever it is. `OwnItemsTest` shows both.

@@ -52,6 +52,7 @@ final class Mappers {
                       .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
                       .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
           .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
+          .addModule(new SimpleModule("items").setDeserializerModifier(new OwnItems()))
           .addModule(records(true))
           .addModule(StrictScalars.module())
           .build();
@@ -66,6 +67,8 @@ final class Mappers {
   static final JsonMapper STATE =
       stored(KnownTags.builder(factory(MAX_DEPTH, Json.MAX_NAME)))
           .annotationIntrospector(new LosslessAnnotations.ForState())
+          // Later modifiers go first, and the next one must see the standard reader.
+          .addModule(new SimpleModule("arrays").setDeserializerModifier(new ArrayRecords()))
           .addModule(new SimpleModule("fallbacks").setDeserializerModifier(new OwnFallbacks()))
           .addModule(new SimpleModule("nulls").setSerializerModifier(new OmittedNulls()))
           .addModule(new SimpleModule("derived").setSerializerModifier(new DerivedFields()))

@@ -14,11 +14,8 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.sym.PropertyNameMatcher;
 import tools.jackson.core.util.Named;
-import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
-import tools.jackson.databind.PropertyMetadata;
-import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.std.StdDeserializer;
 import tools.jackson.databind.util.TokenBuffer;
@@ -63,36 +60,16 @@ final class RecordReader extends StdDeserializer<Object> {
     return type.isRecord() && !Annotations.customize(type);
   }
 
-  /**
-   * To refuse null items outside a property, Jackson asks their reader for its type, which an
-   * application's own need not give.
-   */
-  private ValueDeserializer<Object> readerOf(RecordField field, DeserializationContext context) {
-    JavaType item = field.type();
-    boolean contained = false;
-    while (strict
-        && item.getContentType() != null
-        && (Annotations.isJdk(item.getRawClass()) || item.isArrayType())) {
-      contained |= item.isContainerType();
-      item = item.getContentType();
-    }
-    return contained && context.findNonContextualValueDeserializer(item).handledType() == null
-        ? context.findContextualValueDeserializer(
-            field.type(),
-            new BeanProperty.Std(
-                PropertyName.construct(field.name()),
-                field.type(),
-                null,
-                null,
-                PropertyMetadata.STD_OPTIONAL))
-        : context.findRootValueDeserializer(field.type());
-  }
-
   @Override
   public void resolve(DeserializationContext context) {
     List<Field> found = new ArrayList<>();
     for (RecordField field : RecordField.of(type)) {
-      found.add(new Field(field.name(), field, field.optional(), readerOf(field, context)));
+      found.add(
+          new Field(
+              field.name(),
+              field,
+              field.optional(),
+              context.findRootValueDeserializer(field.type())));
     }
     fields = found.toArray(Field[]::new);
     names =
