@@ -181,6 +181,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A fast clock turned a `Retry-After` of one second into a day, and the call was never made](fast-clock-stretches-retry-after.md)
 - [`resolve` recorded -0.0 as 0.0](resolve-drops-sign-of-zero.md)
 - [Checking new keys used up an action's attempts](parallel-retry-spends-its-attempts.md)
+- [A resumed action that waited for its requests inside `blocking` hung until its time-out](blocking-action-waits-out-its-timeout.md)
 
 ### Limits and pacing
 
@@ -267,6 +268,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An older build erased a newer build's field that it ignores by name](ignored-name-erases-newer-field.md)
 - [An older build stored its fallback over a newer constant in a field with its own serializer](own-serializer-takes-fallback.md)
 - [An older build erases an added field of a record whose own serializer writes a schema number (open)](schema-number-loses-added-field.md)
+- [A new record got the added field of the one that it displaced](own-reader-moved-record-lends-field.md)
+- [On Spring Boot's Jackson, a rollback erased the added field of a record that is stored as an array](spring-jackson-drops-field-of-array-record.md)
 
 ### Sagas and deploys
 
@@ -504,6 +507,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Batches got 429 behind a handler that had not answered yet](unanswered-handler-holds-up-batches.md)
 - [One answer that went silent near its end made a service's other large answers time out](answer-stalled-near-its-end-stops-others.md)
 - [A busy node answered no new connection after a pause](busy-node-takes-no-new-connections.md)
+- [Deleting an object that had once refused millions of messages stopped its shard](delete-scans-erased-refusals.md)
 
 ### Handlers and quarantine
 

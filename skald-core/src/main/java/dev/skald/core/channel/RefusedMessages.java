@@ -121,10 +121,16 @@ public final class RefusedMessages {
   /** Has the messages that {@code receiver} has refused so far erased, but none that come later. */
   public void erase(Address receiver) {
     // Release 0.2.0 takes it for granted that each entry has its message.
-    if (context.rows.format() >= Format.V3
-        && !context.rows.keys(Table.REFUSED_MESSAGE.key(receiver), 1).isEmpty()) {
+    if (context.rows.format() >= Format.V3 && mayHaveRefused(receiver)) {
       erasures.add(Key.of(receiver.writeTo(erasures.key(0)).string(nextId())), Row.Raw.EMPTY);
     }
+  }
+
+  /** One page may end among the tombstones of messages that have gone. */
+  private boolean mayHaveRefused(Address receiver) {
+    Key first = Key.of(Table.REFUSED_MESSAGE.key(receiver));
+    KeyPage page = context.rows.page(first, first.endOfPrefix(), 1);
+    return !page.keys().isEmpty() || page.next() != null;
   }
 
   public boolean anyToErase() {

@@ -9,7 +9,6 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
-import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -98,12 +97,6 @@ public final class StalledWork {
 
   public @Nullable Item find(Address owner, Kind kind, String name) {
     return rows.get(key(owner, kind, name), Item::read);
-  }
-
-  public List<Item> of(Address owner, int limit) {
-    return rows.keys(Table.STALLED.key(owner), limit).stream()
-        .map(key -> rows.require(key, Item::read))
-        .toList();
   }
 
   private static Key key(Address owner, Kind kind, String name) {

@@ -10,6 +10,7 @@ import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
@@ -84,6 +85,11 @@ final class Retries {
       }
       doneUpTo = from;
     }
+
+    void goOnFrom(Key next) {
+      from = next;
+      doneUpTo = unordered.isEmpty() ? from : doneUpTo;
+    }
   }
 
   private final Context context;
@@ -119,8 +125,8 @@ final class Retries {
   }
 
   private void advance(Pass pass) {
-    List<Key> keys = context.rows.keys(pass.from, pass.end, KEYS_AT_ONCE);
-    for (Key key : keys) {
+    KeyPage page = context.rows.page(pass.from, pass.end, KEYS_AT_ONCE);
+    for (Key key : page.keys()) {
       // Retrying one of a saga's stalled calls can end its others.
       StalledWork.Item item = context.rows.get(key, StalledWork.Item::read);
       if (item != null && RefusedMessages.hasRandomId(item)) {
@@ -131,10 +137,13 @@ final class Retries {
       } else if (item != null) {
         retry(pass, item);
       }
-      pass.from = key.next();
-      pass.doneUpTo = pass.unordered.isEmpty() ? pass.from : pass.doneUpTo;
+      pass.goOnFrom(key.next());
     }
-    if (keys.size() == KEYS_AT_ONCE || !retryUnordered(pass, Long.MAX_VALUE)) {
+    Key next = page.next();
+    if (next != null) {
+      pass.goOnFrom(next);
+    }
+    if (next != null || !retryUnordered(pass, Long.MAX_VALUE)) {
       pause(pass);
       return;
     }
