@@ -65,6 +65,11 @@ final class KeyAges {
         || (call.history().inDoubt() && most(call) >= oldestMillis(service));
   }
 
+  /** Whether its key counted as too old from the start, as one that is dated from a backup may. */
+  boolean wasTooOldWhenAsked(String service, Call call) {
+    return call.askedAt() - call.history().firstAt() >= oldestMillis(service);
+  }
+
   /**
    * Whether the cluster that was backed up may have made this call under a key that is unknown. An
    * operator who has had it repeated has found that it did not.

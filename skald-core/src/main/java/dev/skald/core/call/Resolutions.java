@@ -264,7 +264,8 @@ final class Resolutions {
 
   /**
    * A call that may be a repeat, and whose key became too old, has used up its request's time. What
-   * follows it is marked as the backup's own work is, so that it gets no time afresh.
+   * follows it is marked as the backup's own work is, so that it gets no time afresh. A call that
+   * never had any time marks nothing, or each link of a chain would have the next one listed.
    */
   private Call datedIfTooOld(String service, Call call) {
     Restoration restoration = context.restoration();
@@ -275,6 +276,7 @@ final class Resolutions {
     return mayBeRepeat
             && restoration.covers(call.askedAt() - context.retentionMillis())
             && ages.mayBeForgotten(service, call)
+            && !ages.wasTooOldWhenAsked(service, call)
         ? call.unsure(context.markOf(restoration.backupAt()))
         : call;
   }
