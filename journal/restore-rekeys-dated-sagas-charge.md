@@ -5,12 +5,17 @@
 **Cause.** `SagaEngine.start` made the nonce from the saga's id and its input, which the handler builds anew. The callback of its end is named by that nonce, so its actions got new keys too, which the tester filed as
 `restore-rekeys-callback-of-dated-saga`. That part was right for a few commits, while the callback was [named by its request](restore-rekeys-refused-start.md), and we [took that back](restore-rekeys-callback-of-other-starter.md).
 
-**Fix.** If a turn has read the time, and the input holds that very millisecond, the start carries a cause from the turn (format 3), which is hashed in place of the input. No repeat can have such an input, so no key that was right changes.
-A sender's clock can give the same millisecond, so a time that is also in the turn's message or outcome does not count.
+**Fix.** `turn.now()` gives one instance in a turn. If a saga's input holds that instance, `DatedInput` writes the input once more with a fixed time in those places. The start carries the loose hash of that (format 3), which names the saga with its id.
+The stored input is unchanged. On a whole minute nothing is left out, since `truncatedTo(DAYS)` gives the same instance at midnight, and a repeat does have that day.
 
-**Cost.** A search of the input, if its turn has read the time, and eight bytes in such a start. If a time in the object's state is by chance the very millisecond of the turn, and goes into the input, the repeat gets new keys.
+**Taken back.** We first searched the input's text for the turn's millisecond, and then named the saga by its starting turn and not by its input. An independent tester broke that in three ways.
+Another purchase under the lost id took its keys and went unpaid (`dated-saga-takes-other-purchases-keys`). A client's time of the same millisecond was taken for the turn's, and its repeat paid twice (`client-time-taken-for-turns`).
+And the turn's time was missed if its message had it too (`handed-on-time-hides-dated-saga`, which stays open for epoch milliseconds). Text can't show where a value came from.
 
-**Still open:** a counter, a value that is worked out from the time, and a dated saga that another request starts. These were weighed, and not built:
+**Cost.** A turn that has read the time writes each saga's input twice, and a dated start has eight more bytes. Two purchases with one id that differ only in that time count as one after a restore, as they do with no time.
+A handler that chooses between its client's time and the turn's, and takes the turn's when they are equal, gives its repeat new keys. It already did whenever its client's clock was ahead.
+
+**Still open:** a counter, an earlier turn's time, any value that is worked out from the time, such as epoch milliseconds, a field with its own serializer, and a turn on a whole minute. These were weighed, and not built:
 
 | Idea | Why not |
 | --- | --- |
@@ -20,5 +25,5 @@ A sender's clock can give the same millisecond, so a time that is also in the tu
 | Run the handler again at other times, and compare the inputs | It finds deadlines too. But every such turn would run two or three times, against its time-out and its limit of reads off the loop. |
 | Take any time that is a whole number of minutes from the turn's | A stored time would now and then match by chance, and lose keys that are right. |
 
-**Test.** `RestoredChainsTest.aSagaAndItsCallbackKeepTheirKeysThoughItsInputHasTheTime`, which was expected to fail, and `soDoTheyIfItHasTheTimeAsANumber`. `anotherRequestsDatedSaga*`, `soHasThatOfARequest*` and `aTimeFromTheClient*` guard the other keys.
-`soDoTheyIfItHasADeadline` and `soDoTheyIfItHasACounter` are expected to fail.
+**Test.** `DatedInputTest`, and `RestoredChainsTest.aSagaAndItsCallbackKeepTheirKeysThoughItsInputHasTheTime`, `soDoTheyIfItsTurnsMessage*` and `soDoTheyIfAnotherRequestStartsIt`. `anotherDatedPurchase*`, `soHasThatOfARequest*` and `aTimeFromTheClient*` guard the other keys.
+`soDoTheyIfItHasTheTimeAsANumber`, `soDoTheyIfItHasADeadline` and `soDoTheyIfItHasACounter` are expected to fail.

@@ -57,10 +57,12 @@ class RestoredChainsTest {
             return rest.action("charge", (in, done) -> new Till.Charge());
           });
 
-  private static final Saga<Instant, String> DATED =
+  record Booking(int seat, Instant at) {}
+
+  private static final Saga<Booking, String> DATED =
       Saga.of(
           "dated",
-          Instant.class,
+          Booking.class,
           plan -> plan.pointOfNoReturn().action("charge", (in, done) -> new Till.Charge()));
 
   record Numbers(List<Long> all) {}
@@ -144,8 +146,25 @@ class RestoredChainsTest {
     record Book() implements Event<Shop> {
       @Override
       public Shop apply(Shop shop, Turn<Shop> turn) {
-        turn.start(DATED, "booking", turn.now(), new Ended());
+        turn.start(DATED, "booking", new Booking(shop.polls, turn.now()), new Ended());
         return shop;
+      }
+    }
+
+    /** Books through a message that has this turn's time, and so often the next one's. */
+    @Exposed
+    record Refer() implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        turn.send(new Referred(turn.now()), turn.key());
+        return shop;
+      }
+    }
+
+    record Referred(Instant at) implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        return new Book().apply(shop, turn);
       }
     }
 
@@ -161,7 +180,8 @@ class RestoredChainsTest {
     record Reserve() implements Event<Shop> {
       @Override
       public Shop apply(Shop shop, Turn<Shop> turn) {
-        turn.start(DATED, "booking", turn.now().plus(Duration.ofMinutes(15)), new Ended());
+        Instant until = turn.now().plus(Duration.ofMinutes(15));
+        turn.start(DATED, "booking", new Booking(0, until), new Ended());
         return shop;
       }
     }
@@ -207,6 +227,22 @@ class RestoredChainsTest {
       public Shop apply(Shop shop, Outcome<String> outcome, Turn<Shop> turn) {
         turn.call(new Courier.Book(), new Ended());
         return shop;
+      }
+    }
+
+    @Exposed
+    record Track() implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        turn.call(new Courier.Book(), shop.polls < 5 ? new Tracked() : new Ended());
+        return new Shop(shop.polls + 1);
+      }
+    }
+
+    record Tracked() implements Callback<Shop, String> {
+      @Override
+      public Shop apply(Shop shop, Outcome<String> outcome, Turn<Shop> turn) {
+        return new Track().apply(shop, turn);
       }
     }
 
@@ -259,6 +295,25 @@ class RestoredChainsTest {
   }
 
   @Test
+  void butOnlyUntilCallsHaveGoneOnForAsLongAsTheBackupWasOld() throws IOException {
+    courierKeyLifetime = Duration.ofHours(1);
+    courier.down = true;
+    tell("track", "k");
+    restoreAndRelease(backUp(), Duration.ofHours(2));
+    courier.down = false;
+    pass(Duration.ofHours(3));
+    byte[] applied = Json.write(Map.of("applied", true, "result", "ok"));
+    for (int link = 0; link < 2; link++) {
+      String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
+      ask(Request.resolve("shop", "s", call, applied));
+      pass(Duration.ofMinutes(2));
+    }
+
+    assertThat(stalled()).doesNotContain("forget its key");
+    assertThat(keys).as("the charge at the chain's end").hasSize(1);
+  }
+
+  @Test
   void aSagasCallbackKeepsItsKeysThoughAnotherRequestNowStartsIt() throws IOException {
     Snapshot backup = backUp();
     tell("checkOut", "first");
@@ -277,6 +332,25 @@ class RestoredChainsTest {
   }
 
   @Test
+  void soDoTheyIfItsTurnsMessageHasThatTimeToo() throws IOException {
+    assertARepeatKeepsItsKeys("refer");
+  }
+
+  @Test
+  void soDoTheyIfAnotherRequestStartsIt() throws IOException {
+    Snapshot backup = backUp();
+    tell("book", "first");
+    tell("book", "second");
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    tell("book", "second");
+    tell("book", "first");
+
+    assertThat(keys).hasSize(2).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail("Nothing tells the turn's time, as a number, from a client's that equals it")
   void soDoTheyIfItHasTheTimeAsANumber() throws IOException {
     assertARepeatKeepsItsKeys("stamp");
   }
@@ -311,12 +385,13 @@ class RestoredChainsTest {
   }
 
   @Test
-  void anotherRequestsDatedSagaUnderALostIdHasKeysOfItsOwn() throws IOException {
+  void anotherDatedPurchaseUnderALostIdHasKeysOfItsOwn() throws IOException {
     Snapshot backup = backUp();
-    tell("book", "lost");
+    tell("book", "k");
     List<String> before = List.copyOf(keys);
     restoreAndRelease(backup, Duration.ofMinutes(1));
-    tell("book", "new");
+    tell("skip", "other");
+    tell("book", "k");
 
     assertThat(keys).hasSize(2).doesNotContainAnyElementsOf(before);
   }

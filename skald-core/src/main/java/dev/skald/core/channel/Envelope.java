@@ -308,7 +308,7 @@ public sealed interface Envelope {
   /**
    * A handler's start of a saga.
    *
-   * @param cause what the saga's keys are made from in place of its input, or 0
+   * @param digest the hash of its input without its turn's time, if it has that, or 0
    */
   record Start(
       Address from,
@@ -316,7 +316,7 @@ public sealed interface Envelope {
       SagaModel.Terms terms,
       byte[] input,
       @Nullable ReplyTo replyTo,
-      long cause,
+      long digest,
       long unsureAt)
       implements Envelope {
     @Override
@@ -326,10 +326,10 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      terms.writeTo(saga.writeTo(from.writeTo(begin(out, cause == 0 ? 5 : 14, unsureAt))));
+      terms.writeTo(saga.writeTo(from.writeTo(begin(out, digest == 0 ? 5 : 14, unsureAt))));
       ReplyTo.write(replyTo, out.bytes(input));
-      if (cause != 0) {
-        out.i64(cause);
+      if (digest != 0) {
+        out.i64(digest);
       }
     }
   }

@@ -33,7 +33,7 @@ public final class RequestBody {
   /** 0 until it is needed. A turn asks once for each of its calls. */
   private long loose;
 
-  private long cause;
+  private long digest;
   private boolean gaveNonce;
   private long meaning;
 
@@ -61,8 +61,8 @@ public final class RequestBody {
   }
 
   /** Has {@link #forNonce} give that in place of a hash of the body, unless it is 0. */
-  public RequestBody causedBy(long nonce) {
-    cause = nonce;
+  public RequestBody digestedAs(long given) {
+    digest = given;
     return this;
   }
 
@@ -98,8 +98,8 @@ public final class RequestBody {
    */
   public long forNonce() {
     gaveNonce = true;
-    if (cause != 0) {
-      return cause;
+    if (digest != 0) {
+      return digest;
     } else if (!context.namesCalls()) {
       return weak;
     }

@@ -1,6 +1,5 @@
 package dev.skald.core.object;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -23,6 +22,7 @@ import dev.skald.core.context.ShardTime;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
+import dev.skald.core.json.DatedInput;
 import dev.skald.core.json.UnknownFields;
 import dev.skald.core.json.UnreadableException;
 import dev.skald.core.model.ActionModel;
@@ -68,10 +68,10 @@ final class BufferedTurn implements Turn<Object> {
   /** Set if the turn runs off the loop. */
   private SideJob.@Nullable LoopAccess loop;
 
+  /** The one instance that {@link #now} gives, once it has been asked. */
+  private @Nullable Instant time;
+
   private long effectBytes;
-  private boolean readTime;
-  private byte[] message = Bytes.EMPTY;
-  private byte[] outcome = Bytes.EMPTY;
   private boolean deletes;
   private boolean storesResult;
   private @Nullable TurnEntries entries;
@@ -164,8 +164,8 @@ final class BufferedTurn implements Turn<Object> {
     if (!nowIsCertain) {
       throw guard.fail(new NotReadyException(ShardTime.DOUBT));
     }
-    readTime = true;
-    return Instant.ofEpochMilli(now);
+    time = time == null ? Instant.ofEpochMilli(now) : time;
+    return time;
   }
 
   @Override
@@ -245,12 +245,6 @@ final class BufferedTurn implements Turn<Object> {
     cause = name;
   }
 
-  /** Says what its handler is given: a message and, for a callback, an outcome. */
-  void given(byte[] message, byte[] outcome) {
-    this.message = message;
-    this.outcome = outcome;
-  }
-
   /** Whether it can be known again when it runs once more after a restore. */
   private boolean isNamed() {
     return request != null || causeNonce != 0;
@@ -327,24 +321,19 @@ final class BufferedTurn implements Turn<Object> {
     }
     Address to = address(saga.name(), "A saga's id", id);
     byte[] json = encode(model.input(), input);
-    // No repeat after a restore can have that input, so this turn names the saga.
-    long cause = isDated(json) ? causeFor(to, "input") : 0;
+    long digest = digestIfDated(model.input(), input);
     add(
         new Effect.Post(
             new Envelope.Start(
-                object.address, to, model.terms(), json, replyTo, cause, unsureAtHandedOn()),
+                object.address, to, model.terms(), json, replyTo, digest, unsureAtHandedOn()),
             to),
         id);
   }
 
-  /** Whether it has this turn's time, and not from a sender whose clock gave the same. */
-  private boolean isDated(byte[] input) {
-    return readTime && hasTime(input) && !hasTime(message) && !hasTime(outcome);
-  }
-
-  private boolean hasTime(byte[] json) {
-    String text = new String(json, ISO_8859_1);
-    return text.contains(Instant.ofEpochMilli(now).toString()) || text.contains(Long.toString(now));
+  /** See {@link DatedInput}. It is 0 before format 3. */
+  private long digestIfDated(Codec<Object> codec, Object input) {
+    long digest = time == null ? 0 : DatedInput.digest(codec, input, time);
+    return digest != 0 && useShard(() -> context.rows.format() >= Format.V3) ? digest : 0;
   }
 
   @Override
@@ -497,14 +486,12 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   private ReplyTo replyFrom(Saga<?, ?> saga, String id, String what, Callback<Object, ?> callback) {
-    return replyTo(callback, causeFor(address(saga.name(), "A saga's id", id), what));
-  }
-
-  /** A number that is the same if this turn runs again after a restore, or 0 if there is none. */
-  private long causeFor(Address saga, String what) {
-    return isNamed()
-        ? useShard(() -> context.rows.format() >= Format.V3 ? nextNonce(saga.toString(), what) : 0L)
-        : 0;
+    String to = address(saga.name(), "A saga's id", id).toString();
+    return replyTo(
+        callback,
+        isNamed()
+            ? useShard(() -> context.rows.format() >= Format.V3 ? nextNonce(to, what) : 0L)
+            : 0);
   }
 
   private ReplyTo replyTo(Callback<Object, ?> callback, long cause) {

@@ -135,7 +135,6 @@ final class Events {
         (state, turn) -> {
           // Not by its outcome, which may differ when its request is repeated after a restore.
           turn.causedBy(event.cause(), "callback", event.unsureAt());
-          turn.given(event.body(), event.outcome());
           Callback<Object, Object> callback =
               (Callback<Object, Object>) handler.codec().fromStore(event.body());
           String unknown = ReplyTo.reasonIfUnknown(event);

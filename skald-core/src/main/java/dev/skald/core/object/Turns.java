@@ -105,7 +105,6 @@ final class Turns {
       throws Refusal, Failure {
     ObjectModel model = model(object);
     BufferedTurn turn = new BufferedTurn(context, object);
-    turn.given(body, Bytes.EMPTY);
     context.counters.turn(object.address);
     // Off the loop, the row may change under it.
     int version = object.version;

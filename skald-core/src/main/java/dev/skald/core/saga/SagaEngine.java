@@ -128,7 +128,7 @@ public final class SagaEngine {
   public void start(Envelope.Start start) {
     if (store.load(start.saga()) == null) {
       RequestBody body =
-          RequestBody.fromHandler(context, start.saga(), start.input()).causedBy(start.cause());
+          RequestBody.fromHandler(context, start.saga(), start.input()).digestedAs(start.digest());
       SagaRow saga = draft(start.saga(), start.terms(), body);
       // It is held for either reason, and dated by the request that led to it.
       long ledAt =
