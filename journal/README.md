@@ -411,6 +411,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A node that was away while the retention was raised dropped keys as it returned](absent-node-misses-raised-retention.md)
 - [A repeat whose added field was an empty string got 409 once the first body had gone](repeat-with-added-empty-string-conflicts.md)
 - [A retry whose leader died half-way was never finished](cut-retry-never-finished.md)
+- [A handler's start that waited for the directory stalled and reordered other messages](waiting-start-stalls-other-work.md)
 
 ### The Java client
 

@@ -21,9 +21,11 @@ whose own retention is longer than the agreed one, sends its agreement with its 
 **Cost.** Stores drop no keys for the first 3 s, nor while the node can't reach most of the directory's nodes. After 10 s with no leader, a node sends three more heartbeats a second.
 
 **Later.** A shard that had no leader from the raise on had no record of it. A node that missed the raise could lead it, and apply a repeat. Now a leader whose agreement is not current forgets nothing, and
-gives neither answer for a stored key or id that seems to have expired. A client gets 429. A handler's start stays with its sender, which sends it again, and the log says so. Reads still show the ended saga.
+gives neither answer for a stored key or id that seems to have expired. A client gets 429. Reads still show the ended saga.
 
 That costs only those who use a key or id again after it has expired and before the store has dropped it. They wait for 3 s after a start, or for as long as the directory is out of reach.
-Later messages from the same shard wait behind such a start, since they keep their order. `UnsureRetentionTest` covers both kinds of start.
+`UnsureRetentionTest` covers it.
+
+**Left.** A handler's start still goes by the shard's own record. Making it wait [did more harm](waiting-start-stalls-other-work.md).
 
 **Test.** `ExpiryTest.norOnANode*`, `ExpiryTest.norWhileARaiseWaitsForALeader` and `MissedRaiseTest`, which fail without the fix.

@@ -15,10 +15,13 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An id that seems to have expired is used again while the directory's answers are lost. */
 class UnsureRetentionTest {
@@ -36,10 +39,10 @@ class UnsureRetentionTest {
     }
 
     @Exposed
-    record Begin() implements Event<Tally> {
+    record Begin(String id) implements Event<Tally> {
       @Override
       public Tally apply(Tally tally, Turn<Tally> turn) {
-        turn.start(JOB, "daily", new Job());
+        turn.start(JOB, id, new Job());
         return tally;
       }
     }
@@ -51,19 +54,19 @@ class UnsureRetentionTest {
   static final Saga<Job, Void> JOB =
       Saga.of("job", Job.class, plan -> plan.step("add", (job, done) -> new Tally.Add().to("t")));
 
-  private static final Request BEGIN =
-      Request.call("tally", "t", "begin", Json.write(new Job()), "");
+  private static final App APP = App.named("jobs").object("tally", new Tally(0)).saga(JOB);
+  private static final Request BEGIN = begin("daily");
 
   private Cluster cluster;
   private boolean deaf;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 8})
-  void aHandlersStartWaitsAndThenRunsOnce(int shards) {
+  void aHandlersStartHoldsUpNothing(int shards) {
     runOnceAndLoseTheDirectory(shards);
 
     assertThat(ask(BEGIN).status()).isEqualTo(200);
-    assertThat(count()).isOne();
+    assertThat(count()).isEqualTo(2);
 
     deaf = false;
     cluster.time().runFor(20_000);
@@ -83,10 +86,49 @@ class UnsureRetentionTest {
     assertThat(count()).isEqualTo(2);
   }
 
+  @Test
+  @ExpectedToFail("A handler's start can't wait without holding up its whole channel")
+  void aHandlersRepeatIsRefusedThoughItsShardHasMissedARaise() {
+    cluster = new Cluster(APP, new Layout(5, 1, 5, retention(30)), 1, null);
+    cluster.network().trap(f -> deaf && f.to() >= 3 && f.kind() == Frames.Kind.HEARTBEAT_REPLY);
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    int jobs = beginMany();
+    List<Node> absent = List.of(cluster.node(3), cluster.node(4));
+    absent.forEach(Node::pause);
+    for (Node node : cluster.nodes().subList(0, 3)) {
+      node.crash();
+      node.configure(retention(3600));
+      node.start();
+      cluster.time().runFor(5000);
+    }
+    cluster.time().runFor(60_000);
+    deaf = true;
+    absent.forEach(Node::resume);
+    cluster.time().runFor(30_000);
+
+    beginMany();
+
+    assertThat(count()).isEqualTo(jobs);
+  }
+
+  private int beginMany() {
+    for (int i = 0; i < 20; i++) {
+      cluster.ask(cluster.node(0), begin("job-" + i));
+    }
+    cluster.time().runFor(2000);
+    return count();
+  }
+
+  private static Request begin(String id) {
+    return Request.call("tally", "t", "begin", Json.write(new Tally.Begin(id)), "");
+  }
+
+  private static Settings retention(int seconds) {
+    return new Settings(Duration.ofSeconds(seconds), 1 << 20, 64);
+  }
+
   private void runOnceAndLoseTheDirectory(int shards) {
-    App app = App.named("jobs").object("tally", new Tally(0)).saga(JOB);
-    Settings settings = new Settings(Duration.ofSeconds(30), 1 << 20, 64);
-    cluster = new Cluster(app, new Layout(3, 1, shards, settings), 1, null);
+    cluster = new Cluster(APP, new Layout(3, 1, shards, retention(30)), 1, null);
     cluster.network().trap(frame -> deaf && frame.kind() == Frames.Kind.HEARTBEAT_REPLY);
     cluster.time().runUntil(cluster::healthy, 60_000);
     cluster.time().runFor(5000);

@@ -1,7 +1,6 @@
 package dev.skald.core.channel;
 
 import dev.skald.core.context.BatchContext;
-import dev.skald.core.context.NotReadyException;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Prefetch;
@@ -47,7 +46,6 @@ public final class Inbox {
   private static final int RECEIPTS_PER_TICK = 24;
 
   private static final int MOST_TICKS_OWED = 5;
-  private static final long WARNING_MILLIS = 60_000;
 
   /** The receiving end of one channel. Its row is the mark. */
   private final class Source implements Row {
@@ -123,7 +121,6 @@ public final class Inbox {
   private final Queue[] queues;
   private final SequencedSet<Source> owedReceipts = new LinkedHashSet<>();
   private long ticks;
-  private long warnAt = Long.MIN_VALUE;
 
   /** {@code ownReceipts} takes the receipts for what this shard has sent itself. */
   public Inbox(BatchContext context, Consumer<Receipt> ownReceipts) {
@@ -234,12 +231,7 @@ public final class Inbox {
             handler.accept(envelope);
           }
         } catch (BadMessageException bad) {
-          LOG.error("Dropped a parcel from node {}: {}", source.node + 1, bad.getMessage());
-          drop(arrival, at);
-          return;
-        } catch (NotReadyException notYet) {
-          warnOfWait(source, notYet);
-          drop(arrival, at);
+          drop(arrival, at, bad);
           return;
         }
         queue.congestion.served(messages.position() - at);
@@ -276,16 +268,10 @@ public final class Inbox {
     }
   }
 
-  private void warnOfWait(Source source, NotReadyException cause) {
-    if (context.loop.millis() >= warnAt) {
-      warnAt = context.loop.millis() + WARNING_MILLIS;
-      LOG.warn("Shard {}'s messages wait behind one: {}", source.shard, cause.getMessage());
-    }
-  }
-
   /** Forgets a parcel from {@code at} on, and those behind it. Their sender still has them. */
-  private void drop(Arrival arrival, int at) {
+  private void drop(Arrival arrival, int at, BadMessageException cause) {
     Source source = arrival.source();
+    LOG.error("Dropped a parcel from node {}: {}", source.node + 1, cause.getMessage());
     Queue queue = queues[source.lane.ordinal()];
     queue.arrivals.removeIf(queued -> queued.source().equals(source));
     queue.bytes = queue.arrivals.stream().mapToLong(Arrival::size).sum();

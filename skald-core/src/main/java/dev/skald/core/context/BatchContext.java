@@ -138,7 +138,8 @@ public sealed class BatchContext permits TurnContext {
     }
   }
 
-  private boolean hasExpired(long expiry) {
+  /** As {@link #isForgotten}, by the longest retention that this shard has heard of. */
+  public boolean hasExpired(long expiry) {
     return expiry < retention.keepsFrom(retentionMillis(), passed())
         && expiry < nonces.keepsIdsFrom(passed());
   }

@@ -7,7 +7,6 @@ import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.NotReadyException;
 import dev.skald.core.context.Scan;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.directory.Directory;
@@ -74,20 +73,11 @@ final class Dispatcher {
       case Envelope.FreeKey message -> objects.freeKey(message);
       case Envelope.Event event -> objects.deliver(event);
       case Envelope.Undo undo -> objects.undo(undo);
-      case Envelope.Start start -> start(start);
+      case Envelope.Start start -> sagas.start(start);
       case Envelope.Signal signal -> sagas.signal(signal);
       case Envelope.Cancel cancel -> sagas.cancel(cancel);
       case Envelope.Congested notice -> outbox.receive(notice);
     }
-  }
-
-  private void start(Envelope.Start start) {
-    try {
-      ExpiredIds.requireFreeOrTaken(context, start.saga());
-    } catch (Failure unsure) {
-      throw new NotReadyException("it starts " + start.saga() + ", but " + unsure.reason());
-    }
-    sagas.start(start);
   }
 
   /** These requests are about to be run. */

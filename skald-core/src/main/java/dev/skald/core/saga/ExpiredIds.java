@@ -4,7 +4,9 @@ import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.Failure;
 import dev.skald.core.model.Address;
 
-/** Holds a start back while the leader can't tell whether an ended saga still has its id. */
+/**
+ * Holds a client's start back while the leader can't tell whether an ended saga still has its id.
+ */
 public final class ExpiredIds {
   private ExpiredIds() {}
 

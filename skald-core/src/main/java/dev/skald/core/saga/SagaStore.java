@@ -79,6 +79,14 @@ final class SagaStore {
     return saga == null || context.isForgotten(saga.expiresAt) ? null : saga;
   }
 
+  /**
+   * For a handler's start, which can't wait for the directory without holding up its whole channel.
+   */
+  boolean isFree(Address address) {
+    SagaRow saga = stored(rows, address);
+    return saga == null || context.hasExpired(saga.expiresAt);
+  }
+
   /** Its row, even if that has expired. */
   static @Nullable SagaRow stored(Rows rows, Address address) {
     Key key = Key.of(Table.SAGA.key(address));
