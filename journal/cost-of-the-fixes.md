@@ -80,7 +80,7 @@ d5b40d9 and 29882244 ran `host-death` in turn, three times each, with the comman
 | p99 of the fourfold burst before the fault, ms | 17.3, 29.6, 17.8 | 22.8, 21.2, 22.4 |
 | p99 of the fourfold burst after it, ms (100) | 14.2, 16.8, 17.2 | 8,028, 19.6, 6,783 |
 
-We had hoped that the pacing would hold the peak to 1.5 here, and it did not in two runs of three. The slow bursts came about 50 s after the kill, so the recovery's pacing, which can last a minute, may still have been on. That was not traced.
+We had hoped that the pacing would hold the peak to 1.5 here, and it did not in two runs of three. The slow bursts came about 50 s after the kill, so the recovery's pacing, which can last a minute, may still have been on. A simulation points to [the hand-over that follows the node's return](hand-over-begins-recovery-again.md).
 
 ## An independent driver's workloads
 

@@ -2,6 +2,7 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.Saga;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
@@ -9,10 +10,12 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.simulation.Shop.Period;
 import dev.skald.simulation.load.Operator;
+import dev.skald.testkit.cluster.Delay;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +48,45 @@ class AdmissionTest {
     }
 
     assertThat(checkouts.refusedShare(new Period(from, shop.now()))).as("%s", checkouts).isZero();
+  }
+
+  @Test
+  void firstSagasThatAreSlowOnlyWhileTheirCodeIsColdAreNotRefused() {
+    int[] runs = {0};
+    List<ResultCode> codes = startTwoHundredASecond(() -> runs[0]++ < 150 ? 8000 : 0);
+
+    assertThat(codes).hasSize(800).containsOnly(ResultCode.OK);
+  }
+
+  @Test
+  void firstSagasThatStaySlowAreRefused() {
+    List<ResultCode> codes = startTwoHundredASecond(() -> 8000);
+
+    assertThat(codes).filteredOn(ResultCode.BUSY::equals).hasSizeGreaterThan(200);
+  }
+
+  /** Gives the answers to four seconds of starts on a new shard, whose plans take that long. */
+  private static List<ResultCode> startTwoHundredASecond(LongSupplier planMicros) {
+    Saga<Pest.Poke, Void> saga =
+        Saga.of(
+            "poke",
+            Pest.Poke.class,
+            plan ->
+                plan.step(
+                    "poke",
+                    (poke, done) -> {
+                      Delay.thisTurn(planMicros.getAsLong());
+                      return poke.to(poke.key());
+                    }));
+    Shop shop = new Shop(1, 1, 500, 1, app -> app.object("pest", new Pest(0, 0)).saga(saga));
+    List<ResultCode> codes = new ArrayList<>();
+    for (int i = 0; i < 800; i++) {
+      Request start = Request.start("poke", "p" + i, Json.write(new Pest.Poke("p" + i, 0)), 5000);
+      shop.anyNode().submit(List.of(start), answers -> codes.add(answers.getFirst().code()));
+      shop.run(0.005);
+    }
+    shop.run(6);
+    return codes;
   }
 
   @Test

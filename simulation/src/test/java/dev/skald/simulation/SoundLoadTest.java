@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.simulation.Market.Card;
 import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -210,6 +211,32 @@ class SoundLoadTest {
 
     assertThat(market.visits).noneMatch(visit -> visit.at >= began && visit.refused);
     assertServedFrom(market, rolled + 25_000);
+  }
+
+  @Test
+  void aBurstIsServedOnceARecoveryHasRunItsTime() {
+    assertABurstIsServedAfterARecovery(market -> {});
+  }
+
+  @Test
+  @ExpectedToFail("A next leader is not told how much of a recovery's time has run")
+  void aHandOverDoesNotBeginARecoveryAgain() {
+    assertABurstIsServedAfterARecovery(
+        market -> market.cluster.node(market.cluster.leaders().get(0).leader()).host().retire());
+  }
+
+  private void assertABurstIsServedAfterARecovery(Consumer<Market> nearItsEnd) {
+    Market market = warm(3, 1, 100);
+    pause(market, 3);
+    market.run(17);
+    nearItsEnd.accept(market);
+    market.run(8);
+    market.rate = 400;
+    long burst = market.run(3);
+    market.rate = 100;
+    market.run(20);
+
+    assertServedFrom(market, burst);
   }
 
   @ParameterizedTest

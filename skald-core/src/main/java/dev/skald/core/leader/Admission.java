@@ -15,6 +15,9 @@ import java.util.Set;
 final class Admission {
   private static final int MAX_HEAVY_OBJECTS = 64;
 
+  /** A leader's first sagas may have to load their code, and run it before it is compiled. */
+  private static final int COLD_STARTS = 200;
+
   final RequestQueue control;
   final RequestQueue starts;
   final RequestQueue calls;
@@ -34,10 +37,10 @@ final class Admission {
     this.inbox = inbox;
     // The checkpoint size stands in for this replica's share of the node's memory.
     maxBytes = Math.clamp(2L * context.env.settings().checkpointBytes(), 4 << 20, 32 << 20);
-    control = new RequestQueue(context, dispatcher, objects, false);
-    starts = new RequestQueue(context, dispatcher, objects, true);
-    calls = new RequestQueue(context, dispatcher, objects, true);
-    heavyCalls = new RequestQueue(context, dispatcher, objects, true);
+    control = new RequestQueue(context, dispatcher, objects, false, 0);
+    starts = new RequestQueue(context, dispatcher, objects, true, COLD_STARTS);
+    calls = new RequestQueue(context, dispatcher, objects, true, 0);
+    heavyCalls = new RequestQueue(context, dispatcher, objects, true, 0);
     all = List.of(control, starts, calls, heavyCalls);
   }
 

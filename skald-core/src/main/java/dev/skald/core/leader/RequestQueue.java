@@ -138,13 +138,17 @@ final class RequestQueue {
   /** How many of those belong to bulk groups. */
   private int waitingInBulk;
 
-  /** A queue that never {@code sheds} takes all that it is given, however long that must wait. */
-  RequestQueue(Context context, Dispatcher dispatcher, ObjectEngine objects, boolean sheds) {
+  /**
+   * A queue that never {@code sheds} takes all that it is given, however long that must wait. Its
+   * first {@code warmUp} requests are not taken to show how fast it can serve.
+   */
+  RequestQueue(
+      Context context, Dispatcher dispatcher, ObjectEngine objects, boolean sheds, int warmUp) {
     this.objects = objects;
     this.context = context;
     this.dispatcher = dispatcher;
     this.sheds = sheds;
-    congestion = new Congestion(context.loop.millis());
+    congestion = new Congestion(context.loop.millis(), warmUp);
   }
 
   void add(RequestFrames.Caller caller, List<Request> requests, int bytes) {

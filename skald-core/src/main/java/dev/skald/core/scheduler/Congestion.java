@@ -31,13 +31,26 @@ public final class Congestion {
   private long served;
   private double servedPerMilli;
 
+  /** How much more the queue must serve before a rising delay shows that it can't keep up. */
+  private long warmUpLeft;
+
   public Congestion(long now) {
+    this(now, 0);
+  }
+
+  /**
+   * For a queue whose first work is far slower than the rest. Until it has served {@code warmUp},
+   * only a delay over {@link #LIMIT_MILLIS} makes it congested.
+   */
+  public Congestion(long now, long warmUp) {
+    warmUpLeft = warmUp;
     sampledAt = observedAt = now;
   }
 
   /** The queue has served that much, in any unit that {@link #excessMillis} is also given. */
   public void served(long amount) {
     served += amount;
+    warmUpLeft = Math.max(0, warmUpLeft - amount);
   }
 
   /** Call it at each tick, with how long the oldest entry has waited. */
@@ -62,7 +75,7 @@ public final class Congestion {
       sampledAt = now;
       sampledDelay = delayMillis;
     }
-    congested |= rises >= SAMPLES || delayMillis > LIMIT_MILLIS;
+    congested |= (rises >= SAMPLES && warmUpLeft == 0) || delayMillis > LIMIT_MILLIS;
   }
 
   public boolean congested() {

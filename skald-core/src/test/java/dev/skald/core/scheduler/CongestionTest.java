@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One queue, a millisecond at a time. */
 class CongestionTest {
-  private final Congestion congestion = new Congestion(0);
+  private Congestion congestion = new Congestion(0);
   private final ArrayDeque<Long> arrivals = new ArrayDeque<>();
   private long now;
   private long refused;
@@ -47,6 +47,16 @@ class CongestionTest {
     run(2000, 5, 10);
 
     assertThat(refused).isZero();
+  }
+
+  @Test
+  void aQueueThatIsWarmingUpIsCongestedOnlyByTooLongAWait() {
+    congestion = new Congestion(0, Long.MAX_VALUE);
+    run(1900, 2, 1);
+    assertThat(refused).isZero();
+
+    run(200, 2, 1);
+    assertThat(refused).isPositive();
   }
 
   private void run(int millis, int offeredEach, int servedEach) {
