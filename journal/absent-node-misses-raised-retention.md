@@ -20,12 +20,13 @@ whose own retention is longer than the agreed one, sends its agreement with its 
 
 **Cost.** Stores drop no keys for the first 3 s, nor while the node can't reach most of the directory's nodes. After 10 s with no leader, a node sends three more heartbeats a second.
 
-**Later.** A shard that had no leader from the raise on had no record of it. A node that missed the raise could lead it, and apply a repeat. Now a leader whose agreement is not current forgets nothing, and
-gives neither answer for a stored key or id that seems to have expired. A client gets 429. Reads still show the ended saga.
+**Later.** A shard that had no leader from the raise on had no record of it. A node that missed the raise could lead it, and apply a repeat. Now a leader whose agreement is not current forgets no key, and
+gives neither answer for a stored key or id that seems to have expired. A client gets 429.
 
 That costs only those who use a key or id again after it has expired and before the store has dropped it. They wait for 3 s after a start, or for as long as the directory is out of reach.
 `UnsureRetentionTest` covers it.
 
-**Left.** A handler's start still goes by the shard's own record. Making it wait [did more harm](waiting-start-stalls-other-work.md).
+**Left.** A handler's start and a read of a saga still go by the shard's own record. Making the start wait [did more harm](waiting-start-stalls-other-work.md).
+Showing expired sagas meanwhile kept them listed after every skip of the test kit's clock, which `FindingTest` noticed.
 
 **Test.** `ExpiryTest.norOnANode*`, `ExpiryTest.norWhileARaiseWaitsForALeader` and `MissedRaiseTest`, which fail without the fix.

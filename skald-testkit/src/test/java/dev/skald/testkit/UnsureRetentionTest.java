@@ -87,6 +87,17 @@ class UnsureRetentionTest {
   }
 
   @Test
+  void theTestKitReusesAnIdJustAfterItsClockHasSkipped() {
+    Sim sim = Sim.of(APP);
+    sim.start(JOB, "daily", new Job()).await();
+    sim.advance(Duration.ofHours(25));
+
+    sim.start(JOB, "daily", new Job()).await();
+
+    assertThat(sim.state(Tally.class, "t").count).isEqualTo(2);
+  }
+
+  @Test
   @ExpectedToFail("A handler's start can't wait without holding up its whole channel")
   void aHandlersRepeatIsRefusedThoughItsShardHasMissedARaise() {
     cluster = new Cluster(APP, new Layout(5, 1, 5, retention(30)), 1, null);

@@ -119,12 +119,12 @@ public sealed class BatchContext permits TurnContext {
     retention = retention.adopt(rows, retentionMillis(), now());
   }
 
-  /** Whether a client's key or an ended saga that was given that {@link #expiry} is forgotten. */
+  /** Whether a client's key that was given that {@link #expiry} is forgotten. */
   public boolean isForgotten(long expiry) {
     return knowsRetention() && hasExpired(expiry);
   }
 
-  /** False while this node may have missed a raise. It then forgets nothing. */
+  /** False while this node may have missed a raise. It then forgets no key. */
   public boolean knowsRetention() {
     return retentionIsCurrent.getAsBoolean();
   }

@@ -126,7 +126,7 @@ public final class SagaEngine {
 
   /** Starts a saga for a handler, unless the id is taken. */
   public void start(Envelope.Start start) {
-    if (store.isFree(start.saga())) {
+    if (store.load(start.saga()) == null) {
       RequestBody body =
           RequestBody.fromHandler(context, start.saga(), start.input()).digestedAs(start.digest());
       SagaRow saga = draft(start.saga(), start.terms(), body);

@@ -76,15 +76,7 @@ final class SagaStore {
 
   @Nullable SagaRow load(Address address) {
     SagaRow saga = stored(rows, address);
-    return saga == null || context.isForgotten(saga.expiresAt) ? null : saga;
-  }
-
-  /**
-   * For a handler's start, which can't wait for the directory without holding up its whole channel.
-   */
-  boolean isFree(Address address) {
-    SagaRow saga = stored(rows, address);
-    return saga == null || context.hasExpired(saga.expiresAt);
+    return saga == null || context.hasExpired(saga.expiresAt) ? null : saga;
   }
 
   /** Its row, even if that has expired. */
