@@ -8,6 +8,10 @@
 
 **Cost.** One or two calls of that code for each fallback that is read in its spelling. As for other fields, retiring a constant into the fallback takes a migration.
 
+**Two regressions**, found by an independent tester. The fallback itself could not be stored in an `Iterable` or a map's entry with `contentUsing`, which Jackson gives no content type,
+nor in a class with a builder, whose setter lacks the getter's annotation. A field that is not of the constant's type now counts as holding items, and a builder's field is looked up in the class that it builds.
+`FallbacksTest.aBuiltClassStoresItsFallbackAndTakesNoOtherConstantForIt` and the one after it show them.
+
 **Still open.** Code that writes a whole list or map can't be asked about one item. Nor can code that throws outside its record, or never writes the same text twice.
 Waiting there would keep the fallback itself from being stored, which works on 0.2.0, so such a field takes the fallback.
 

@@ -1,14 +1,22 @@
 package dev.skald.core.json;
 
+import java.lang.annotation.Annotation;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.JacksonSerializable;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.jsontype.TypeSerializer;
 import tools.jackson.databind.util.ClassUtil;
 import tools.jackson.databind.util.Converter;
@@ -17,13 +25,30 @@ import tools.jackson.databind.util.Converter;
 record FieldSpelling(@Nullable BeanProperty field) {
   static final FieldSpelling NONE = new FieldSpelling(null);
 
+  /** The properties of what a builder builds. There are none for another class. */
+  private static final ClassValue<List<BeanPropertyDefinition>> BUILT =
+      new ClassValue<>() {
+        @Override
+        protected List<BeanPropertyDefinition> computeValue(Class<?> builder) {
+          return Stream.of(builder.getDeclaredMethods())
+              .filter(method -> method.getParameterCount() == 0)
+              .map(Method::getReturnType)
+              .filter(type -> isBuiltBy(type, builder))
+              .flatMap(type -> Annotations.describe(type).findProperties().stream())
+              .toList();
+        }
+      };
+
   /** Whether the field may store {@code constant}, as its value or as an item, with that text. */
   boolean mayWrite(@Nullable Object constant, String text) {
-    JsonSerialize own = field == null ? null : field.getAnnotation(JsonSerialize.class);
+    JsonSerialize own = annotation(JsonSerialize.class);
     if (field == null || own == null) {
       return false;
     }
-    boolean holdsItems = field.getType().getContentType() != null;
+    // Jackson gives no content type to an Iterable, a map's entry or a wrapper.
+    boolean holdsItems =
+        field.getType().getContentType() != null
+            || (constant != null && !field.getType().getRawClass().isInstance(constant));
     if (holdsItems && writesWhole(own)) {
       return true;
     }
@@ -37,7 +62,7 @@ record FieldSpelling(@Nullable BeanProperty field) {
   }
 
   boolean mayWriteKey(@Nullable Object constant, String text) {
-    JsonSerialize own = field == null ? null : field.getAnnotation(JsonSerialize.class);
+    JsonSerialize own = annotation(JsonSerialize.class);
     return own != null
         && (writesWhole(own)
             || (isNested() && writesItems(own))
@@ -45,11 +70,31 @@ record FieldSpelling(@Nullable BeanProperty field) {
                 && mayWrite(constant, text, Converter.None.class, own.keyUsing(), true)));
   }
 
-  /** Whether its items are containers too. */
+  /** Whether its items may be containers too. */
   private boolean isNested() {
-    return field != null
-        && field.getType().getContentType() != null
-        && field.getType().getContentType().getContentType() != null;
+    JavaType items = field == null ? null : field.getType().getContentType();
+    return items == null || items.getContentType() != null;
+  }
+
+  /** An annotation that the field is written by. A builder's field is written by what it builds. */
+  <A extends Annotation> @Nullable A annotation(Class<A> kind) {
+    A own = field == null ? null : field.getAnnotation(kind);
+    if (own != null || field == null || field.getMember() == null) {
+      return own;
+    }
+    String name = field.getName();
+    return BUILT.get(field.getMember().getDeclaringClass()).stream()
+        .filter(property -> property.getName().equals(name) && property.getAccessor() != null)
+        .map(property -> property.getAccessor().getAnnotation(kind))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean isBuiltBy(Class<?> type, Class<?> builder) {
+    JsonDeserialize reading =
+        Annotations.isJdk(type) ? null : Annotations.ofClass(type, JsonDeserialize.class);
+    return reading != null && builder.isAssignableFrom(reading.builder());
   }
 
   /** Code that writes a whole container can't be asked about one item. */

@@ -138,11 +138,12 @@ final class OwnFallbacks extends ValueDeserializerModifier {
     public ValueDeserializer<?> createContextual(
         DeserializationContext context, @Nullable BeanProperty property) {
       ValueDeserializer<?> reader = own.createContextual(context, property);
-      JsonFormat format = property == null ? null : property.getAnnotation(JsonFormat.class);
+      FieldSpelling field = new FieldSpelling(property);
+      JsonFormat format = field.annotation(JsonFormat.class);
       boolean index =
           format != null
               && (format.shape().isNumeric() || format.shape() == JsonFormat.Shape.ARRAY);
-      return new Reader(reader, index, new FieldSpelling(property));
+      return new Reader(reader, index, field);
     }
 
     @Override

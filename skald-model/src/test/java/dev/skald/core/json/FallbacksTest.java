@@ -375,4 +375,56 @@ class FallbacksTest {
     assertThatThrownBy(() -> codec.fromStore(json("{'tier':'PLATINUM'} ")))
         .isInstanceOf(UnreadableException.class);
   }
+
+  @JsonDeserialize(builder = Sale.Builder.class)
+  static final class Sale {
+    private final Tier tier;
+
+    Sale(Tier tier) {
+      this.tier = tier;
+    }
+
+    @JsonSerialize(using = Lower.class)
+    public Tier getTier() {
+      return tier;
+    }
+
+    static final class Builder {
+      private Tier tier = Tier.BASIC;
+
+      public Builder withTier(Tier chosen) {
+        tier = chosen;
+        return this;
+      }
+
+      public Sale build() {
+        return new Sale(tier);
+      }
+    }
+  }
+
+  record Built(Sale sale) {}
+
+  record Iterated(@JsonSerialize(contentUsing = Lower.class) Iterable<Tier> tiers) {}
+
+  record Paired(@JsonSerialize(contentUsing = Lower.class) Map.Entry<String, Tier> pair) {}
+
+  @Test
+  void aBuiltClassStoresItsFallbackAndTakesNoOtherConstantForIt() {
+    assertStoresOnlyItsFallback(Built.class, "{'sale':{'tier':'basic'}} ");
+  }
+
+  @Test
+  void soDoAnIterableAndAnEntry() {
+    assertStoresOnlyItsFallback(Iterated.class, "{'tiers':['basic']} ");
+    assertStoresOnlyItsFallback(Paired.class, "{'pair':{'a':'basic'}} ");
+  }
+
+  private static <T> void assertStoresOnlyItsFallback(Class<T> type, String stored) {
+    Codec<T> codec = Codec.withoutDefaults(type);
+
+    assertThat(codec.toStore(codec.fromStore(json(stored)))).isEqualTo(json(stored));
+    assertThatThrownBy(() -> codec.fromStore(json(stored.replace("basic", "platinum"))))
+        .hasMessageContaining("a constant that this build lacks");
+  }
 }
