@@ -15,7 +15,11 @@ Stored bytes and requests to services are as they were, so no fingerprint or key
 **Cost.** Every client sees those fields: a boxed zero, say, or a null in a string under `NON_EMPTY` that is not `@Nullable`. An ordinary class is instantiated to see whether an omitted value is its initial one.
 
 **Left as it was.** What a `CUSTOM` filter or an own serializer's `isEmpty` omits, since it may be a secret. A null in an ordinary class, since a getter may give one that the setter does not take.
-By reading, the result of a saga with a callback is shown as it is stored, so a null that is not `@Nullable` may be absent there.
+The result of a saga with a callback is shown as it is stored, so a null that is not `@Nullable` may be absent there: `ValuesTest.aNullReachesTheClientFromASagaWithACallback` is expected to fail.
+
+**A regression**, found by an independent tester. The nulls of 10,000 sparse records took an answer of 189 KB past 1 MiB, so it got 500, and a saga with such a result could not end.
+An answer that would pass its limit is now written as 0.2.0 wrote it, so there the client still misreads those fields. That holds for states, results of handlers, sagas and actions, and published results.
+`ValuesTest.anAnswerKeepsItsNullsOnlyWhileTheyFit` and `soDoesASagasResult` show it.
 
 **Test.** `JacksonTypesTest.anOmittedZeroIsReadAsZeroEvenIfItIsBoxed` and the four after it, and `ValuesTest.aZeroThatJsonIncludeWouldOmitReachesTheClient`.
 `StoredValuesTest.jsonIncludeDoesNotHideAnAddedField` used to assert an answer that the client misread.

@@ -363,7 +363,8 @@ class JacksonTypesTest {
   void anAnswerHasWhatItsAbsenceWouldNotSay(Object value) {
     JavaType type = Json.mapper().constructType(value.getClass());
 
-    for (byte[] answer : List.of(Codec.of(type).write(value), Json.writeAnswer(value))) {
+    for (byte[] answer :
+        List.of(Codec.of(type).write(value), Json.writeAnswer(value, Json.MAX_BYTES))) {
       assertThat(read(new String(answer, UTF_8), value.getClass())).isEqualTo(value);
     }
   }
@@ -391,7 +392,11 @@ class JacksonTypesTest {
                 new Defaults(0, false, null, Optional.empty()),
                 new Zeros(null, null, null, null, 0),
                 new Secret("1234")))
-        .allSatisfy(value -> assertThat(Json.writeAnswer(value)).asString(UTF_8).isEqualTo("{}"));
+        .allSatisfy(
+            value ->
+                assertThat(Json.writeAnswer(value, Json.MAX_BYTES))
+                    .asString(UTF_8)
+                    .isEqualTo("{}"));
   }
 
   @Test
@@ -415,7 +420,9 @@ class JacksonTypesTest {
     basket.lines = List.of();
     basket.note = "";
 
-    assertThat(Json.writeAnswer(basket)).asString(UTF_8).isEqualTo("{\"lines\":[],\"note\":\"\"}");
+    assertThat(Json.writeAnswer(basket, Json.MAX_BYTES))
+        .asString(UTF_8)
+        .isEqualTo("{\"lines\":[],\"note\":\"\"}");
   }
 
   @Test
@@ -477,5 +484,13 @@ class JacksonTypesTest {
 
   private static <T> T read(String json, Class<T> type) {
     return AnswerJson.value(Json.tree(json.replace('\'', '"').getBytes(UTF_8)), type);
+  }
+
+  @Test
+  @ExpectedToFail("The client writes by the annotation, and a node takes no quoted number")
+  void aNumberThatIsWrittenAsAStringCanBeSent() {
+    record Pay(@JsonFormat(shape = JsonFormat.Shape.STRING) long id) {}
+
+    assertThat(Codec.of(Pay.class).fromClient(Json.writeRequest(new Pay(5)))).isEqualTo(new Pay(5));
   }
 }

@@ -14,17 +14,21 @@ import dev.skald.api.Exposed;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Keyed;
 import dev.skald.api.Outcome;
+import dev.skald.api.Query;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
+import dev.skald.api.View;
 import dev.skald.core.json.Json;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the application's code is given is its own, and what it stores can be read. */
 class ValuesTest {
@@ -86,6 +90,88 @@ class ValuesTest {
 
     assertThat(List.of(run.result(Purse.class), sim.state(Purse.class, "p")))
         .containsOnly(new Purse(0L));
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record Line(String sku, String description, String supplier, List<String> tags) {}
+
+  record Lines(List<Line> lines) {
+    static Lines sparse(int count) {
+      return new Lines(Collections.nCopies(count, new Line("a", null, null, null)));
+    }
+  }
+
+  record Shelf() {
+    @Exposed
+    record All(int count) implements Query<Shelf, Lines> {
+      @Override
+      public Lines read(Shelf shelf, View view) {
+        return Lines.sparse(count);
+      }
+    }
+
+    @Exposed
+    record Order() implements Event<Shelf> {
+      @Override
+      public Shelf apply(Shelf shelf, Turn<Shelf> turn) {
+        turn.start(ONE_LINE, "s", true, new Listed());
+        return shelf;
+      }
+    }
+
+    record Listed() implements Callback<Shelf, Lines> {
+      @Override
+      public Shelf apply(Shelf shelf, Outcome<Lines> outcome, Turn<Shelf> turn) {
+        return shelf;
+      }
+    }
+  }
+
+  private static final Saga<Boolean, Lines> ONE_LINE = listing("one", 1);
+  private static final Saga<Boolean, Lines> MANY_LINES = listing("many", 30_000);
+
+  private static Saga<Boolean, Lines> listing(String name, int count) {
+    return Saga.of(
+        name,
+        Boolean.class,
+        plan ->
+            plan.step("a", (in, done) -> new Log.Write("").to("a"))
+                .map(any -> Lines.sparse(count)));
+  }
+
+  private static Sim shop() {
+    return Sim.of(
+        App.named("shop")
+            .object("log", new Log(""))
+            .object("shelf", new Shelf())
+            .saga(ONE_LINE)
+            .saga(MANY_LINES));
+  }
+
+  @Test
+  void anAnswerKeepsItsNullsOnlyWhileTheyFit() throws Refusal {
+    Sim sim = shop();
+
+    assertThat(sim.call(new Shelf.All(10), "s")).isEqualTo(Lines.sparse(10));
+    assertThat(sim.call(new Shelf.All(30_000), "s").lines()).hasSize(30_000);
+  }
+
+  @Test
+  void soDoesASagasResult() {
+    SagaRun<Lines> run = shop().start(MANY_LINES, "s", true);
+    run.await();
+
+    assertThat(run.result(Lines.class).lines()).hasSize(30_000);
+  }
+
+  @Test
+  @ExpectedToFail("The result is shown as it is stored for the callback, without its nulls")
+  void aNullReachesTheClientFromASagaWithACallback() throws Refusal {
+    Sim sim = shop();
+    sim.send(new Shelf.Order(), "s");
+    sim.advance(Duration.ofSeconds(1));
+
+    assertThat(sim.saga(ONE_LINE, "s").result(Lines.class)).isEqualTo(Lines.sparse(1));
   }
 
   sealed interface Payment {}

@@ -72,7 +72,8 @@ final class PublishedResults {
           saga.address,
           UserCode.inputOf("publish " + published.name()),
           () -> {
-            byte[] json = Json.writeAnswer(planner.progress(saga, plan).get(published.result()));
+            byte[] json =
+                Json.writeAnswer(planner.progress(saga, plan).get(published.result()), MAX_BYTES);
             if (json.length > MAX_BYTES) {
               throw new IllegalStateException(
                   "The published result " + published.name() + " has over " + MAX_BYTES + " bytes");

@@ -547,7 +547,16 @@ public final class Codec<T> {
 
   /** Writes a value that only goes to a client. */
   public byte[] write(@Nullable T value) {
-    return isUntyped(type) ? Json.writeAnswer(value) : Json.validText(answers.write(value));
+    return write(value, Json.MAX_BYTES);
+  }
+
+  /** As {@link Json#writeAnswer}, by the declared type. */
+  public byte[] write(@Nullable T value, int limit) {
+    if (isUntyped(type)) {
+      return Json.writeAnswer(value, limit);
+    }
+    byte[] full = answers.write(value);
+    return Json.validText(full.length <= limit ? full : shown.write(value));
   }
 
   /** Whether no part of a value can be changed, so that turns may share it. */

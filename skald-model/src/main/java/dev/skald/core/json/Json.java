@@ -61,9 +61,13 @@ public final class Json {
     return validText(writeExactly(SHOWN, itemsIfContainer(value)));
   }
 
-  /** As {@link #write}, for a client, with every field that it could not do without. */
-  public static byte[] writeAnswer(@Nullable Object value) {
-    return validText(writeExactly(ANSWERS, itemsIfContainer(value)));
+  /**
+   * As {@link #write}, for a client, with every field that it could not do without, unless those
+   * take it past {@code limit} bytes.
+   */
+  public static byte[] writeAnswer(@Nullable Object value, int limit) {
+    byte[] full = writeExactly(ANSWERS, itemsIfContainer(value));
+    return full.length <= limit ? validText(full) : write(value);
   }
 
   /** As {@link #write}, but half a character stays, for the reader to keep or refuse. */
