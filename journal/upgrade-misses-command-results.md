@@ -12,7 +12,14 @@ other sagas from sending it during the roll. Clients are not affected.
 
 **Cost.** Sagas that would send such a command wait for the roll, even if they never read its result.
 
+**Two regressions**, found by an independent tester.
+
+- A rollback of a build that only added an enum's constant was refused, since the running build alone was taken for "every build". The history now tells which constants and tags every build has had.
+- A saga that sent a changed command in two stages was held at the second while the deploy waited for it to end, so under load every try was refused. A saga that already holds a changing result now goes on.
+  That is safe because the count covers it until it ends. Under `--force` nothing waits for it, so it may get its next result in the old form too.
+
 **What is left.** `restore --classpath` does not compare these results, nor does the first upgrade from 0.2.0, which tells no shapes. A saga that holds a result through two deploys, of which one removes
 a field and the next adds one, is missed. Each such saga waits and is listed.
 
-**Test.** `MessagesAcrossBuildsTest.aBuildThatCouldNotReadACommandsResultInARunningSagaIsRefused`, and the three after it.
+**Test.** `MessagesAcrossBuildsTest.aBuildThatCouldNotReadACommandsResultInARunningSagaIsRefused`, and those after it.
+`aRenameInACommandsResultIsRefusedEvenIfItTakesTwoDeploys` and `SchemaTest.aRenameInACommandsResultIsNoticedInTheFirstBuildAfterTheLastRelease` are expected to fail.

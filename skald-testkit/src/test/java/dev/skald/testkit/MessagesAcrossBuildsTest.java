@@ -22,8 +22,10 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Nemesis;
 import dev.skald.testkit.cluster.Network;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The check before an upgrade counts messages that no handler has taken yet. */
 class MessagesAcrossBuildsTest {
@@ -210,5 +212,109 @@ class MessagesAcrossBuildsTest {
                 NextScales.Kilos.class,
                 Scales.Grams.class,
                 old -> new NextScales.Kilos(old.grams / 1000)));
+  }
+
+  record Depot() {
+    enum Carrier {
+      POST
+    }
+
+    record Label(Carrier carrier) {}
+
+    record Print() implements Command<Depot, Label> {
+      @Override
+      public Reply<Depot, Label> apply(Depot depot, Turn<Depot> turn) {
+        return turn.reply(depot, new Label(Carrier.POST));
+      }
+    }
+  }
+
+  record NextDepot() {
+    enum Carrier {
+      POST,
+      DRONE
+    }
+
+    record Label(Carrier carrier) {}
+
+    record Print() implements Command<NextDepot, Label> {
+      @Override
+      public Reply<NextDepot, Label> apply(NextDepot depot, Turn<NextDepot> turn) {
+        return turn.reply(depot, new Label(Carrier.POST));
+      }
+    }
+  }
+
+  private static <R> Saga<Boolean, R> sendingTwice(Command<?, R> command, Duration between) {
+    return Saga.of(
+        "twice",
+        Boolean.class,
+        plan -> {
+          plan.pointOfNoReturn();
+          plan.finish("out", (in, done) -> command.to("s"));
+          plan.awaitSignalOrContinue("packed", Boolean.class, between);
+          return plan.finish("back", (in, done) -> command.to("s"));
+        });
+  }
+
+  @Test
+  void aConstantInACommandsResultMayGoAgainUnlessEveryBuildHadIt() {
+    Saga<Boolean, Depot.Label> narrow = sendingTwice(new Depot.Print(), Duration.ofDays(3));
+    Saga<Boolean, NextDepot.Label> wide = sendingTwice(new NextDepot.Print(), Duration.ofDays(3));
+    App without = BEFORE.object("depot", new Depot()).saga(narrow);
+    App with = BEFORE.object("depot", new NextDepot()).saga(wide);
+    Sim added = Sim.of(without);
+    added.upgrade(with);
+    Sim always = Sim.of(with);
+    for (Sim sim : List.of(added, always)) {
+      sim.start(wide, "s", true);
+      sim.advance(Duration.ofSeconds(1));
+    }
+
+    added.upgrade(without);
+    assertThatThrownBy(() -> always.upgrade(without)).hasMessageContaining("depot.print");
+  }
+
+  @Test
+  void aSagaThatTheDeployWaitsForMaySendTheChangedCommandAgain() {
+    Saga<Boolean, Scales.Grams> before = sendingTwice(new Scales.Weigh(), Duration.ofSeconds(5));
+    Saga<Boolean, NextScales.Kilos> after =
+        sendingTwice(new NextScales.Weigh(), Duration.ofSeconds(5));
+    Sim sim = Sim.of(BEFORE.object("scales", new Scales()).saga(before));
+    sim.start(before, "s", true);
+    sim.advance(Duration.ofSeconds(1));
+
+    sim.upgrade(BEFORE.object("scales", new NextScales()).saga(after));
+
+    assertThat(sim.saga(before, "s").result(Scales.Grams.class)).isEqualTo(new Scales.Grams(1000));
+  }
+
+  record BlankScales() {
+    record Blank() {}
+
+    record Weigh() implements Command<BlankScales, Blank> {
+      @Override
+      public Reply<BlankScales, Blank> apply(BlankScales scales, Turn<BlankScales> turn) {
+        return turn.reply(scales, new Blank());
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A command's result is compared only with that of the builds that are running")
+  void aRenameInACommandsResultIsRefusedEvenIfItTakesTwoDeploys() {
+    Duration days = Duration.ofDays(3);
+    Saga<Boolean, Scales.Grams> first = sendingTwice(new Scales.Weigh(), days);
+    Sim sim = Sim.of(BEFORE.object("scales", new Scales()).saga(first));
+    sim.start(first, "s", true);
+    sim.advance(Duration.ofSeconds(1));
+    sim.upgrade(
+        BEFORE
+            .object("scales", new BlankScales())
+            .saga(sendingTwice(new BlankScales.Weigh(), days)));
+    App adding =
+        BEFORE.object("scales", new NextScales()).saga(sendingTwice(new NextScales.Weigh(), days));
+
+    assertThatThrownBy(() -> sim.upgrade(adding)).hasMessageContaining("scales.weigh");
   }
 }

@@ -236,7 +236,7 @@ public final class Builds {
   private Set<String> stayingIn(Manifest build) {
     Set<String> parts = new HashSet<>(build.parts());
     for (Manifest running : buildsOf(counted)) {
-      running.schema().commandsUnreadableBy(build.schema()).forEach(parts::remove);
+      running.schema().commandsUnreadableBy(build.schema(), history).forEach(parts::remove);
     }
     return parts;
   }

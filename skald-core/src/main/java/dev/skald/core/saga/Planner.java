@@ -138,29 +138,52 @@ final class Planner {
             }
           }
           checkLimits(saga, pieces);
-          for (Piece piece : pieces) {
-            requireStaying(saga, piece);
-          }
+          requireStaying(saga, pieces);
           return pieces;
         });
   }
 
   /** Work that the next build could neither do nor undo waits for that build to plan it afresh. */
-  private void requireStaying(SagaRow saga, Piece piece) throws Failure {
+  private void requireStaying(SagaRow saga, List<Piece> pieces) throws Failure {
     Agreement agreement = context.agreement();
-    Branch branch = piece.branch();
-    if (agreement.staying() == null || branch.isWait()) {
+    if (agreement.staying() == null) {
       return;
     }
+    List<String> leaving =
+        pieces.stream()
+            .filter(piece -> !piece.branch().isWait())
+            .map(piece -> partOf(saga, piece, agreement))
+            .filter(agreement::isLeaving)
+            .toList();
+    if (!leaving.isEmpty()
+        && !(leaving.stream().allMatch(agreement::changesResultOf)
+            && holdsChangingResult(saga, agreement))) {
+      throw Failure.duringDeploy(UnavailableCodeException.reason(leaving.getFirst()));
+    }
+  }
+
+  /** The deploy waits for such a saga to end, so it must not wait for the deploy. */
+  private boolean holdsChangingResult(SagaRow saga, Agreement agreement) {
+    for (int i = 0; i < saga.branches.size(); i++) {
+      int index = i;
+      Branch branch = saga.branches.get(i);
+      if (branch.hasDetail && branch.state == Branch.State.APPLIED) {
+        SagaStore.Detail detail = context.user.useShard(() -> store.detail(saga, index));
+        if (detail.result().length > 0 && agreement.changesResultOf(branch.part(detail.name()))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static String partOf(SagaRow saga, Piece piece, Agreement agreement) {
+    Branch branch = piece.branch();
     boolean undoable =
         branch.kind == Branch.Kind.OBJECT
             && saga.status == SagaRow.Status.RUNNING
             && agreement.format() >= Parts.FIRST_FORMAT_WITH_UNDOS;
-    String part =
-        undoable ? Parts.undo(branch.target.type(), piece.name()) : branch.part(piece.name());
-    if (agreement.isLeaving(part)) {
-      throw Failure.duringDeploy(UnavailableCodeException.reason(part));
-    }
+    return undoable ? Parts.undo(branch.target.type(), piece.name()) : branch.part(piece.name());
   }
 
   /**

@@ -65,6 +65,11 @@ public record Agreement(
     return staying != null && !staying.contains(part);
   }
 
+  /** Whether the build that is being deployed has the command, but can't read its result. */
+  public boolean changesResultOf(String part) {
+    return isLeaving(part) && lists(part);
+  }
+
   /** Throws IllegalStateException if this release of Skald is too old for the cluster. */
   public void requireSupported() {
     if (format > Format.newest()) {

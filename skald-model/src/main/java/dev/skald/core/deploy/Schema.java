@@ -78,9 +78,15 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
     addState(ANSWER + command, new TreeSet<>(), shapes);
   }
 
-  /** The commands whose results, as this build writes them, {@code build} could not read. */
-  public List<String> commandsUnreadableBy(Schema build) {
+  /**
+   * The commands whose results, as this build writes them, {@code build} could not read. The
+   * cluster's {@code history} tells which constants and tags every build has had.
+   */
+  public List<String> commandsUnreadableBy(Schema build, Schema history) {
     Schema written = empty().union(this);
+    written.states.replaceAll(
+        (key, own) ->
+            key.startsWith(ALWAYS) ? own.intersection(history.states.getOrDefault(key, own)) : own);
     List<String> commands = new ArrayList<>();
     states.forEach(
         (key, stored) -> {

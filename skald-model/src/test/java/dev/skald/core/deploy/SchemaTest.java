@@ -160,6 +160,36 @@ class SchemaTest {
     assertThat(history.statesWithEveryField(of(WALLET))).isEmpty();
   }
 
+  record Scales() {
+    record Grams(long grams) {}
+
+    record Weigh() implements Command<Scales, Grams> {
+      @Override
+      public Reply<Scales, Grams> apply(Scales scales, Turn<Scales> turn) {
+        return turn.reply(scales, new Grams(1000));
+      }
+    }
+  }
+
+  record NextScales() {
+    record Kilos(long kilos) {}
+
+    record Weigh() implements Command<NextScales, Kilos> {
+      @Override
+      public Reply<NextScales, Kilos> apply(NextScales scales, Turn<NextScales> turn) {
+        return turn.reply(scales, new Kilos(1));
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Release 0.2.0 recorded nothing of commands' results")
+  void aRenameInACommandsResultIsNoticedInTheFirstBuildAfterTheLastRelease() {
+    Schema running = inFormat2(new Scales());
+
+    assertThat(running.commandsUnreadableBy(of(new NextScales()), running)).isNotEmpty();
+  }
+
   record Pay(long cents) {}
 
   private static <I> Schema withInput(Class<I> input, int version) {
