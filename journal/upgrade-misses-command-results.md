@@ -22,4 +22,4 @@ other sagas from sending it during the roll. Clients are not affected.
 a field and the next adds one, is missed. Each such saga waits and is listed.
 
 **Test.** `MessagesAcrossBuildsTest.aBuildThatCouldNotReadACommandsResultInARunningSagaIsRefused`, and those after it.
-`aRenameInACommandsResultIsRefusedEvenIfItTakesTwoDeploys` and `SchemaTest.aRenameInACommandsResultIsNoticedInTheFirstBuildAfterTheLastRelease` are expected to fail.
+`aRenameInACommandsResultIsRefusedEvenIfItTakesTwoDeploys`, `aRestoreNoticesARenameInACommandsResultThatASagaHolds` and `SchemaTest.aRenameInACommandsResultIsNoticedInTheFirstBuildAfterTheLastRelease` are expected to fail.

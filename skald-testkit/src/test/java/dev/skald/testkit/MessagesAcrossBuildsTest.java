@@ -11,17 +11,27 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.UpgradeCheck;
 import dev.skald.core.frame.Frames;
+import dev.skald.core.host.Restore;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Settings;
+import dev.skald.core.port.Store;
 import dev.skald.core.request.Request;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Nemesis;
 import dev.skald.testkit.cluster.Network;
+import dev.skald.testkit.cluster.Snapshot;
+import dev.skald.testkit.storage.Exports;
+import dev.skald.testkit.storage.SimStorage;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -316,5 +326,30 @@ class MessagesAcrossBuildsTest {
         BEFORE.object("scales", new NextScales()).saga(sendingTwice(new NextScales.Weigh(), days));
 
     assertThatThrownBy(() -> sim.upgrade(adding)).hasMessageContaining("scales.weigh");
+  }
+
+  @Test
+  @ExpectedToFail("A restore compares no command's result")
+  void aRestoreNoticesARenameInACommandsResultThatASagaHolds() throws IOException {
+    App app = BEFORE.object("scales", new Scales()).saga(Scales.SHIP);
+    Layout layout = new Layout(1, 1, 1, Settings.DEFAULT);
+    Cluster old = new Cluster(app, layout, 1, null);
+    old.time().runUntil(old::healthy, 60_000);
+    old.time().runFor(3000);
+    old.ask(old.node(0), Request.start("ship", "s", Json.write(true), 0));
+    old.time().runFor(1000);
+    Cluster restored = new Cluster(app, layout, 2, null, new Snapshot.Taker(old).take());
+    restored.time().runUntil(restored::healthy, 60_000);
+    ShardSpec shard = restored.topology().shardOf(new Address("ship", "s").hash());
+    restored.node(0).crash();
+    SimStorage disk = restored.node(0).disk();
+    Store store = disk.putStore(shard.id(), Exports.of(disk, shard.id()));
+    Manifest renaming =
+        new Catalog(BEFORE.object("scales", new NextScales()).saga(NextScales.SHIP)).manifest();
+
+    List<String> obstacles = new ArrayList<>(Restore.unreadableBy(renaming.schema(), store));
+    obstacles.addAll(Restore.lackedBy(renaming, shard, store));
+
+    assertThat(obstacles).anyMatch(obstacle -> obstacle.contains("scales.weigh"));
   }
 }
