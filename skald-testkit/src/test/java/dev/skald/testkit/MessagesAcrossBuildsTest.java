@@ -240,17 +240,17 @@ class MessagesAcrossBuildsTest {
   }
 
   record NextDepot() {
-    enum Carrier {
+    enum NextCarrier {
       POST,
       DRONE
     }
 
-    record Label(Carrier carrier) {}
+    record NextLabel(NextCarrier carrier) {}
 
-    record Print() implements Command<NextDepot, Label> {
+    record Print() implements Command<NextDepot, NextLabel> {
       @Override
-      public Reply<NextDepot, Label> apply(NextDepot depot, Turn<NextDepot> turn) {
-        return turn.reply(depot, new Label(Carrier.POST));
+      public Reply<NextDepot, NextLabel> apply(NextDepot depot, Turn<NextDepot> turn) {
+        return turn.reply(depot, new NextLabel(NextCarrier.POST));
       }
     }
   }
@@ -270,7 +270,8 @@ class MessagesAcrossBuildsTest {
   @Test
   void aConstantInACommandsResultMayGoAgainUnlessEveryBuildHadIt() {
     Saga<Boolean, Depot.Label> narrow = sendingTwice(new Depot.Print(), Duration.ofDays(3));
-    Saga<Boolean, NextDepot.Label> wide = sendingTwice(new NextDepot.Print(), Duration.ofDays(3));
+    Saga<Boolean, NextDepot.NextLabel> wide =
+        sendingTwice(new NextDepot.Print(), Duration.ofDays(3));
     App without = BEFORE.object("depot", new Depot()).saga(narrow);
     App with = BEFORE.object("depot", new NextDepot()).saga(wide);
     Sim added = Sim.of(without);

@@ -160,24 +160,24 @@ class SchemaTest {
     assertThat(history.statesWithEveryField(of(WALLET))).isEmpty();
   }
 
-  record Scales() {
+  record Balance() {
     record Grams(long grams) {}
 
-    record Weigh() implements Command<Scales, Grams> {
+    record Weigh() implements Command<Balance, Grams> {
       @Override
-      public Reply<Scales, Grams> apply(Scales scales, Turn<Scales> turn) {
-        return turn.reply(scales, new Grams(1000));
+      public Reply<Balance, Grams> apply(Balance balance, Turn<Balance> turn) {
+        return turn.reply(balance, new Grams(1000));
       }
     }
   }
 
-  record NextScales() {
+  record NextBalance() {
     record Kilos(long kilos) {}
 
-    record Weigh() implements Command<NextScales, Kilos> {
+    record Weigh() implements Command<NextBalance, Kilos> {
       @Override
-      public Reply<NextScales, Kilos> apply(NextScales scales, Turn<NextScales> turn) {
-        return turn.reply(scales, new Kilos(1));
+      public Reply<NextBalance, Kilos> apply(NextBalance balance, Turn<NextBalance> turn) {
+        return turn.reply(balance, new Kilos(1));
       }
     }
   }
@@ -185,9 +185,9 @@ class SchemaTest {
   @Test
   @ExpectedToFail("Release 0.2.0 recorded nothing of commands' results")
   void aRenameInACommandsResultIsNoticedInTheFirstBuildAfterTheLastRelease() {
-    Schema running = inFormat2(new Scales());
+    Schema running = inFormat2(new Balance());
 
-    assertThat(running.commandsUnreadableBy(of(new NextScales()), running)).isNotEmpty();
+    assertThat(running.commandsUnreadableBy(of(new NextBalance()), running)).isNotEmpty();
   }
 
   record Pay(long cents) {}
