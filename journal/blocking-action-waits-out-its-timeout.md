@@ -14,6 +14,8 @@ counts as waiting once the action has begun and finished nothing for 100 ms. Thi
 - Counting no blocking work. A slow look-up in one chain would make another's new key meet its objection.
 
 **Cost.** 100 ms for each such request. Work that asks for a new key, does not wait for it, and asks for the saved request more than 100 ms later meets the objection.
-Work that hands its requests to an executor of its own, and waits for them, still waits out one time-out.
+Work that hands its requests to an executor of its own, and waits for them, could still wait out every time-out.
 
 **Test.** `BlockingRequestsTest`.
+
+**Since replaced** by [a rule that needn't know who waits](held-request-is-never-released.md).

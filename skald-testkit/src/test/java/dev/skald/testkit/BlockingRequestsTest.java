@@ -29,7 +29,10 @@ class BlockingRequestsTest {
     CHAINED,
     NESTED,
     BESIDE_A_SLOW_LOOK_UP,
-    NEW_KEY_FIRST
+    NEW_KEY_FIRST,
+    ASKED_ELSEWHERE,
+    OVERTAKING_ELSEWHERE,
+    POLLING
   }
 
   /** The first attempt is in doubt about its one request, and the style is that of the retries. */
@@ -37,7 +40,7 @@ class BlockingRequestsTest {
     record Pay(Style style) implements Action<Bank, String> {
       @Override
       public Retry retry(Retry usual) {
-        return usual.withTimeout(Duration.ofMinutes(5));
+        return usual.withTimeout(Duration.ofSeconds(style == Style.POLLING ? 2 : 300));
       }
 
       @Override
@@ -51,10 +54,7 @@ class BlockingRequestsTest {
           case CHAINED ->
               awaiting(
                   attempt,
-                  () ->
-                      attempt
-                          .fetch(Http.get(URI.create("http://bank.test/known")))
-                          .thenCompose(known -> post(attempt, "/charges", "a")));
+                  () -> lookUp(attempt).thenCompose(known -> post(attempt, "/charges", "a")));
           case NESTED -> awaiting(attempt, () -> awaiting(attempt, charge));
           case BESIDE_A_SLOW_LOOK_UP ->
               awaiting(attempt, () -> post(attempt, "/customers", "b"))
@@ -69,6 +69,13 @@ class BlockingRequestsTest {
                   () ->
                       post(attempt, "/customers", "b")
                           .thenCombine(post(attempt, "/customers", "a"), String::concat));
+          case ASKED_ELSEWHERE -> awaited(attempt, post(attempt, "/charges", "a"));
+          case OVERTAKING_ELSEWHERE ->
+              awaited(
+                  attempt,
+                  post(attempt, "/customers", "b")
+                      .thenCombine(post(attempt, "/customers", "a"), String::concat));
+          case POLLING -> pollUntil(attempt, post(attempt, "/charges", "a").toCompletableFuture());
         };
       }
     }
@@ -83,6 +90,22 @@ class BlockingRequestsTest {
             return takeSeconds(600);
           });
       return asked.thenCompose(stage -> stage);
+    }
+
+    /** As {@link #awaiting}, for a stage that another thread has asked for. */
+    private static CompletionStage<String> awaited(Attempt attempt, CompletionStage<String> stage) {
+      return awaiting(attempt, () -> stage);
+    }
+
+    private static CompletionStage<String> pollUntil(
+        Attempt attempt, CompletableFuture<String> stage) {
+      return stage.isDone()
+          ? stage
+          : lookUp(attempt).thenCompose(known -> pollUntil(attempt, stage));
+    }
+
+    private static CompletionStage<Http.Response> lookUp(Attempt attempt) {
+      return attempt.fetch(Http.get(URI.create("http://bank.test/known")));
     }
 
     private static int takeSeconds(int seconds) {
@@ -137,6 +160,22 @@ class BlockingRequestsTest {
     for (Style style : List.of(Style.SEQUENTIAL, Style.CHAINED, Style.NESTED)) {
       assertThat(requestsOf(style)).as(style.name()).containsOnlyOnce("/customers", "/charges");
     }
+  }
+
+  @Test
+  void norDoesWorkThatWaitsForAnotherThreadsRequest() throws Refusal {
+    assertThat(requestsOf(Style.ASKED_ELSEWHERE)).containsExactly("/customers", "/charges");
+  }
+
+  @Test
+  void aNewKeyIsSentOnceTheSavedRequestsAreAskedForWhateverIsUnderWay() throws Refusal {
+    assertThat(requestsOf(Style.OVERTAKING_ELSEWHERE))
+        .containsExactly("/customers", "/customers", "/customers");
+  }
+
+  @Test
+  void anActionThatIsNeverIdleHasItsNewKeyJudgedBeforeItsTimeOut() throws Refusal {
+    assertThat(requestsOf(Style.POLLING)).containsOnlyOnce("/customers", "/charges");
   }
 
   @Test

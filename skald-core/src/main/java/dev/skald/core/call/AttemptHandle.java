@@ -20,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 final class AttemptHandle implements Attempt {
+  /** The longest time between two looks at an early request. */
+  private static final long REVIEW_MILLIS = 100;
+
   /**
-   * Blocking work that has asked for nothing for this long is taken to be waiting for an answer.
+   * How many looks blocking work gets to ask for a saved request, if giving up costs an attempt.
    */
-  private static final long QUIET_MILLIS = 100;
+  private static final int PATIENT_REVIEWS = 5;
 
   private final InFlightCall flight;
   private final Requests requests;
@@ -46,10 +49,7 @@ final class AttemptHandle implements Attempt {
   private boolean returnedLastChange;
 
   /** A request that waits for the action to ask for the saved ones that it could be taken for. */
-  private record Early(
-      Requests.Asked asked,
-      CompletableFuture<Requests.Asked> turn,
-      @Nullable BlockingWork askedBy) {}
+  private record Early(Requests.Asked asked, CompletableFuture<Requests.Asked> turn) {}
 
   private final List<Early> early = new ArrayList<>(0);
 
@@ -57,10 +57,7 @@ final class AttemptHandle implements Attempt {
   private int unfinished = 1;
 
   /** The blocking work among those. */
-  private final List<BlockingWork> working = new ArrayList<>(0);
-
-  /** Counts the stages that have begun or finished, to tell whether the action has been quiet. */
-  private int progress;
+  private int working;
 
   AttemptHandle(InFlightCall flight, Requests requests) {
     this.flight = flight;
@@ -106,28 +103,18 @@ final class AttemptHandle implements Attempt {
   private void finishedOne() {
     synchronized (this) {
       unfinished--;
-      progress++;
     }
-    releaseEarly(false);
+    releaseEarly();
   }
 
   /**
    * Once the action waits for nothing but early requests, sends those that are no longer early. If
-   * there is none, it will ask for no more, so they meet their objection. Blocking work that has
-   * asked for one may be waiting for it, and is taken to be once the action has been {@code quiet}.
+   * there is none, it will ask for no more, so they meet their objection.
    */
-  private void releaseEarly(boolean quiet) {
+  private void releaseEarly() {
     List<Early> due;
     synchronized (this) {
-      if (early.isEmpty() || closed) {
-        return;
-      }
-      long waiting = workThatMayWait();
-      if (unfinished > early.size() + waiting) {
-        return;
-      } else if (waiting > 0 && !quiet) {
-        int since = progress;
-        flight.schedule(QUIET_MILLIS, () -> releaseIfQuiet(since));
+      if (early.isEmpty() || closed || unfinished > early.size()) {
         return;
       }
       List<Early> cleared = early.stream().filter(each -> !requests.isEarly(each.asked)).toList();
@@ -137,23 +124,32 @@ final class AttemptHandle implements Attempt {
     due.forEach(each -> each.turn.complete(each.asked));
   }
 
-  private long workThatMayWait() {
-    return working.isEmpty()
-        ? 0
-        : early.stream()
-            .flatMap(each -> BlockingWork.withOuter(each.askedBy))
-            .distinct()
-            .filter(working::contains)
-            .count();
-  }
-
-  private void releaseIfQuiet(int since) {
-    synchronized (this) {
-      if (progress != since) {
-        return;
-      }
-    }
-    releaseEarly(true);
+  /**
+   * What is under way may itself be waiting for {@code held}, in ways that can't be seen. So it is
+   * released once it is no longer early, and at the latest just before the attempt's time is up. If
+   * that costs only another attempt, it is released soon after just blocking work is left.
+   */
+  private void review(Early held, int reviews) {
+    long interval = Math.clamp(flight.timeout() / 20, 1, REVIEW_MILLIS);
+    flight.schedule(
+        interval,
+        () -> {
+          synchronized (this) {
+            if (closed || held.turn.isDone()) {
+              return;
+            }
+            boolean mayBeAwaited =
+                reviews >= PATIENT_REVIEWS && unfinished <= early.size() + working;
+            if (requests.isEarly(held.asked)
+                && flight.timeLeft() > 2 * interval
+                && !(mayBeAwaited && requests.lacksOnlyConfirmation(held.asked))) {
+              review(held, reviews + 1);
+              return;
+            }
+            early.remove(held);
+          }
+          held.turn.complete(held.asked);
+        });
   }
 
   synchronized void timedOut() {
@@ -221,13 +217,14 @@ final class AttemptHandle implements Attempt {
       return change(send(asked), noting).answering(asked.fresh().key());
     }
     // Chains that run side by side need not ask in the order of the last attempt.
-    Early held = new Early(asked, new CompletableFuture<>(), BlockingWork.current());
+    Early held = new Early(asked, new CompletableFuture<>());
     CompletionStage<T> answer =
         change(held.turn.thenCompose(this::send), noting).answering(asked.fresh().key());
     synchronized (this) {
       early.add(held);
     }
-    releaseEarly(false);
+    releaseEarly();
+    review(held, 1);
     return answer;
   }
 
@@ -253,29 +250,23 @@ final class AttemptHandle implements Attempt {
     requests.lookedUp();
     // What the work throws says nothing of its effects, even if it comes from an unsent request.
     AtomicBoolean began = new AtomicBoolean();
-    BlockingWork self = new BlockingWork();
     Callable<T> noted =
         () -> {
           requireInTime();
           began.set(true);
-          BlockingWork before = BlockingWork.switchTo(self);
-          try {
-            return work.call();
-          } finally {
-            BlockingWork.switchTo(before);
-          }
+          return work.call();
         };
     synchronized (this) {
-      working.add(self);
+      working++;
     }
     return watch(
-        flight.block(noted).whenComplete((result, thrown) -> ended(self)),
+        flight.block(noted).whenComplete((result, thrown) -> endedWork()),
         cause -> cause instanceof NotSentException && !began.get(),
         result -> result);
   }
 
-  private synchronized void ended(BlockingWork work) {
-    working.remove(work);
+  private synchronized void endedWork() {
+    working--;
   }
 
   /** It throws at once, or an action that tries again at each failure would never stop. */
@@ -302,11 +293,9 @@ final class AttemptHandle implements Attempt {
       @Nullable Predicate<Throwable> neverLeft,
       Converter<A, T> converter) {
     ChainedStage<T> watched = new ChainedStage<>();
-    BlockingWork askedBy = BlockingWork.current();
     synchronized (this) {
       underWay = true;
       unfinished++;
-      progress++;
       if (neverLeft != null) {
         changes++;
         lastChange = watched;
@@ -318,7 +307,6 @@ final class AttemptHandle implements Attempt {
           note(neverLeft, answer, cause);
           flight.continueInTurn(
               () -> {
-                BlockingWork before = BlockingWork.switchTo(askedBy);
                 try {
                   requests.answered();
                   return cause != null
@@ -327,7 +315,6 @@ final class AttemptHandle implements Attempt {
                 } catch (Refusal | RuntimeException notApplied) {
                   return watched.completeExceptionally(notApplied);
                 } finally {
-                  BlockingWork.switchTo(before);
                   finishedOne();
                 }
               });

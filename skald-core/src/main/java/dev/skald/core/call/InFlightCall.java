@@ -509,11 +509,11 @@ final class InFlightCall {
     return loop.millis() >= deadline - DEADLINE_GRACE_MILLIS;
   }
 
-  private long timeLeft() {
+  long timeLeft() {
     return Math.max(1, deadline - DEADLINE_GRACE_MILLIS - loop.millis());
   }
 
-  private long timeout() {
+  long timeout() {
     return policy.timeout().toMillis();
   }
 }

@@ -290,6 +290,11 @@ final class Requests {
         && whyNotNew(asked, lookedUp) != null;
   }
 
+  /** Whether an early request would be sent if the attempt before had been stopped at its key. */
+  synchronized boolean lacksOnlyConfirmation(Asked asked) {
+    return unconfirmed(asked.fresh).equals(whyNotNew(asked, lookedUp));
+  }
+
   private synchronized SavedRequest match(Asked asked) {
     SavedRequest fresh = asked.fresh;
     Place place = asked.place;
