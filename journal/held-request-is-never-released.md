@@ -2,6 +2,7 @@
 
 **Found by** an independent tester, on real nodes. Two chains of "reserve, then confirm" ran on an executor inside `attempt.blocking`, or were begun outside and awaited there.
 After one 502 every attempt timed out, and the saga stayed compensating. Release 0.2.0 finished in 1.3 s.
+The same tester stalled a blocking loop that spent 150 ms on each item: it was taken to be waiting, and its new key met a lasting objection at every attempt.
 
 **Cause.** The faster chain's new key was held until the other chain had asked for its saved request. After that it could have been sent, but it was looked at only once the action
 had nothing else under way. [The earlier fix](blocking-action-waits-out-its-timeout.md) knew blocking work to be waiting only if that work had itself asked for the request.
@@ -24,4 +25,4 @@ This changes only when a held request is judged, and not how.
 Blocking work that waits for a request that can never be sent, such as a renamed one, keeps its thread for nearly the whole time-out of each attempt before the call stalls with
 the reason. A saved request that is asked for in the last 200 ms of an attempt comes too late for a held one.
 
-**Test.** `BlockingRequestsTest`: `norDoesWork*`, `aNewKeyIsSentOnce*` and `anActionThatIsNeverIdle*`, which failed before.
+**Test.** `BlockingRequestsTest`: `norDoesWork*`, `aNewKeyIsSentOnce*` and `anActionThatIsNeverIdle*`, which failed before, and the style `SLOW_LOOP`.

@@ -32,6 +32,7 @@ class BlockingRequestsTest {
     NEW_KEY_FIRST,
     ASKED_ELSEWHERE,
     OVERTAKING_ELSEWHERE,
+    SLOW_LOOP,
     POLLING
   }
 
@@ -75,6 +76,16 @@ class BlockingRequestsTest {
                   attempt,
                   post(attempt, "/customers", "b")
                       .thenCombine(post(attempt, "/customers", "a"), String::concat));
+          case SLOW_LOOP ->
+              attempt
+                  .blocking(
+                      () -> {
+                        CompletionStage<String> first = post(attempt, "/customers", "b");
+                        takeSeconds(3);
+                        return first;
+                      })
+                  .thenCompose(
+                      first -> first.thenCombine(post(attempt, "/customers", "a"), String::concat));
           case POLLING -> pollUntil(attempt, post(attempt, "/charges", "a").toCompletableFuture());
         };
       }
@@ -180,7 +191,7 @@ class BlockingRequestsTest {
 
   @Test
   void theNewKeyStillWaitsForASavedRequestThatIsAboutToBeAskedFor() throws Refusal {
-    for (Style style : List.of(Style.BESIDE_A_SLOW_LOOK_UP, Style.NEW_KEY_FIRST)) {
+    for (Style style : List.of(Style.BESIDE_A_SLOW_LOOK_UP, Style.NEW_KEY_FIRST, Style.SLOW_LOOP)) {
       assertThat(requestsOf(style))
           .as(style.name())
           .containsExactly("/customers", "/customers", "/customers");
