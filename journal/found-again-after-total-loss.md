@@ -11,8 +11,11 @@ With that mark the command sends `hasRun=true`, and the nodes then hand out no n
 founds only the volumes whose code it sends. That replaces `hasRun`. With `--dir` it writes the code into the mark before it founds. Without one it prints the code, which the operator gives back as `--new-volumes`.
 A plain flag was rejected, since it would stay in a script. Refusing outright would shut out those who can't reach their pods.
 
-**What remains.** An operator can confirm wrongly, and a bare `POST /v1/admin/found` founds any empty volumes, as it did in 0.2.0.
+**Nodes of 0.2.0.** We found by reading that they ignored the code, which was in the query, and founded again despite the mark. It is now in the path, which they answer with 404. The command then refuses if
+the folder has the mark, and otherwise founds them as 0.2.0 did. So against them a repeat with the mark fails even if the cluster is sound, since nothing can be asked of them safely.
+
+**What remains.** Nodes of 0.2.0 are founded unasked without `--dir`. An operator can confirm wrongly, and a bare `POST /v1/admin/found` founds any empty volumes, as it did in 0.2.0.
 
 **Cost.** The command in the manual of 0.2.0 now takes two steps. If a volume is replaced in the seconds between the mark and the founding, the cluster must be made again with `init`.
 
-**Test.** `ContainersTest.aClusterThatHasLostEveryVolumeIsNotFoundedAgain` and `notEvenFromInsideAPod`.
+**Test.** `ContainersTest.aClusterThatHasLostEveryVolumeIsNotFoundedAgain` and `notEvenFromInsideAPod`, and `OpsTest.nodesOfTheLastReleaseAreFoundedOnlyOnce`.

@@ -129,7 +129,8 @@ public final class Api implements Router {
     add(GET, "metrics", METRICS, in -> later(views::metrics));
     add(GET, "v1/admin/node", INSPECT, in -> later(views::node));
     add(GET, "v1/admin/cluster", INSPECT, in -> later(views::cluster));
-    add(POST, "v1/admin/found", ADMIN, this::found);
+    add(POST, "v1/admin/found", ADMIN, in -> found(""));
+    add(POST, "v1/admin/found/*", ADMIN, in -> found(in.segment(3)));
     add(GET, "v1/admin/nodes", INSPECT, in -> directory("list", ""));
     add(PUT, "v1/admin/nodes/*", ADMIN, in -> directory("add", in.segment(3)));
     for (String verb : List.of("drain", "remove", "activate", "lead", "lead-nothing")) {
@@ -308,8 +309,7 @@ public final class Api implements Router {
     return askWithBody(body -> new Request.Cluster(verb, subject, body));
   }
 
-  private Action found(Incoming in) throws Rejection {
-    String volumes = in.parameter("volumes");
+  private Action found(String volumes) {
     return later(() -> views.found(volumes));
   }
 
