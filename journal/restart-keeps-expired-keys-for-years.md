@@ -13,6 +13,7 @@ Sizing by the oldest such window would have made a wide one after any long stop.
 **What remains.** A wide window that an unreleased build has made stays until it ends, or until the replica is rebuilt.
 
 `skald_erased_before_seconds` covers what was deleted, and advances while windows are kept past their ends. Holding it at the oldest such window would raise the alert
-after every raise of the retention and every restore, which keep windows on purpose, so it is left as it is.
+after every raise of the retention and every restore, which keep windows on purpose, so it is left as it is. After a raise the figure is right, since the keys' expiry has moved. For a node with no word from the directory, and for the ids that
+a restored secret of format 2 keeps, it is true of what was deleted, but an operator would take it to cover those keys too, and no alert is raised. That is **open**.
 
-**Tests.** `ErasureTest.keysThatWereSavedWhileAllHadToBeKeptExpireOnTime`, and `windowsWidenWhileExpiryIsHeldAndAllGoOnceItIsNot`.
+**Tests.** `ErasureTest.keysThatWereSavedWhileAllHadToBeKeptExpireOnTime`, and `windowsWidenWhileExpiryIsHeldAndAllGoOnceItIsNot`. `norIsAKeyThatIsKeptPastItsExpiry` is expected to fail.

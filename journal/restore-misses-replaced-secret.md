@@ -18,4 +18,4 @@ The first backup of a cluster that lacks a founder takes ten seconds longer.
 **Still open.** The old cluster moved to format 3 after the backup and began another, and the release came in the first half of the secret's life. A cluster that is at format 2 at its release holds nothing, since that format has no place for the hold.
 
 **Test.** `RestoredChainsTest.aBackupFromAClustersFirstMoments*` failed before. `NoncesTest.aRepeatIsHeldIfTheOldClusterMayHaveReplacedTheSecret` replaces the test that asked for the lost nonce, which nothing can know.
-`noneIsHeld*` and `noHoldBegins*` bound the hold. `aRepeatIsHeldOrGetsItsNonce*` is expected to fail.
+`noneIsHeld*` and `noHoldBegins*` bound the hold. `aRepeatIsHeldOrGetsItsNonce*` and `orThoughTheRestoredOneIsAtFormat2*` are expected to fail.

@@ -8,6 +8,6 @@
 
 **Not taken.** Sizing the buffers by a `shardsPerNode` that `restore` rounds up. It would split shards at once, a value that suits one node would pass into later restores on many, and an inherited value would still be too low on fewer nodes.
 
-**Still open.** The count is taken only at the start. A node that comes to hold far more than `3 × shardsPerNode` replicas while it runs, because shards are split by hand or most nodes are removed, keeps its larger buffers until it restarts.
+**Still open.** The count is taken only at the start. A node that comes to hold far more than `3 × shardsPerNode` replicas while it runs, because shards are split by hand or most nodes are removed, keeps its larger buffers until it restarts. Three nodes of 768 MiB that were split by hand from 2 shards to 32 took 8,545 checkouts with notes of 20 KB before one halted.
 
-**Test.** `NodeConfigTest.buffersAndFilesAreSharedOutAmongAllTheStoresThatTheFolderHolds` and `GrowingTest.aGrownClusterIsRestoredWithAsManyShardsForEachNode`.
+**Test.** `NodeConfigTest.buffersAndFilesAreSharedOutAmongAllTheStoresThatTheFolderHolds` and `GrowingTest.aGrownClusterIsRestoredWithAsManyShardsForEachNode`. `NodeConfigTest.buffersStayWithinTheirShare*` is expected to fail.

@@ -96,6 +96,20 @@ class NoncesTest {
         .isTrue();
   }
 
+  @Test
+  @ExpectedToFail("Format 2 has no place for a hold")
+  void orThoughTheRestoredOneIsAtFormat2AtItsRelease() {
+    BatchContext later = nextLeaderAfter(Duration.ofHours(13));
+    later.nonces.beforeCut(later.passed());
+    long lost = later.nonce(REQUEST, 2);
+
+    BatchContext restored = releasedAfter(Duration.ofHours(14), Format.oldestWritten());
+
+    assertThat(restored.nonce(REQUEST, 2) == lost || unsureAt(restored, restored.now()) > 0)
+        .as("the repeat has its nonce, or is held")
+        .isTrue();
+  }
+
   private static long unsureAt(BatchContext leader, long now) {
     return leader.nonces.unsureAt(Restoration.load(leader.rows).backupAt(), now, now);
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skald.core.port.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeConfigTest {
   private static final String TEXT =
@@ -71,13 +73,29 @@ class NodeConfigTest {
     NodeConfig foundedSo = load(TEXT.replace("shards = 12", "shards = 48"));
     int checkpointBytes = foundedSo.settings().checkpointBytes();
     int files = foundedSo.filesPerStore();
-    for (int shard = 0; shard < 48; shard++) {
-      Files.createDirectories(dir.resolve("data/stores/" + shard));
-    }
+    holdStores(48);
 
     NodeConfig restored = load(TEXT);
     assertThat(restored.settings().checkpointBytes()).isEqualTo(checkpointBytes);
     assertThat(restored.filesPerStore()).isEqualTo(files);
+  }
+
+  @Test
+  @ExpectedToFail("A node counts its stores only when it starts")
+  void buffersStayWithinTheirShareAsARunningNodeGainsStores() throws IOException {
+    holdStores(12);
+    NodeConfig config = load(TEXT);
+    Settings running = config.settings();
+
+    holdStores(48);
+
+    assertThat(3L * 48 * running.checkpointBytes()).isLessThanOrEqualTo(config.memory().batches());
+  }
+
+  private void holdStores(int count) throws IOException {
+    for (int shard = 0; shard < count; shard++) {
+      Files.createDirectories(dir.resolve("data/stores/" + shard));
+    }
   }
 
   @Test

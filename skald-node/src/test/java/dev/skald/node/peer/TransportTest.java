@@ -21,6 +21,7 @@ import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class TransportTest {
@@ -176,6 +178,40 @@ class TransportTest {
       assertThat(a.loops.first().submit(() -> a.transport.port(0).queued).get())
           .isBetween(1L << 20, 10L << 20);
       assertThat(a.transport.counters().framesDropped().sum()).isGreaterThan(50);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Each link has an allowance of its own, however many there are")
+  void whatANodeHoldsForManyPeersFitsInItsShareOfMemory() throws Exception {
+    Peer a = start(0);
+    try (ServerSocket silent = new ServerSocket(0, 1, LOOPBACK)) {
+      String at = "127.0.0.1:" + silent.getLocalPort();
+      List<NodeSpec> added =
+          IntStream.range(3, 100)
+              .mapToObj(
+                  id ->
+                      new NodeSpec(
+                          id, "p" + id, at, "http://" + at, "", "", NodeSpec.State.ACTIVE, 1))
+              .toList();
+      a.clusterMap.learn(new MapUpdate(added, List.of()));
+      LoopTransport port = a.transport.port(0);
+      byte[] frame = frame(0, 1 << 20);
+
+      // Within one task, nothing is written or given up.
+      long held =
+          port.loop
+              .submit(
+                  () -> {
+                    added.forEach(peer -> port.send(peer.id(), frame));
+                    return port.queued;
+                  })
+              .get();
+      // Their buffers must not outlive the test.
+      eventually(() -> assertThat(port.loop.submit(() -> port.queued).get()).isZero());
+      a.loops.close();
+
+      assertThat(held).isLessThanOrEqualTo(a.transport.config.memory().frames());
     }
   }
 

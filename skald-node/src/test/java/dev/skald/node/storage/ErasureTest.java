@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.RocksDBException;
 
 /** What has been deleted, replaced or has expired must leave every file of the data folder. */
@@ -207,6 +208,21 @@ class ErasureTest {
     save(new Rows().put(Sweep.KEY.bytes(), null));
     storage.eraser.pass();
     assertThat(storage.erasedBefore()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail("A pass asks only about what was deleted, and a key that is kept was not")
+  void norIsAKeyThatIsKeptPastItsExpiry() {
+    store.keepFrom(0); // As a replica does until it has heard from the directory.
+    save(new Rows().put(key(2, 1), secret(LATER)));
+    store.expire(2 * LATER);
+    storage.eraser.pass();
+    storage.eraser.pass();
+
+    assertThat(storage.erasedBefore())
+        .satisfiesAnyOf(
+            time -> assertThat(time).isLessThanOrEqualTo(LATER + StoreContract.WINDOW),
+            time -> assertThat(store.get(key(2, 1))).isNull());
   }
 
   @Test
