@@ -182,6 +182,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [`resolve` recorded -0.0 as 0.0](resolve-drops-sign-of-zero.md)
 - [Checking new keys used up an action's attempts](parallel-retry-spends-its-attempts.md)
 - [A resumed action that waited for its requests inside `blocking` hung until its time-out](blocking-action-waits-out-its-timeout.md)
+- [A held request was never released if blocking work waited for it on another thread](held-request-is-never-released.md)
 
 ### Limits and pacing
 
@@ -200,6 +201,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A healthy service's slow tail got a third of purchases refused](slow-tail-starts-pacing-with-no-fault.md)
 - [After a pause, regular batches were paced below their usual rate](backlog-after-pause-refuses-usual-batches.md)
 - [A new leader could repeat a call before its `Retry-After`](new-leader-cuts-retry-after-short.md)
+- [A new cluster refused sound purchases in its first seconds](cold-start-refuses-sound-purchases.md)
+- [A sound burst waited for seconds, long after a fault](hand-over-begins-recovery-again.md)
 
 ### Values
 
@@ -432,6 +435,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [With `ignoreUnknown`, the Java client read a migrated balance as 0](client-misses-rename-under-ignore-unknown.md)
 - [The Java client took a result with its own serializer for a rename](client-takes-own-serializer-for-rename.md)
 - [The Java client read a null `Long` or `Boolean` as 0 or false](client-reads-null-as-zero.md)
+- [The Java client can't send a number that is annotated to be written as a string](client-cannot-send-quoted-numbers.md)
 
 ### Listings and the feed
 
@@ -488,6 +492,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Slowly streamed answers passed their budget many times over, and the node halted](slow-answers-pass-budget.md)
 - [The mapped page of running work could fault in every turn](running-work-on-copy-on-write.md)
 - [A callback that ended the process on one outcome held up its object's sound callbacks](fatal-callback-holds-up-sound-ones.md)
+- [What a node holds for its peers can exceed its share of `memory`](peers-outside-memory.md) (open)
 
 ### Stalls
 
