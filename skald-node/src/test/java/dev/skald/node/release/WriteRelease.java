@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.wire.Format;
 import dev.skald.node.config.NodeConfig;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
@@ -30,6 +31,7 @@ class WriteRelease {
     Museum.open = false;
     try (Visitor visitor = new Visitor(config)) {
       visitor.awaitHealth();
+      Visitor.await(() -> visitor.get("admin/builds").path("format").asInt() == Format.newest());
       leaveWork(visitor, "stored");
       List<Long> applied = positions(visitor, "applied");
       Visitor.await(
@@ -85,7 +87,9 @@ class WriteRelease {
         ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(archive, CREATE_NEW))) {
       for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
         // RocksDB's own logs are no data, and describe the machine that wrote them.
-        if (!file.getFileName().toString().startsWith("LOG")) {
+        // Nor is the reserve, which only holds room on the disk.
+        String name = file.getFileName().toString();
+        if (!name.startsWith("LOG") && !name.equals("reserve")) {
           zip.putNextEntry(new ZipEntry(data.relativize(file).toString()));
           Files.copy(file, zip);
         }
