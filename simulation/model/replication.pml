@@ -1,12 +1,14 @@
 /*
  * One shard's replicas, with the rules that Skald adds to Raft. docs/replication.md explains them.
- * Define GUARD for the restart guard alone, or EXCLUSION, MOVE or SPLIT to add to it. FLAW in the
- * environment breaks one rule. simulation/model/check runs every combination that matters.
+ * Define GUARD for the restart guard alone, or EXCLUSION, MOVE or SPLIT to add to it. LOSS, with
+ * GUARD, EXCLUSION or MOVE, has stores go missing in place of old disks. FLAW in the environment
+ * breaks one rule. simulation/model/check runs every combination that matters.
  *
  * A step reads its sender's present state, so no queue of messages is kept. What arrives late is
  * kept where it arrives: a leader remembers an acknowledgement, and a candidate a vote, while the
  * node that gave it restarts and forgets. An old disk holds any prefix of the log and any earlier
- * term. Only one disk is behind at a time, as the promises assume.
+ * term. Only one disk is behind at a time, as the promises assume. Any number of stores may be
+ * missing, but once one goes while another is being rebuilt, new leaders are not checked.
  */
 
 #define NO_BAR 1            /* A restarted replica votes by its own log. */
@@ -29,6 +31,9 @@
 #define NO_OWN_PROOF 18     /* It never goes by its own exclusion, and so waits in vain. */
 #define LOW_NEWCOMERS 19    /* Only founders start above the old group's terms. */
 #define FORGOTTEN_MOVE 20   /* A member that has lost its map brings its term to the old group. */
+#define LOST_REPORTS 21     /* A replica that has lost its store reports that it has nothing. */
+#define CLEARS_LAST_COPY 22 /* It clears its log even if the bar is short of what has committed. */
+#define WAITS_FOR_ALL 23    /* It keeps its log unless the bar reaches even its uncommitted entries. */
 hidden byte FLAW;
 
 /* Bounds: the entries in a log, and the elections and restarts in a run. */
@@ -74,6 +79,7 @@ typedef Replica {
   byte match;              /* The most that a follower that counts has acknowledged. */
   bit caughtUp;
   byte floor, heard, bar;  /* The restart guard. Peers that have reported are bits of `heard`. */
+  bit storeLost;           /* It knows so, and still has its log. */
   bit generation, founder; /* A move. */
   bit predates, pastSplit; /* A split, as the parent's replica on this node sees it. */
 }
@@ -85,6 +91,7 @@ bit announced, splitCommitted;
 
 /* What only the checker knows. */
 byte chosen[ENTRIES + 1], chosenLength, chosenTerm;
+bit inTurn; /* A store has gone after its replica answered another that is being rebuilt. */
 short wonTerms; /* A bit for each term of each generation. */
 
 hidden byte i, k, out, changedAt, end, best;
@@ -98,7 +105,7 @@ hidden byte i, k, out, changedAt, end, best;
 #define voters(n, p) \
   (peers(n, p) && member(n, r[n].generation) && member(p, r[n].generation))
 #define joined(n) (r[n].role != Starting && r[n].role != Absent)
-#define holds(n, p) ((p) != (n) && member(p, 1) && r[p].commit >= END && kindOf(r[p].entry[END]) == LAST)
+#define holds(n, p) ((p) != (n) && member(p, 1) && !r[p].storeLost && r[p].commit >= END && kindOf(r[p].entry[END]) == LAST)
 #define bothPeers(n) ((r[n].generation == 0 -> 7 : 15 - (1 << LEAVER)) - (1 << (n)))
 
 /* Sets `out` to the member that n's log leaves out, and `changedAt` to the entry that decides. */
@@ -176,6 +183,31 @@ inline checkCaughtUp(n) {
   (out != NOBODY && out != (n) && out != (p) && \
    (changedAt <= r[by].commit || FLAW == UNCOMMITTED_PROOF))
 
+/* Whether the bar lacks entries that n's log knows to have committed, and is from no later term. */
+#define fallsShort(n) \
+  (r[n].bar % 8 < (FLAW == WAITS_FOR_ALL -> r[n].length : r[n].commit) && r[n].bar / 8 <= r[n].term)
+
+/* n has lost its store and has heard enough. It clears its log, or stays silent until a restart. */
+inline clearOrKeep(n) {
+  if
+  :: fallsShort(n) && FLAW != CLEARS_LAST_COPY ->
+     assert(inTurn) /* One bad disk heals by itself. */
+  :: else ->
+     k = 0;
+     for (i : 0 .. NODES - 1) {
+       k = k || (i != n && r[i].entry[r[n].commit] == r[n].entry[r[n].commit])
+     }
+     /* A peer has what it knows to have committed. In turn, a deposed leader's log can mislead. */
+     assert(k || (inTurn && r[n].bar / 8 < termOf(r[n].entry[r[n].commit]) && r[n].bar % 8 >= r[n].commit));
+     truncate(n, 0);
+     r[n].storeLost = 0;
+     spoilt = n
+  fi
+}
+
+#define reliesOn(n, p) (r[n].storeLost && (r[n].heard & (1 << (p))) != 0)
+#define reported(p) (r[p].storeLost -> 0 : position(p))
+
 inline takeReport(n, p) {
   r[n].floor = max(r[n].floor, r[p].term);
   findEnd(n);
@@ -185,7 +217,7 @@ inline takeReport(n, p) {
   :: else
   fi;
   findExcluded(n);
-  k = proves(n, n, p);
+  k = proves(n, n, p) && !r[n].storeLost;
   findExcluded(p);
   if
   :: FLAW == ONE_REPORT || proves(p, n, p) ->
@@ -200,11 +232,12 @@ inline takeReport(n, p) {
         /* A sound disk that knows the third to be out does not wait for it on an old one's account. */
         assert(!(k && spoilt == p && position(p) <= position(n)));
         r[n].heard = r[n].heard | (1 << p);
-        r[n].bar = max(r[n].bar, position(p))
+        r[n].bar = max(r[n].bar, reported(p))
      fi
   fi;
+  if :: r[n].heard == bothPeers(n) && r[n].storeLost -> clearOrKeep(n) :: else fi;
   if
-  :: r[n].heard == bothPeers(n) ->
+  :: r[n].heard == bothPeers(n) && !r[n].storeLost ->
      if
      :: FLAW == NO_FLOOR -> follow(n, 0)
      :: else -> follow(n, r[n].floor); r[n].voted = 1
@@ -241,7 +274,7 @@ inline becomeLeader(n) {
   assert((r[n].term > NEXT_FLOOR) == r[n].generation); /* Two groups never share a term. */
   findEnd(n);
   if
-  :: r[n].term > chosenTerm && (r[n].generation == 1 || end == 0) ->
+  :: !inTurn && r[n].term > chosenTerm && (r[n].generation == 1 || end == 0) ->
      for (i : 1 .. chosenLength) {
        assert(r[n].entry[i] == chosen[i]) /* A leader has every committed entry. */
      }
@@ -272,7 +305,7 @@ inline appendEntries(n, p) {
      r[p].entry[k] = r[n].entry[k]
   :: else
   fi;
-#ifndef GUARD
+#if !defined(GUARD) || defined(LOSS)
   r[p].commit = max(r[p].commit, min(r[n].commit, k));
 #endif
   if
@@ -341,7 +374,7 @@ inline regroup(n) {
   :: else ->
      r[n].generation = 1;
      if
-     :: r[n].founder && end > 0 && r[n].commit >= end ->
+     :: r[n].founder && !r[n].storeLost && end > 0 && r[n].commit >= end ->
         waive(n, (FLAW == NO_TERM_GAP -> 0 : NEXT_FLOOR)); checkCaughtUp(n)
      :: else -> guard(n)
      fi
@@ -367,7 +400,7 @@ inline checkExclusion() {
 
 #define mayCampaign(n) \
   (joined(n) && r[n].role != Leader && member(n, r[n].generation) && elections < ELECTIONS && \
-   (r[n].caughtUp || FLAW == EARLY_CAMPAIGN))
+   !inTurn && (r[n].caughtUp || FLAW == EARLY_CAMPAIGN))
 #define reachesBar(n, p) (voters(n, p) && joined(p) && (position(n) >= r[p].bar || FLAW == NO_BAR))
 
 /* Moves and splits have too many states to also try elections that fail, or are interrupted. */
@@ -382,8 +415,8 @@ inline checkExclusion() {
 #endif
 
 #define exchanges(n, p) \
-  :: d_step { r[n].role == Starting && voters(n, p) && (r[n].heard & (1 << p)) == 0 -> \
-       takeReport(n, p) } \
+  :: d_step { r[n].role == Starting && voters(n, p) && (r[n].heard & (1 << p)) == 0 && \
+       (!r[p].storeLost || FLAW == LOST_REPORTS) -> takeReport(n, p) } \
   elects(n, p) \
   :: d_step { r[n].role == Leader && peers(n, p) && joined(p) && r[n].term >= r[p].term -> \
        appendEntries(n, p) } \
@@ -408,7 +441,7 @@ end_:
 #endif
 #if defined(GUARD) || defined(EXCLUSION)
   :: d_step { mayCampaign(n) -> findExcluded(n); if :: out != n -> campaign(n) :: else fi }
-  :: d_step { r[n].role == Elected -> becomeLeader(n) }
+  :: d_step { r[n].role == Elected && !inTurn -> becomeLeader(n) }
   :: d_step { r[n].role == Leader && r[n].length < ENTRIES -> append(n, PLAIN) }
 #endif
   :: d_step { r[n].match > 0 -> advanceCommit(n) }
@@ -425,6 +458,18 @@ end_:
        restart(n)
      }
 
+#ifdef LOSS
+  /* A restart without the store. A leader's last entry may not have left it. */
+  :: d_step {
+       restarts < RESTARTS && r[n].role != Absent && member(n, r[n].generation) && r[n].length > 0 ->
+       inTurn = inTurn || (spoilt != NOBODY && spoilt != n) ||
+                reliesOn(0, n) || reliesOn(1, n) || reliesOn(2, n);
+       r[n].storeLost = 1;
+       restart(n)
+     }
+  /* The store is put back, which takes a restart that is not counted. */
+  :: d_step { r[n].storeLost && r[n].role == Starting -> r[n].storeLost = 0; guard(n) }
+#else
   /* A restart from an old or empty disk. */
   :: atomic {
        restarts < RESTARTS && (spoilt == NOBODY || spoilt == n) && r[n].role != Absent ->
@@ -448,6 +493,7 @@ end_:
 #endif
        restart(n)
      }
+#endif
 
 #ifdef MOVE
   /* A restart without the map. Having the last batch and a later term, it stays out of the old group. */
