@@ -323,6 +323,11 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public boolean storeLost() {
+    return context.storeLost();
+  }
+
+  @Override
   public void suspect(int node) {
     if (raft != null) {
       raft.suspect(node);
@@ -411,7 +416,8 @@ public final class RaftReplica implements Replica {
     LeaderState leading = leaderState();
     context.log.setPeerOutrun(leading != null && leading.outrunsAPeer());
     long needed = leading == null ? checkpointed : Math.min(checkpointed, leading.wanted());
-    if (needed != wanted) {
+    // What a lost store had is no use without it, and not needed if it returns, so it may still go.
+    if (needed != wanted && !storeLost()) {
       wanted = needed;
       context.log.trim(checkpointed, wanted);
     }

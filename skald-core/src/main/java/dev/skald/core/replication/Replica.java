@@ -180,6 +180,9 @@ public interface Replica {
   /** The store durably holds everything up to {@code index}. */
   void checkpointed(long index);
 
+  /** Whether it is keeping a log that its store is too far behind to take. */
+  boolean storeLost();
+
   /** The connection to {@code node} broke, so it has probably died. */
   void suspect(int node);
 

@@ -50,6 +50,9 @@ final class RestartGuard {
   private boolean guessing;
   private boolean caughtUp;
 
+  /** Whether a report has been waived or assumed, so that the bar says nothing of that peer. */
+  private boolean assuming;
+
   RestartGuard(List<Integer> peers, long nonce, int ownTerm) {
     this.peers = peers;
     this.nonce = nonce;
@@ -99,6 +102,7 @@ final class RestartGuard {
   /** The group is newer than this process, so there is nothing that it could have forgotten. */
   void waive(int leastTerm) {
     raiseFloor(leastTerm);
+    assuming = true;
     peers.forEach(peer -> reported.put(peer, Position.NONE));
   }
 
@@ -112,6 +116,18 @@ final class RestartGuard {
     return informed() && lost.isEmpty() && bar().compareTo(position) < 0;
   }
 
+  /**
+   * Whether the peers have shown that they lack an entry which had committed by {@code term}, and
+   * have not gone on without it. That takes a bad disk among them.
+   */
+  boolean peersLack(long committed, int term) {
+    return informed()
+        && !assuming
+        && !peers.isEmpty()
+        && bar().index() < committed
+        && bar().term() <= term;
+  }
+
   /** A peer that speaks is not lost after all. */
   void heard(int peer) {
     if (!lost.isEmpty()) {
@@ -122,6 +138,7 @@ final class RestartGuard {
   void assumeLost(int peer) {
     lost.add(peer);
     if (peers.contains(peer)) {
+      assuming = true;
       guessing |= !informed() && !reported.containsKey(peer);
       reported.put(peer, Position.NONE);
     }

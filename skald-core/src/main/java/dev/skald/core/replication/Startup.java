@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A replica that has lost its store or its log answers no probe, and keeps what it has, until it
  * has heard enough itself. So two such replicas wait for each other, and the files may yet return.
+ * It also waits if the peers lack what its log knows to have committed, as after clearing their
+ * own.
  */
 final class Startup {
   private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
@@ -50,6 +52,7 @@ final class Startup {
     // A lone member with an empty log has nobody to recover from, and must not start afresh.
     if (start == null
         || !guard.informed()
+        || holdsLastCopy()
         || context.outlived()
         || (context.peers.isEmpty() && start.last().index() == 0)) {
       return null;
@@ -89,6 +92,9 @@ final class Startup {
     if (recovered == null) {
       return "replaying its log";
     }
+    if (holdsLastCopy()) {
+      return "keeping entries that its peers lack, since " + loss();
+    }
     if (guard.informed()) {
       return "its only copy is lost";
     }
@@ -98,7 +104,11 @@ final class Startup {
   }
 
   private boolean unfitToReport() {
-    return !guard.informed() && (context.storeLost() || context.logLost());
+    return holdsLastCopy() || (!guard.informed() && (context.storeLost() || context.logLost()));
+  }
+
+  private boolean holdsLastCopy() {
+    return context.storeLost() && guard.peersLack(context.log.committedIndex(), context.log.term());
   }
 
   private String loss() {

@@ -397,7 +397,7 @@ final class Shard implements Replica.Owner {
       splitChild.offer(store, childReceiver, loop.millis());
     }
     checkpoints.tick();
-    log.setStoreStuck(store.trouble() != null);
+    log.setStoreStuck(store.trouble() != null || replica.storeLost());
     expiry.tick(spec, clock, state, this);
     retainedCut.tick();
     reconfiguration.tick();

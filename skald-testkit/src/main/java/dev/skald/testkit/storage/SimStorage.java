@@ -170,6 +170,10 @@ public final class SimStorage {
     }
   }
 
+  int logFiles() {
+    return disk.log.list().size();
+  }
+
   /** Flips a bit in the log. Like an old disk, this can lose what the node acknowledged. */
   public void damageLog() {
     disk.log.flipBit(random);

@@ -6,20 +6,25 @@ import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Turn;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.state.Table;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes start with their logs but not their stores, or the other way round. */
 class MissingStoresTest {
@@ -33,12 +38,7 @@ class MissingStoresTest {
     }
   }
 
-  private final Cluster cluster =
-      new Cluster(
-          App.named("counters").object("counter", new Counter(0)),
-          new Layout(3, 1, 1, new Settings(Duration.ofHours(1), 4 << 10, 8)),
-          1,
-          null);
+  private final Cluster cluster = clusterOf(1);
 
   private List<SimStorage.Image> whole;
 
@@ -69,6 +69,68 @@ class MissingStoresTest {
   }
 
   @Test
+  void norIfTheyGoInTurnFasterThanTheyAreRebuilt() {
+    cluster.nodes().forEach(Node::start);
+    assertAllIsThere();
+    Network.Trap snapshots = holdSnapshots();
+    List<byte[]> stores = cluster.nodes().stream().map(this::restartWithoutStore).toList();
+    assertThat(cluster.status(cluster.node(2)).toString()).contains("entries that its peers lack");
+
+    snapshots.open();
+    putBack(stores);
+    assertAllIsThere();
+  }
+
+  @Test
+  @ExpectedToFail("A log does not record that its last entry has committed")
+  void norIfTheLastToGoLackedTheLastWrite() {
+    cluster.nodes().forEach(Node::start);
+    assertAllIsThere();
+    int leader = cluster.leaders().get(0).leader();
+    Node lagging = cluster.node((leader + 2) % 3);
+    Runnable mend = cluster.network().isolate(List.of(lagging.index()));
+    Request add = Request.call("counter", "c", "add", Json.write(new Counter.Add("")), "");
+    assertThat(cluster.ask(cluster.node(leader), add).status()).isEqualTo(200);
+    Network.Trap snapshots = holdSnapshots();
+    mend.run();
+    byte[][] stores = new byte[3][];
+    for (int turn = leader; turn < leader + 3; turn++) {
+      stores[turn % 3] = restartWithoutStore(cluster.node(turn % 3));
+    }
+
+    snapshots.open();
+    putBack(List.of(stores));
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    assertThat(count()).isEqualTo(304);
+  }
+
+  @Test
+  void aLogThatIsKeptDoesNotKeepThoseOfOtherShards() {
+    Cluster two = clusterOf(2);
+    int lost = shardOf(two, "c");
+    String other =
+        IntStream.range(0, 100)
+            .mapToObj(n -> "c" + n)
+            .filter(id -> shardOf(two, id) != lost)
+            .findFirst()
+            .orElseThrow();
+    two.time().runUntil(two::healthy, 60_000);
+    add(two, "c", 300, "x".repeat(1000));
+    two.time().runFor(5000);
+    add(two, "c", 3, "");
+    two.nodes().forEach(Node::crash);
+    two.nodes().forEach(node -> node.disk().putStore(lost, new StoreContents().encode()));
+    two.nodes().forEach(Node::start);
+    two.time().runFor(5000);
+    int before = two.node(0).disk().logFiles();
+
+    add(two, other, 2000, "x".repeat(1000));
+    two.time().runFor(5000);
+    assertThat(two.status(two.node(0)).toString()).contains("its store is missing");
+    assertThat(two.node(0).disk().logFiles()).isLessThan(5 * before);
+  }
+
+  @Test
   void storesThatAreDamagedEverywhereAtOnceLeaveTheLogsAlone() {
     List<byte[]> stores = cluster.nodes().stream().map(node -> Exports.of(node.disk(), 0)).toList();
     cluster.nodes().forEach(node -> node.disk().damageStore(0, Table.META.key().toBytes()));
@@ -76,9 +138,7 @@ class MissingStoresTest {
     cluster.time().runFor(10_000);
     assertThat(cluster.nodes()).allMatch(node -> node.disk().position(0).index() == 0);
 
-    cluster.nodes().forEach(Node::crash);
-    cluster.nodes().forEach(node -> node.disk().putStore(0, stores.get(node.index())));
-    cluster.nodes().forEach(Node::start);
+    putBack(stores);
     assertAllIsThere();
   }
 
@@ -151,6 +211,41 @@ class MissingStoresTest {
     assertThat(count()).isBetween(300, 303);
   }
 
+  private static Cluster clusterOf(int shards) {
+    return new Cluster(
+        App.named("counters").object("counter", new Counter(0)),
+        new Layout(3, 1, shards, new Settings(Duration.ofHours(1), 4 << 10, 8)),
+        1,
+        null);
+  }
+
+  private static int shardOf(Cluster cluster, String id) {
+    return cluster.topology().shardOf(new Address("counter", id).hash()).id();
+  }
+
+  /** Holds the frames that carry rows. Probes, reports and votes are smaller. */
+  private Network.Trap holdSnapshots() {
+    return cluster
+        .network()
+        .trap(frame -> frame.kind() == Frames.Kind.REPLICATION && frame.bytes().length > 100);
+  }
+
+  /** Gives the store that it had. */
+  private byte[] restartWithoutStore(Node node) {
+    node.crash();
+    byte[] store = Exports.of(node.disk(), 0);
+    loseStore(node);
+    node.start();
+    cluster.time().runFor(500);
+    return store;
+  }
+
+  private void putBack(List<byte[]> stores) {
+    cluster.nodes().forEach(Node::crash);
+    cluster.nodes().forEach(node -> node.disk().putStore(0, stores.get(node.index())));
+    cluster.nodes().forEach(Node::start);
+  }
+
   private static void loseStore(Node node) {
     node.disk().putStore(0, new StoreContents().encode());
   }
@@ -174,7 +269,11 @@ class MissingStoresTest {
   }
 
   private void add(int times, String padding) {
-    Request add = Request.call("counter", "c", "add", Json.write(new Counter.Add(padding)), "");
+    add(cluster, "c", times, padding);
+  }
+
+  private static void add(Cluster cluster, String id, int times, String padding) {
+    Request add = Request.call("counter", id, "add", Json.write(new Counter.Add(padding)), "");
     for (int i = 0; i < times; i++) {
       assertThat(cluster.ask(cluster.node(0), add).status()).isEqualTo(200);
     }
