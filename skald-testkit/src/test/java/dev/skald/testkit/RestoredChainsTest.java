@@ -332,11 +332,13 @@ class RestoredChainsTest {
   }
 
   @Test
-  void soDoTheyIfItsTurnsMessageHasThatTimeToo() throws IOException {
+  @ExpectedToFail("An event's turn has no name that would tell it from another purchase's")
+  void soDoTheyIfAnEventStartsIt() throws IOException {
     assertARepeatKeepsItsKeys("refer");
   }
 
   @Test
+  @ExpectedToFail("It can't be told from a second purchase of the same thing")
   void soDoTheyIfAnotherRequestStartsIt() throws IOException {
     Snapshot backup = backUp();
     tell("book", "first");
@@ -382,6 +384,17 @@ class RestoredChainsTest {
     tell(handler, "k");
 
     assertThat(keys).hasSize(2).isEqualTo(before);
+  }
+
+  @Test
+  void anotherRequestsDatedSagaUnderALostIdHasKeysOfItsOwn() throws IOException {
+    Snapshot backup = backUp();
+    tell("book", "lost");
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    tell("book", "new");
+
+    assertThat(keys).hasSize(2).doesNotContainAnyElementsOf(before);
   }
 
   @Test

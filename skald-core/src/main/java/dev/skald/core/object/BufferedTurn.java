@@ -21,6 +21,7 @@ import dev.skald.core.context.NotReadyException;
 import dev.skald.core.context.ShardTime;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.deploy.Parts;
+import dev.skald.core.json.BodyDigest;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.DatedInput;
 import dev.skald.core.json.UnknownFields;
@@ -258,7 +259,11 @@ final class BufferedTurn implements Turn<Object> {
   /** That for its callbacks and the sagas that it starts. */
   private long unsureAtHandedOn() {
     long own = unsureAt();
-    return useShard(() -> context.unsureAt(context.restoration().handedOn(own, now), now));
+    return useShard(() -> handedOn(own));
+  }
+
+  private long handedOn(long own) {
+    return context.unsureAt(context.restoration().handedOn(own, now), now);
   }
 
   /** For its next use of that service's action, or its next message of that kind to that saga. */
@@ -321,19 +326,31 @@ final class BufferedTurn implements Turn<Object> {
     }
     Address to = address(saga.name(), "A saga's id", id);
     byte[] json = encode(model.input(), input);
-    long digest = digestIfDated(model.input(), input);
-    add(
-        new Effect.Post(
-            new Envelope.Start(
-                object.address, to, model.terms(), json, replyTo, digest, unsureAtHandedOn()),
-            to),
-        id);
+    byte[] undated =
+        time != null && isNamed() ? DatedInput.withoutTime(model.input(), input, time) : null;
+    long own = unsureAt();
+    Envelope start =
+        useShard(
+            () ->
+                new Envelope.Start(
+                    object.address,
+                    to,
+                    model.terms(),
+                    json,
+                    replyTo,
+                    nameOfDated(to, undated),
+                    handedOn(own)));
+    add(new Effect.Post(start, to), id);
   }
 
-  /** See {@link DatedInput}. It is 0 before format 3. */
-  private long digestIfDated(Codec<Object> codec, Object input) {
-    long digest = time == null ? 0 : DatedInput.digest(codec, input, time);
-    return digest != 0 && useShard(() -> context.rows.format() >= Format.V3) ? digest : 0;
+  /**
+   * What names a saga in place of an input with this turn's time, or 0. The turn is part of it,
+   * since that time may be all that tells two requests' purchases apart.
+   */
+  private long nameOfDated(Address saga, byte @Nullable [] undated) {
+    return undated == null || context.rows.format() < Format.V3
+        ? 0
+        : BodyDigest.loose("dated", undated) ^ nextNonce(saga.toString(), "input");
   }
 
   @Override

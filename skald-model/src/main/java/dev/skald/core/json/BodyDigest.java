@@ -18,11 +18,16 @@ public final class BodyDigest {
   /** A longer part is replaced by its hash, so that nothing is copied once for each level. */
   private static final int LONGEST_PART = 128;
 
+  /** Hashes sort by chance, so a form that is sorted by keeps far longer parts. */
+  private static final int LONGEST_SORTED_PART = 64 << 10;
+
   private final JsonParser parser;
   private final boolean loose;
+  private final int longestPart;
 
-  private BodyDigest(JsonParser parser, boolean loose) {
+  private BodyDigest(JsonParser parser, boolean loose, int longestPart) {
     this.parser = parser;
+    this.longestPart = longestPart;
     this.loose = loose;
   }
 
@@ -40,22 +45,22 @@ public final class BodyDigest {
   }
 
   private static long of(String handler, byte[] json, boolean loose) {
-    return Bytes.getLong(Sha256.newDigest().digest(form(handler, json, loose)), 0);
+    return Bytes.getLong(Sha256.newDigest().digest(form(handler, json, loose, LONGEST_PART)), 0);
   }
 
   /**
-   * What {@link #loose} hashes. Bodies of one type sort by it in much the same way in any build,
-   * since a field that is the same in all of them makes no difference.
+   * Much what {@link #loose} hashes. Bodies of one type sort by it in much the same way in any
+   * build, since a field that is the same in all of them makes no difference.
    */
   public static byte[] looseForm(byte[] json) {
-    return form("", json, true);
+    return form("", json, true, LONGEST_SORTED_PART);
   }
 
-  private static byte[] form(String handler, byte[] json, boolean loose) {
+  private static byte[] form(String handler, byte[] json, boolean loose, int longestPart) {
     try (JsonParser parser = Mappers.STORE.createParser(Json.orEmptyObject(json))) {
       Output all = new Output(json.length + 64).string(handler);
       parser.nextToken();
-      new BodyDigest(parser, loose).value(all);
+      new BodyDigest(parser, loose, longestPart).value(all);
       return all.toBytes();
     }
   }
@@ -108,7 +113,7 @@ public final class BodyDigest {
     out.varint(parts.size());
     for (byte[] part : parts) {
       out.varint(part.length)
-          .raw(part.length > LONGEST_PART ? Sha256.newDigest().digest(part) : part);
+          .raw(part.length > longestPart ? Sha256.newDigest().digest(part) : part);
     }
   }
 

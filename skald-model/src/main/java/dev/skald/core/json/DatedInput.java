@@ -16,9 +16,9 @@ import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.std.DelegatingSerializer;
 
 /**
- * Hashes a saga's input without the time that its turn was given, which no repeat after a restore
+ * Writes a saga's input without the time that its turn was given, which no repeat after a restore
  * can have. That time is known by identity, since a client's may be equal to it. Idempotency keys
- * rest on these hashes, so they must never change.
+ * rest on what it writes, so that must never change.
  */
 public final class DatedInput {
   /** Written in place of the turn's time. Not null, which is another input. */
@@ -38,12 +38,13 @@ public final class DatedInput {
   }
 
   /**
-   * Gives 0 unless {@code input} holds that very instance. It does so too on a whole minute: {@link
-   * Instant#truncatedTo} may then return the instance, as a day or an hour that a repeat does have.
+   * Gives null unless {@code input} holds that very instance. It does so too on a whole minute:
+   * {@link Instant#truncatedTo} may then return the instance, as a day or an hour that a repeat
+   * does have.
    */
-  public static long digest(Codec<?> codec, Object input, Instant now) {
+  public static byte @Nullable [] withoutTime(Codec<?> codec, Object input, Instant now) {
     if (now.toEpochMilli() % 60_000 == 0) {
-      return 0;
+      return null;
     }
     DatedInput search = new DatedInput(now);
     byte[] json =
@@ -52,7 +53,7 @@ public final class DatedInput {
                 input,
                 (writer, root) ->
                     Json.writeExactly(writer.withAttribute(DatedInput.class, search), root));
-    return search.found ? BodyDigest.loose("dated", json) : 0;
+    return search.found ? json : null;
   }
 
   @SuppressWarnings("ReferenceEquality")

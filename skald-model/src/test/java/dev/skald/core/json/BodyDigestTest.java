@@ -3,6 +3,7 @@ package dev.skald.core.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,17 @@ class BodyDigestTest {
     String body = "{'b':['y','x',null],'a':1.0,'c':null,'long':'" + "z".repeat(200) + "'}";
     assertThat(new long[] {exact(body), loose(body)})
         .containsExactly(-6360425545572908800L, 3508789979809447893L);
+  }
+
+  @Test
+  void bodiesSortAlikeWhateverTimeTheyShare() {
+    String bill = "{\"line\":{\"ref\":%d,\"at\":%d,\"title\":\"" + "z".repeat(200) + "\"}}";
+    for (int time = 100; time < 140; time++) {
+      byte[] first = BodyDigest.looseForm(bill.formatted(1, time).getBytes(UTF_8));
+      byte[] second = BodyDigest.looseForm(bill.formatted(2, time).getBytes(UTF_8));
+
+      assertThat(Arrays.compare(first, second)).isNegative();
+    }
   }
 
   @Test

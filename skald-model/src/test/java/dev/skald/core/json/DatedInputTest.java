@@ -108,6 +108,7 @@ class DatedInputTest {
   }
 
   private static long digest(Object input, Instant now) {
-    return DatedInput.digest(Codec.of(input.getClass()), input, now);
+    byte[] json = DatedInput.withoutTime(Codec.of(input.getClass()), input, now);
+    return json == null ? 0 : BodyDigest.loose("dated", json);
   }
 }
