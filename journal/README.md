@@ -139,6 +139,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A one-node cluster that crashed during a split stopped serving the lower half](lone-node-split-never-ends.md)
 - [Stores or logs that were missing on every node lost confirmed writes](missing-stores-clear-logs.md)
 - [An arriving snapshot made a renamed data folder again](snapshot-recreates-data-folder.md)
+- [One damaged store kept its node's whole log while a peer was away](damaged-store-pins-log.md)
+- [Stores that went missing in turn lost confirmed writes](missing-stores-in-turn-clear-logs.md)
 
 ### Outside calls
 
