@@ -185,6 +185,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Checking new keys used up an action's attempts](parallel-retry-spends-its-attempts.md)
 - [A resumed action that waited for its requests inside `blocking` hung until its time-out](blocking-action-waits-out-its-timeout.md)
 - [A held request was never released if blocking work waited for it on another thread](held-request-is-never-released.md)
+- [Parallel chains with slow look-ups failed retry after retry](varying-look-ups-keep-failing-retries.md)
+- [A batch on a thread pool stalls after a few failures](thread-pool-batch-stalls-for-good.md) (open)
 
 ### Limits and pacing
 

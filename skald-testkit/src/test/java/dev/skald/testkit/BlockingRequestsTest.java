@@ -21,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry whose blocking work asks for a new key while a saved request is left out. */
 class BlockingRequestsTest {
@@ -33,6 +34,8 @@ class BlockingRequestsTest {
     ASKED_ELSEWHERE,
     OVERTAKING_ELSEWHERE,
     SLOW_LOOP,
+    VARYING_LOOK_UPS,
+    ONE_AT_A_TIME,
     POLLING
   }
 
@@ -86,6 +89,15 @@ class BlockingRequestsTest {
                       })
                   .thenCompose(
                       first -> first.thenCombine(post(attempt, "/customers", "a"), String::concat));
+          case VARYING_LOOK_UPS -> {
+            int odd = attempt.number() % 2;
+            yield postAfter(attempt, 3 * odd, "/charges", "b")
+                .thenCombine(postAfter(attempt, 3 - 3 * odd, "/charges", "c"), String::concat)
+                .thenCombine(postAfter(attempt, 4, "/customers", "a"), String::concat);
+          }
+          case ONE_AT_A_TIME ->
+              post(attempt, "/customers", "b")
+                  .thenCompose(done -> post(attempt, "/customers", "a"));
           case POLLING -> pollUntil(attempt, post(attempt, "/charges", "a").toCompletableFuture());
         };
       }
@@ -106,6 +118,13 @@ class BlockingRequestsTest {
     /** As {@link #awaiting}, for a stage that another thread has asked for. */
     private static CompletionStage<String> awaited(Attempt attempt, CompletionStage<String> stage) {
       return awaiting(attempt, () -> stage);
+    }
+
+    private static CompletionStage<String> postAfter(
+        Attempt attempt, int seconds, String path, String who) {
+      return attempt
+          .blocking(() -> takeSeconds(seconds))
+          .thenCompose(found -> post(attempt, path, who));
     }
 
     private static CompletionStage<String> pollUntil(
@@ -181,6 +200,19 @@ class BlockingRequestsTest {
   @Test
   void aNewKeyIsSentOnceTheSavedRequestsAreAskedForWhateverIsUnderWay() throws Refusal {
     assertThat(requestsOf(Style.OVERTAKING_ELSEWHERE))
+        .containsExactly("/customers", "/customers", "/customers");
+  }
+
+  @Test
+  void chainsThatTakeTurnsToBeQuickestDoNotStopEveryAttempt() throws Refusal {
+    assertThat(requestsOf(Style.VARYING_LOOK_UPS))
+        .containsExactlyInAnyOrder("/customers", "/charges", "/charges", "/customers");
+  }
+
+  @Test
+  @ExpectedToFail("A new key can't be told from the saved one under another name")
+  void aWorkerThatMustFinishANewItemFirstStillReachesTheSavedOne() throws Refusal {
+    assertThat(requestsOf(Style.ONE_AT_A_TIME))
         .containsExactly("/customers", "/customers", "/customers");
   }
 

@@ -290,9 +290,13 @@ final class Requests {
         && whyNotNew(asked, lookedUp) != null;
   }
 
-  /** Whether an early request would be sent if the attempt before had been stopped at its key. */
+  /**
+   * Whether an early request would be sent if the attempt before had been stopped at its key. False
+   * if that was stopped at any key, or chains that take turns to be first would stop every attempt.
+   */
   synchronized boolean lacksOnlyConfirmation(Asked asked) {
-    return unconfirmed(asked.fresh).equals(whyNotNew(asked, lookedUp));
+    return !lastFailure.startsWith(UNCONFIRMED)
+        && unconfirmed(asked.fresh).equals(whyNotNew(asked, lookedUp));
   }
 
   private synchronized SavedRequest match(Asked asked) {
