@@ -13,3 +13,5 @@ type into Jackson's cache, whose key ignores the difference. So no writer asks f
 **Cost.** One copy of the bytes, for a root that is not a record or another final class.
 
 **Test.** `CodecTest.aResultIsAnsweredWithTheFieldsAndTagsOfItsOwnClass`.
+
+**Afterwards.** This fix made [views show too much](view-result-shows-whole-record.md) and [iterators fail](one-shot-result-gets-500.md). Those are written as declared again.

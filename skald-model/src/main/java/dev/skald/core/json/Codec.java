@@ -72,7 +72,10 @@ public final class Codec<T> {
   /** Leaves out all that {@code @JsonInclude} asks. */
   private final RootWriter shown;
 
-  private final RootWriter answers;
+  /** For clients. Made when it is first needed, as most types are only stored. */
+  private volatile @Nullable Answers answers;
+
+  private record Answers(RootWriter full, RootWriter sparse) {}
 
   private Codec(JavaType type, @Nullable Supplier<@Nullable Object> initial, Form form) {
     this(type, initial, form, Migrations.NONE, Set.of());
@@ -98,7 +101,6 @@ public final class Codec<T> {
     writer =
         form.seals() && form != Form.DOCUMENT ? plain.withAttribute(OmittedNulls.NO_STATE) : plain;
     shown = form.seals() ? new RootWriter(Mappers.STORE, type) : writer;
-    answers = shown.withAttribute(OmittedValues.ANSWER);
   }
 
   private ObjectReader withInitial(ObjectReader plain) {
@@ -552,11 +554,26 @@ public final class Codec<T> {
 
   /** As {@link Json#writeAnswer}, by the declared type. */
   public byte[] write(@Nullable T value, int limit) {
-    if (isUntyped(type)) {
+    if (isUntyped(type) && !OneShotValues.mayBe(type)) {
       return Json.writeAnswer(value, limit);
     }
-    byte[] full = answers.write(value);
-    return Json.validText(full.length <= limit ? full : shown.write(value));
+    Answers writers = answers();
+    Supplier<@Nullable Object> again = OneShotValues.repeatable(type, value);
+    byte[] full = writers.full().write(again.get());
+    return Json.validText(full.length <= limit ? full : writers.sparse().write(again.get()));
+  }
+
+  private Answers answers() {
+    Answers made = answers;
+    if (made == null) {
+      RootWriter sparse =
+          Views.isOrHolds(type) || OneShotValues.mayBe(type)
+              ? RootWriter.asDeclared(Mappers.STORE, type)
+              : shown;
+      made = new Answers(sparse.withAttribute(OmittedValues.ANSWER), sparse);
+      answers = made;
+    }
+    return made;
   }
 
   /** Whether no part of a value can be changed, so that turns may share it. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -13,11 +14,13 @@ import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -291,6 +294,61 @@ class CodecTest {
         .isEqualTo("{'content':{'@type':'Dot'}}");
     assertThat(answer(new TypeReference<Object>() {}, List.of(new Dot())))
         .isEqualTo("[{'@type':'Dot'}]");
+  }
+
+  interface Profile {
+    @JsonProperty
+    String name();
+  }
+
+  record Member(String name, String password) implements Profile {}
+
+  record Team(Optional<Profile> captain) {}
+
+  static class Visitor {
+    public String name = "ada";
+  }
+
+  static class Regular extends Visitor {
+    public String password = "secret";
+  }
+
+  @Test
+  void aResultDeclaredAsAViewShowsOnlyTheView() {
+    Member ada = new Member("ada", "secret");
+    String view = "{'name':'ada'}";
+    // This leaves a writer of whole values for Optional<Profile> in Jackson's cache.
+    Json.write(new Team(Optional.of(ada)));
+
+    assertThat(answer(new TypeReference<Profile>() {}, ada)).isEqualTo(view);
+    assertThat(answer(new TypeReference<Optional<Profile>>() {}, Optional.of(ada))).isEqualTo(view);
+    assertThat(answer(new TypeReference<Visitor>() {}, new Regular())).isEqualTo(view);
+    assertThat(
+            answer(new TypeReference<Map<String, List<Profile>>>() {}, Map.of("a", List.of(ada))))
+        .isEqualTo("{'a':[" + view + "]}");
+    assertThat(Codec.of(Profile.class).write(ada, 1)).isEqualTo(json(view));
+    assertThat(Codec.of(Profile.class).write(() -> "ada")).isEqualTo(json(view));
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record Row(String sku, List<String> tags) {}
+
+  @Test
+  void aResultThatGivesItsItemsOnceIsAnsweredWhole() {
+    List<Row> rows = List.of(new Row("a", List.of()));
+    Iterator<Row> only = rows.iterator();
+    Iterable<Row> once = () -> only;
+    Map<TypeReference<?>, Object> results =
+        Map.of(
+            new TypeReference<Stream<Row>>() {}, rows.stream(),
+            new TypeReference<Iterator<Row>>() {}, rows.iterator(),
+            new TypeReference<Iterator<Object>>() {}, rows.iterator(),
+            new TypeReference<Iterable<Row>>() {}, once);
+
+    results.forEach(
+        (type, result) ->
+            assertThat(Codec.of(Json.mapper().constructType(type)).write(result, 1))
+                .isEqualTo(json("[{'sku':'a'}]")));
   }
 
   @Test
