@@ -6,7 +6,7 @@
 `restore-rekeys-callback-of-dated-saga`. That part was right for a few commits, while the callback was [named by its request](restore-rekeys-refused-start.md), and we [took that back](restore-rekeys-callback-of-other-starter.md).
 
 **Fix.** `turn.now()` gives one instance in a turn. If a saga's input holds that instance, `DatedInput` writes the input once more with a fixed time in those places. The start carries the loose hash of that, joined with the turn's own name (format 3), which names the saga with its id.
-A turn that no request or callback names is left as it was.
+Only a keyed request's own turn does this.
 The stored input is unchanged. On a whole minute nothing is left out, since `truncatedTo(DAYS)` gives the same instance at midnight, and a repeat does have that day.
 
 **Taken back.** We first searched the input's text for the turn's millisecond, and then named the saga by its starting turn and not by its input. An independent tester broke that in three ways.
@@ -20,7 +20,11 @@ And the turn's time was missed if its message had it too (`handed-on-time-hides-
 - A turn that started 8,000 dated sagas passed its time-out (`dated-fan-out-is-quarantined`). The hash is now taken outside the handler's time.
   On crowded cores the tester's script then got 200 in four runs of four, but each still passed the time-out once, so the script still fails. The second write of each input remains.
 
-**Cost.** A named turn that has read the time writes each saga's input twice, and a dated start has eight more bytes.
+**Corrected again.** A third tester found that a callback's or a step's turn is named by its saga, so another request's purchase took its keys (`chained-dated-saga-goes-unpaid`). Those turns now get new keys, as before.
+That tester also showed that parallel calls still swap keys if the plan derives their ids from the time (`dated-plan-swaps-derived-calls`), and advised taking the whole fix back.
+We kept it. Such a program was already charged twice, and without the fix so is every ordinary saga with a time in its input. That case is open, as `aDatedSagasCallsKeepTheirKeys*` shows.
+
+**Cost.** A keyed turn that has read the time writes each saga's input twice, and a dated start has eight more bytes.
 A handler that chooses between its client's time and the turn's, and takes the turn's when they are equal, gives its repeat new keys. It already did whenever its client's clock was ahead.
 
 **Still open:** a dated saga that an event or another request starts, a counter, an earlier turn's time, any value that is worked out from the time, such as epoch milliseconds, a field with its own serializer, and a turn on a whole minute. These were weighed, and not built:
@@ -33,5 +37,5 @@ A handler that chooses between its client's time and the turn's, and takes the t
 | Run the handler again at other times, and compare the inputs | It finds deadlines too. But every such turn would run two or three times, against its time-out and its limit of reads off the loop. |
 | Take any time that is a whole number of minutes from the turn's | A stored time would now and then match by chance, and lose keys that are right. |
 
-**Test.** `DatedInputTest`, and `RestoredChainsTest.aSagaAndItsCallbackKeepTheirKeysThoughItsInputHasTheTime`. `BodyDigestTest.bodiesSort*`, `anotherRequestsDatedSaga*`, `anotherDatedPurchase*`, `soHasThatOfARequest*` and `aTimeFromTheClient*` guard the other keys.
+**Test.** `DatedInputTest`, and `RestoredChainsTest.aSagaAndItsCallbackKeepTheirKeysThoughItsInputHasTheTime`. `BodyDigestTest.bodiesSort*`, `anotherRequestsDatedSaga*`, `soHasOneThatACallback*`, `anotherDatedPurchase*`, `soHasThatOfARequest*` and `aTimeFromTheClient*` guard the other keys.
 `soDoTheyIfAnEventStartsIt`, `soDoTheyIfAnotherRequestStartsIt`, `soDoTheyIfItHasTheTimeAsANumber`, `soDoTheyIfItHasADeadline` and `soDoTheyIfItHasACounter` are expected to fail.

@@ -1,5 +1,6 @@
 package dev.skald.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.Action;
@@ -8,11 +9,13 @@ import dev.skald.api.Attempt;
 import dev.skald.api.Callback;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
+import dev.skald.api.ExternalStep;
 import dev.skald.api.Outcome;
 import dev.skald.api.Retry;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.api.Turn;
+import dev.skald.api.Work;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -26,8 +29,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -65,6 +70,23 @@ class RestoredChainsTest {
           Booking.class,
           plan -> plan.pointOfNoReturn().action("charge", (in, done) -> new Till.Charge()));
 
+  /** Each line's reference is worked out from the time, so they sort otherwise in a repeat. */
+  private static final Saga<Booking, List<String>> BASKET =
+      Saga.of(
+          "basket",
+          Booking.class,
+          plan ->
+              plan.all(
+                  "lines",
+                  (in, done) ->
+                      IntStream.range(0, 8)
+                          .<Work<String>>mapToObj(line -> new Till.Line(reference(in, line), line))
+                          .toList()));
+
+  private static UUID reference(Booking booking, int line) {
+    return UUID.nameUUIDFromBytes((booking.at + "/" + line).getBytes(UTF_8));
+  }
+
   record Numbers(List<Long> all) {}
 
   private static final Saga<Numbers, String> NUMBERED =
@@ -78,6 +100,19 @@ class RestoredChainsTest {
       @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
         till.keys.add(attempt.idempotencyKey());
+        return CompletableFuture.completedStage("ok");
+      }
+    }
+
+    record Line(UUID id, int number) implements ExternalStep<Till, String> {
+      @Override
+      public CompletionStage<String> run(Till till, Attempt attempt) {
+        till.keys.add(attempt.idempotencyKey() + " " + number);
+        return CompletableFuture.completedStage("ok");
+      }
+
+      @Override
+      public CompletionStage<?> undo(Till till, String result, Attempt attempt) {
         return CompletableFuture.completedStage("ok");
       }
     }
@@ -148,6 +183,31 @@ class RestoredChainsTest {
       public Shop apply(Shop shop, Turn<Shop> turn) {
         turn.start(DATED, "booking", new Booking(shop.polls, turn.now()), new Ended());
         return shop;
+      }
+    }
+
+    @Exposed
+    record Fill() implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        turn.start(BASKET, "basket", new Booking(0, turn.now()));
+        return shop;
+      }
+    }
+
+    @Exposed
+    record Deliver() implements Event<Shop> {
+      @Override
+      public Shop apply(Shop shop, Turn<Shop> turn) {
+        turn.start(DELIVERY, "cart", true, new Delivered());
+        return shop;
+      }
+    }
+
+    record Delivered() implements Callback<Shop, String> {
+      @Override
+      public Shop apply(Shop shop, Outcome<String> outcome, Turn<Shop> turn) {
+        return new Book().apply(shop, turn);
       }
     }
 
@@ -398,6 +458,29 @@ class RestoredChainsTest {
   }
 
   @Test
+  void soHasOneThatACallbackStartsForAnotherRequest() throws IOException {
+    Snapshot backup = backUp();
+    tell("deliver", "lost");
+    List<String> before = List.copyOf(keys.subList(1, 3)); // The first is the delivery's own.
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    tell("deliver", "new");
+
+    assertThat(keys).hasSize(3).doesNotContainAnyElementsOf(before);
+  }
+
+  @Test
+  @ExpectedToFail("Calls are placed by their bodies, which differ in the repeat")
+  void aDatedSagasCallsKeepTheirKeysThoughThePlanDerivesThemFromTheTime() throws IOException {
+    Snapshot backup = backUp();
+    tell("fill", "k");
+    List<String> before = List.copyOf(keys);
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    tell("fill", "k");
+
+    assertThat(keys).hasSize(8).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  @Test
   void anotherDatedPurchaseUnderALostIdHasKeysOfItsOwn() throws IOException {
     Snapshot backup = backUp();
     tell("book", "k");
@@ -509,6 +592,7 @@ class RestoredChainsTest {
         .saga(ORDER)
         .saga(DELIVERY)
         .saga(DATED)
+        .saga(BASKET)
         .saga(NUMBERED)
         .service(Service.of("till", Till.class, new Till(keys)))
         .service(Service.of("courier", Courier.class, courier).withKeyLifetime(courierKeyLifetime));

@@ -327,7 +327,7 @@ final class BufferedTurn implements Turn<Object> {
     Address to = address(saga.name(), "A saga's id", id);
     byte[] json = encode(model.input(), input);
     byte[] undated =
-        time != null && isNamed() ? DatedInput.withoutTime(model.input(), input, time) : null;
+        time != null && request != null ? DatedInput.withoutTime(model.input(), input, time) : null;
     long own = unsureAt();
     Envelope start =
         useShard(
@@ -344,8 +344,8 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   /**
-   * What names a saga in place of an input with this turn's time, or 0. The turn is part of it,
-   * since that time may be all that tells two requests' purchases apart.
+   * What names a saga in place of an input with this turn's time, or 0. The client's request is
+   * part of it, since that time may be all that tells two purchases apart.
    */
   private long nameOfDated(Address saga, byte @Nullable [] undated) {
     return undated == null || context.rows.format() < Format.V3
