@@ -236,6 +236,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Numbers and sorted collections that 0.2.0 stored were refused](numbers-refused-after-upgrade.md)
 - [A published `Optional<Void>` showed as `true`](published-void-shows-true.md)
 - [A number before a type's tag came back as another class](number-before-tag-changes-class.md)
+- [A result declared as a view showed every field of the record behind it](view-result-shows-whole-record.md)
+- [A query that returned an `Iterator`, a lazy `Iterable` or a large `Stream` got 500](one-shot-result-gets-500.md)
 
 ### Migrations and added fields
 
