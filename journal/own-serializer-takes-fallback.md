@@ -15,4 +15,9 @@ nor in a class with a builder, whose setter lacks the getter's annotation. A fie
 **Still open.** Code that writes a whole list or map can't be asked about one item. Nor can code that throws outside its record, or never writes the same text twice.
 Waiting there would keep the fallback itself from being stored, which works on 0.2.0, so such a field takes the fallback.
 
+An independent tester found two shapes in which a field with its own serializer still can't store the fallback itself, though 0.2.0 could. The turn fails, and nothing is lost.
+One is a setter that a builder inherits: Jackson names only the base class, which several builders may share, so a table of built classes by builder could give another class's spelling.
+The other is a `@JsonValue` wrapper with a delegating creator, whose delegate is not told of the outer field's annotations.
+`FallbacksTest.soDoesAClassWhoseBuilderInheritsItsSetter` and the one after it are expected to fail.
+
 **Test.** `FallbacksTest.aFieldWithItsOwnSerializerTakesNoFallback` and the two after it. `norDoesASerializerOfAWholeList` is expected to fail.

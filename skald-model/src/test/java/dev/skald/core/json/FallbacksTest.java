@@ -28,6 +28,7 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.ser.std.ToStringSerializer;
 import tools.jackson.databind.util.StdConverter;
 
 /** An application's fallback reads what 0.2.0 stored, but never a newer build's constant. */
@@ -426,5 +427,48 @@ class FallbacksTest {
     assertThat(codec.toStore(codec.fromStore(json(stored)))).isEqualTo(json(stored));
     assertThatThrownBy(() -> codec.fromStore(json(stored.replace("basic", "platinum"))))
         .hasMessageContaining("a constant that this build lacks");
+  }
+
+  @JsonDeserialize(builder = Refund.Builder.class)
+  record Refund(@JsonSerialize(using = Lower.class) Tier tier) {
+    abstract static class Base {
+      Tier tier = Tier.BASIC;
+
+      public void withTier(Tier chosen) {
+        tier = chosen;
+      }
+    }
+
+    static final class Builder extends Base {
+      public Refund build() {
+        return new Refund(tier);
+      }
+    }
+  }
+
+  record Refunded(Refund refund) {}
+
+  @Test
+  @ExpectedToFail("A base builder's setter does not tell which class is built")
+  void soDoesAClassWhoseBuilderInheritsItsSetter() {
+    assertStoresOnlyItsFallback(Refunded.class, "{'refund':{'tier':'basic'}} ");
+  }
+
+  record Standing(@JsonValue Tier tier) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    Standing {}
+
+    @Override
+    public String toString() {
+      return tier.name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  record Listed(@JsonSerialize(using = ToStringSerializer.class) Standing rank) {}
+
+  @Test
+  @ExpectedToFail("A creator's delegate is not told of the outer field's serializer")
+  void soDoesAWrapperInAFieldWithItsOwnSerializer() {
+    assertStoresOnlyItsFallback(Listed.class, "{'rank':'basic'} ");
   }
 }
