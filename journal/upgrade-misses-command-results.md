@@ -18,6 +18,10 @@ other sagas from sending it during the roll. Clients are not affected.
 - A saga that sent a changed command in two stages was held at the second while the deploy waited for it to end, so under load every try was refused. A saga that already holds a changing result now goes on.
   That is safe because the count covers it until it ends. Under `--force` nothing waits for it, so it may get its next result in the old form too.
 
+**A third**, found by an independent tester. A saga that held the result of a leaving action was still held at the command, although the count covers it too. Any leaving part's result now lets it send the command.
+In the other order it is still held at the leaving action, and such a build takes two deploys: under `--force`, letting it go on would store a call that no build can make.
+The tests are `soMayOneThatHoldsTheResultOfALeavingAction` and `aSagaThatTheDeployWaitsForMayRunALeavingAction`, which is expected to fail.
+
 **What is left.** `restore --classpath` does not compare these results, nor does the first upgrade from 0.2.0, which tells no shapes. A saga that holds a result through two deploys, of which one removes
 a field and the next adds one, is missed. Each such saga waits and is listed.
 

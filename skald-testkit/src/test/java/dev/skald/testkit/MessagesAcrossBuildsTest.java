@@ -3,13 +3,16 @@ package dev.skald.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skald.api.Action;
 import dev.skald.api.App;
+import dev.skald.api.Attempt;
 import dev.skald.api.Command;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.api.Saga;
+import dev.skald.api.Service;
 import dev.skald.api.Turn;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.deploy.Manifest;
@@ -34,6 +37,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -298,6 +303,92 @@ class MessagesAcrossBuildsTest {
     sim.upgrade(BEFORE.object("scales", new NextScales()).saga(after));
 
     assertThat(sim.saga(before, "s").result(Scales.Grams.class)).isEqualTo(new Scales.Grams(1000));
+  }
+
+  record Mail() {
+    record Send() implements Action<Mail, String> {
+      @Override
+      public CompletionStage<String> run(Mail mail, Attempt attempt) {
+        return CompletableFuture.completedFuture("sent");
+      }
+    }
+  }
+
+  record NextMail() {
+    record Notify() implements Action<NextMail, String> {
+      @Override
+      public CompletionStage<String> run(NextMail mail, Attempt attempt) {
+        return CompletableFuture.completedFuture("notified");
+      }
+    }
+  }
+
+  private static <R> Saga<Boolean, R> mailing(Action<?, String> mail, Command<?, R> command) {
+    return Saga.of(
+        "mailing",
+        Boolean.class,
+        plan -> {
+          plan.pointOfNoReturn();
+          plan.action("mail", (in, done) -> mail);
+          plan.awaitSignalOrContinue("packed", Boolean.class, Duration.ofSeconds(5));
+          return plan.finish("weigh", (in, done) -> command.to("s"));
+        });
+  }
+
+  @Test
+  void soMayOneThatHoldsTheResultOfALeavingAction() {
+    Saga<Boolean, Scales.Grams> before = mailing(new Mail.Send(), new Scales.Weigh());
+    Sim sim =
+        Sim.of(
+            BEFORE
+                .object("scales", new Scales())
+                .service(Service.of("mail", Mail.class, new Mail()))
+                .saga(before));
+    sim.start(before, "s", true);
+    sim.advance(Duration.ofSeconds(1));
+
+    sim.upgrade(
+        BEFORE
+            .object("scales", new NextScales())
+            .service(Service.of("mail", NextMail.class, new NextMail()))
+            .saga(mailing(new NextMail.Notify(), new NextScales.Weigh())));
+
+    assertThat(sim.saga(before, "s").result(Scales.Grams.class)).isEqualTo(new Scales.Grams(1000));
+  }
+
+  private static Saga<Boolean, String> weighingFirst(
+      Command<?, ?> command, Action<?, String> mail) {
+    return Saga.of(
+        "mailing",
+        Boolean.class,
+        plan -> {
+          plan.pointOfNoReturn();
+          plan.finish("weigh", (in, done) -> command.to("s"));
+          plan.awaitSignalOrContinue("packed", Boolean.class, Duration.ofSeconds(5));
+          return plan.action("mail", (in, done) -> mail);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("A saga is held at a leaving action even if the deploy waits for it to end")
+  void aSagaThatTheDeployWaitsForMayRunALeavingAction() {
+    Saga<Boolean, String> before = weighingFirst(new Scales.Weigh(), new Mail.Send());
+    Sim sim =
+        Sim.of(
+            BEFORE
+                .object("scales", new Scales())
+                .service(Service.of("mail", Mail.class, new Mail()))
+                .saga(before));
+    sim.start(before, "s", true);
+    sim.advance(Duration.ofSeconds(1));
+
+    sim.upgrade(
+        BEFORE
+            .object("scales", new NextScales())
+            .service(Service.of("mail", NextMail.class, new NextMail()))
+            .saga(weighingFirst(new NextScales.Weigh(), new NextMail.Notify())));
+
+    assertThat(sim.saga(before, "s").result(String.class)).isEqualTo("sent");
   }
 
   record BlankScales() {

@@ -157,19 +157,19 @@ final class Planner {
             .toList();
     if (!leaving.isEmpty()
         && !(leaving.stream().allMatch(agreement::changesResultOf)
-            && holdsChangingResult(saga, agreement))) {
+            && holdsLeavingResult(saga, agreement))) {
       throw Failure.duringDeploy(UnavailableCodeException.reason(leaving.getFirst()));
     }
   }
 
   /** The deploy waits for such a saga to end, so it must not wait for the deploy. */
-  private boolean holdsChangingResult(SagaRow saga, Agreement agreement) {
+  private boolean holdsLeavingResult(SagaRow saga, Agreement agreement) {
     for (int i = 0; i < saga.branches.size(); i++) {
       int index = i;
       Branch branch = saga.branches.get(i);
       if (branch.hasDetail && branch.state == Branch.State.APPLIED) {
         SagaStore.Detail detail = context.user.useShard(() -> store.detail(saga, index));
-        if (detail.result().length > 0 && agreement.changesResultOf(branch.part(detail.name()))) {
+        if (detail.result().length > 0 && agreement.isLeaving(branch.part(detail.name()))) {
           return true;
         }
       }
