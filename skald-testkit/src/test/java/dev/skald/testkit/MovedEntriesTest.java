@@ -13,7 +13,8 @@ import dev.skald.api.Turn;
 import dev.skald.api.View;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of a field that an entry's own reader passes over, if the turn moves its record. */
 class MovedEntriesTest {
@@ -56,12 +57,15 @@ class MovedEntriesTest {
     }
 
     @Exposed
-    record Move(Then then) implements Event<Customer> {
+    record Move(Then then, boolean readsTwice) implements Event<Customer> {
       @Override
       public Customer apply(Customer customer, Turn<Customer> turn) {
         Street billing = turn.get(OLDER, "billing").orElseThrow();
-        turn.put(OLDER, "billing", new Street(billing.street() + "side"));
         Street old = turn.get(OLDER, "current").orElseThrow();
+        if (readsTwice) {
+          assertThat(turn.page(OLDER, "", 10)).hasSize(2);
+        }
+        turn.put(OLDER, "billing", new Street(billing.street() + "side"));
         turn.put(OLDER, "current", new Street("new"));
         switch (then) {
           case NOTHING, KEEP_OLD_IN_STATE -> {}
@@ -92,27 +96,30 @@ class MovedEntriesTest {
     }
   }
 
-  private static List<Full> after(Then then) throws Refusal {
+  private static List<Full> after(Then then, boolean readsTwice) throws Refusal {
     Sim sim = Sim.of(App.named("shop").object("customer", new Customer(List.of())));
     sim.send(new Customer.Join(), "a");
-    sim.send(new Customer.Move(then), "a");
+    sim.send(new Customer.Move(then, readsTwice), "a");
     return sim.call(new Customer.Show(), "a");
   }
 
   private static final Full BILLING = new Full("bankside", "1");
 
-  @Test
-  void aChangedRecordKeepsIt() throws Refusal {
-    assertThat(after(Then.NOTHING)).containsExactly(BILLING, new Full("new", "7B"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangedRecordKeepsIt(boolean readsTwice) throws Refusal {
+    assertThat(after(Then.NOTHING, readsTwice)).containsExactly(BILLING, new Full("new", "7B"));
   }
 
-  @Test
-  void aSuccessorDoesNotGetItThoughItIsWrittenFirst() throws Refusal {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSuccessorDoesNotGetItThoughItIsWrittenFirst(boolean readsTwice) throws Refusal {
     for (Then then : List.of(Then.PUT_OLD, Then.REWRITE_AND_PUT_OLD, Then.PUT_OLD_AND_REWRITE)) {
-      assertThat(after(then))
+      assertThat(after(then, readsTwice))
           .as(then.name())
           .containsExactly(BILLING, new Full("new", ""), new Full("old", "7B"));
     }
-    assertThat(after(Then.KEEP_OLD_IN_STATE)).containsExactly(BILLING, new Full("new", ""));
+    assertThat(after(Then.KEEP_OLD_IN_STATE, readsTwice))
+        .containsExactly(BILLING, new Full("new", ""));
   }
 }

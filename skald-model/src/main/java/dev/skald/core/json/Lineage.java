@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.util.TokenBuffer;
@@ -57,7 +58,10 @@ final class Lineage {
 
   private final Set<ValueTree> replaced = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  // What has become of the records that were read.
+  /** For each instance from a repeated read of a stored record, the instance from the first. */
+  private final Map<Object, Object> firstCopies = new IdentityHashMap<>(0);
+
+  // What has become of the records that were read. The sets hold first copies.
   private final List<Object> overwritten = new ArrayList<>();
   private final Set<Object> reused = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<Object> changed = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -75,13 +79,49 @@ final class Lineage {
     unknown.putAll(fields);
   }
 
+  /** As {@link #read}, from a place whose latest read, if any, gave {@code earlier}. */
+  void readAfter(
+      @Nullable ValueTree earlier,
+      @Nullable ValueTree value,
+      Map<Object, Map<String, TokenBuffer>> fields) {
+    if (value != null && !replaced.contains(earlier)) {
+      pairCopies(earlier, value);
+    }
+    read(value, fields);
+  }
+
+  private void pairCopies(@Nullable ValueTree earlier, ValueTree copy) {
+    if (earlier == null || earlier.value().getClass() != copy.value().getClass()) {
+      return;
+    }
+    if (copy.kind() == ValueTree.Kind.RECORD && !wasRead(copy.value())) {
+      firstCopies.put(copy.value(), firstCopyOf(earlier.value()));
+    }
+    // Items that are hashed by identity come in another order each time.
+    boolean hashed = copy.value() instanceof Set<?> && !(copy.value() instanceof SequencedSet<?>);
+    for (Map.Entry<@Nullable Object, ValueTree> part : copy.parts().entrySet()) {
+      ValueTree before = earlier.parts().get(part.getKey());
+      if (before != null && (!hashed || before.value().equals(part.getValue().value()))) {
+        pairCopies(before, part.getValue());
+      }
+    }
+  }
+
+  private Object firstCopyOf(Object record) {
+    return firstCopies.getOrDefault(record, record);
+  }
+
   boolean wasRead(Object record) {
     return read.containsKey(record);
   }
 
-  /** Whether the turn has written the very instance that it read. */
+  /** Whether the turn has written an instance that it read of that record. */
   boolean wasReused(Object record) {
-    return reused.contains(record);
+    return reused.contains(firstCopyOf(record));
+  }
+
+  private boolean wasChanged(Object record) {
+    return changed.contains(firstCopyOf(record));
   }
 
   /** The record whose place a new instance last took, if any. */
@@ -102,7 +142,7 @@ final class Lineage {
       @Nullable ValueTree before, @Nullable ValueTree after) {
     try {
       Bequest bequest = replace(before, after);
-      if (unknown.keySet().stream().noneMatch(r -> changed.contains(r) && reused.contains(r))) {
+      if (unknown.keySet().stream().noneMatch(r -> wasChanged(r) && wasReused(r))) {
         return bequest.heirs() == 0 ? Map.of() : bequest.fields();
       }
       return unknown;
@@ -137,14 +177,14 @@ final class Lineage {
 
   private @Nullable ValueTree originOf(Object record, @Nullable ValueTree former) {
     if (wasRead(record)) {
-      reused.add(record);
+      reused.add(firstCopyOf(record));
       return read.get(record);
     }
     instantiated.add(record.getClass());
     if (former == null || former.value().getClass() != record.getClass()) {
       return null;
     }
-    changed.add(former.value());
+    changed.add(firstCopyOf(former.value()));
     predecessors.put(record, former.value());
     return former;
   }
@@ -155,9 +195,11 @@ final class Lineage {
    */
   private Map<@Nullable Object, ValueTree> changedItems(ValueTree before, ValueTree after) {
     Set<Object> staying = Collections.newSetFromMap(new IdentityHashMap<>());
-    after.parts().values().forEach(item -> staying.add(item.value()));
+    after.parts().values().forEach(item -> staying.add(firstCopyOf(item.value())));
     Iterator<ValueTree> left =
-        before.parts().values().stream().filter(item -> !staying.contains(item.value())).iterator();
+        before.parts().values().stream()
+            .filter(item -> !staying.contains(firstCopyOf(item.value())))
+            .iterator();
     Map<Object, Integer> usesBefore = countIdentifiers(before);
     Map<Object, Integer> usesAfter = countIdentifiers(after);
     Map<@Nullable Object, ValueTree> pairs = new HashMap<>();
@@ -198,12 +240,10 @@ final class Lineage {
       if (!unknown.containsKey(record)) {
         continue;
       }
-      if (changed.contains(record) && reused.contains(record)) {
+      if (wasChanged(record) && wasReused(record)) {
         throw unsure(record, "one has moved while another has taken its place");
       }
-      if (!changed.contains(record)
-          && !reused.contains(record)
-          && instantiated.contains(record.getClass())) {
+      if (!wasChanged(record) && !wasReused(record) && instantiated.contains(record.getClass())) {
         throw unsure(record, "the turn does not show whether one was changed or removed");
       }
     }

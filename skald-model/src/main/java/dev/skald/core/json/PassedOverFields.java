@@ -60,7 +60,7 @@ final class PassedOverFields {
       }
     }
     ValueTree tree = ValueTree.of(value);
-    lineage.read(tree, fields);
+    lineage.readAfter(byPlace.get(place), tree, fields);
     Loan loan = loans.get(place);
     if (loan != null) {
       fields.keySet().forEach(record -> readOnLoan.put(record, loan.lenders));

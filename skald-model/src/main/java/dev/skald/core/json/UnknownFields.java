@@ -107,8 +107,10 @@ public final class UnknownFields {
         readEarlier.forEach(this::noteWhole);
         readEarlier.clear();
       }
+      Place before = places.get(name);
+      ValueTree earlier = before == null ? null : before.read;
       read = ValueTree.of(value);
-      lineage.read(read, skipped.byRecord());
+      lineage.readAfter(earlier, read, skipped.byRecord());
       Set<Class<?>> affected = new HashSet<>();
       skipped.byRecord().keySet().forEach(record -> affected.add(record.getClass()));
       for (var records : List.of(skipped.records(), skipped.byRecord().keySet())) {

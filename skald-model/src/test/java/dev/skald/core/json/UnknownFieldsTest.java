@@ -408,4 +408,46 @@ class UnknownFieldsTest {
         .hasMessageContaining("\"x\" is unknown");
     assertThat(codec.fromClient(json("{'cents':1,'spare':{'cents':2},'x':1}")).cents()).isOne();
   }
+
+  private static Cart get(String stored, UnknownFields turn) {
+    return Codec.withoutDefaults(Cart.class).fromStore(Seal.add(json(stored)), turn.at("current"));
+  }
+
+  private static String put(Cart cart, String key, UnknownFields turn) {
+    return text(Codec.withoutDefaults(Cart.class).toStore(cart, turn.at(key)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aRecordThatMovesLendsNothingHoweverOftenItWasRead(int copy) {
+    String stored = "{'lines':[],'saved':{},'last':{'sku':'a','count':1,'x':1}}";
+    UnknownFields turn = new UnknownFields();
+    List<Cart> copies = List.of(get(stored, turn), get(stored, turn), get(stored, turn));
+
+    put(copies.get(copy).with(), "previous", turn);
+    put(new Cart(List.of(), Map.of(), Optional.of(C)), "current", turn);
+
+    assertWaits(turn::requireAllKept);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anEntryThatWasReadTwiceMayBeChanged(int copy) {
+    UnknownFields turn = new UnknownFields();
+    Cart cart = List.of(get(TWO_LINES, turn), get(TWO_LINES, turn)).get(copy);
+
+    assertThat(put(cart.with(cart.line(0), new Line("b", 9)), "current", turn))
+        .isEqualTo(TWO_LINES.replace("'count':1,'x':2", "'count':9,'x':2"));
+    turn.requireAllKept();
+  }
+
+  @Test
+  void soMayOneThatWasWrittenBackAndReadAgain() {
+    UnknownFields turn = new UnknownFields();
+    Cart cart = get(put(get(TWO_LINES, turn), "current", turn), turn);
+
+    assertThat(put(cart.with(cart.line(0), new Line("b", 9)), "current", turn))
+        .isEqualTo(TWO_LINES.replace("'count':1,'x':2", "'count':9,'x':2"));
+    turn.requireAllKept();
+  }
 }
