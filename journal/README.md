@@ -141,6 +141,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An arriving snapshot made a renamed data folder again](snapshot-recreates-data-folder.md)
 - [One damaged store kept its node's whole log while a peer was away](damaged-store-pins-log.md)
 - [Stores that went missing in turn lost confirmed writes](missing-stores-in-turn-clear-logs.md)
+- [A cleared log kept its old commit index](cleared-log-keeps-commit-index.md)
 
 ### Outside calls
 
@@ -279,6 +280,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An older build erases an added field of a record whose own serializer writes a schema number (open)](schema-number-loses-added-field.md)
 - [A new record got the added field of the one that it displaced](own-reader-moved-record-lends-field.md)
 - [On Spring Boot's Jackson, a rollback erased the added field of a record that is stored as an array](spring-jackson-drops-field-of-array-record.md)
+- [A turn that read an entry twice gave a new record another's added field](entry-read-twice-lends-field.md)
 
 ### Sagas and deploys
 

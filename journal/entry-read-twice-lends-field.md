@@ -15,3 +15,6 @@ The turn then does what it would with one read: it waits for the newer build, or
 **What is left.** By reading: copies are not paired across a write of the place, since `put(k, get(k))` and then `put(k, changed(get(k)))` must work. Nor are the items of an unordered set if they have no `equals`.
 
 **Test.** `UnknownFieldsTest.aRecordThatMovesLendsNothingHoweverOftenItWasRead` and the two after it, and `MovedEntriesTest`.
+
+**A further cost,** shown by the next independent tester (`own-reader-read-twice-drops-field`). A turn that reads an entry twice, changes it, and archives the first read now waits for the newer build, since that looks like a move.
+If the record has its own deserializer, such a turn, or one that saves the entry twice, drops the added field, as it does after a single read.

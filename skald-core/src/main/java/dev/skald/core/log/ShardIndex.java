@@ -62,7 +62,10 @@ final class ShardIndex {
         term = write.term();
         vote = write.detail();
       }
-      case CLEAR -> restartAt(1);
+      case CLEAR -> {
+        restartAt(1);
+        committed = 0;
+      }
       case OPENING -> throw new IllegalArgumentException("an opening belongs to no shard");
     }
   }

@@ -120,6 +120,7 @@ final class ShardLog implements Log {
   @Override
   public void clear() {
     restartAt(1);
+    committed = 0;
     // The store may be starting again too, so what it held before no longer counts.
     trim(0, 0);
     submit(Write.clear(shard), 0);

@@ -112,7 +112,11 @@ final class MemoryLog implements Log {
 
   @Override
   public void clear() {
-    write(contents -> contents.entries.clear());
+    write(
+        contents -> {
+          contents.entries.clear();
+          contents.committed = 0;
+        });
   }
 
   @Override

@@ -34,6 +34,22 @@ class NodeStorageTest {
   }
 
   @Test
+  void aClearedLogForgetsWhatHadCommitted() throws IOException {
+    try (NodeStorage storage = open(true)) {
+      Log log = storage.openLog(0, loop.loop);
+      for (long index = 2; index <= 9; index++) {
+        append(log, index, 10);
+      }
+      log.clear();
+      append(log, 3, 10);
+      assertThat(log.committedIndex()).isEqualTo(2);
+    }
+    try (NodeStorage storage = open(true)) {
+      assertThat(storage.openLog(0, loop.loop).committedIndex()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void theLogIsTrimmedAndSurvivesARestart() throws IOException {
     try (NodeStorage storage = open(true)) {
       Log log = storage.openLog(0, loop.loop);

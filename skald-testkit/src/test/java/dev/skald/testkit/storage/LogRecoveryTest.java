@@ -191,7 +191,7 @@ class LogRecoveryTest {
       } else if (choice < 57) {
         model.log.clear();
         model.releasedBeforeClear.put(model.history.size(), model.trimmed);
-        model.history.add(new State(now.term(), now.vote(), 1, List.of(), now.committed()));
+        model.history.add(new State(now.term(), now.vote(), 1, List.of(), List.of(0L)));
         model.trimmed = 0;
       } else if (choice < 61) {
         int vote = random.nextInt(3);
