@@ -34,12 +34,12 @@ is the least such value. A leader always has a ceiling, since its election was a
 
 While one node is down and another's clock is a day fast, the leader sees two clocks a day apart, exactly as it would if the other were a day slow.
 Handlers count delays from `turn.now()`, so taking the earlier clock could make "in an hour" fire a day early. We first took the later one and left it at that.
-[The time that was last agreed now breaks the tie](now-follows-a-fast-clock.md), and handlers that read the time wait if nothing does.
+[The time that was last agreed now breaks the tie](bugs/now-follows-a-fast-clock.md), and handlers that read the time wait if nothing does.
 
 ## What remains
 
 A reading counts for up to 2.5 s after it was asked for, or until a newer one if it is the only one. A clock that has just been
-put right is "wrong" for that long. A [suspended machine](old-readings-after-a-sleep.md) is behind until the next frame from a peer.
+put right is "wrong" for that long. A [suspended machine](bugs/old-readings-after-a-sleep.md) is behind until the next frame from a peer.
 
 ## The age of a call's key
 

@@ -20,7 +20,7 @@ The highest rate with a p99 of at most 100 ms fell from 30,000 a second to 15,00
 
 ## Without it: 6d6055ff
 
-That pacing was [taken back](missing-calls.md) for other reasons. This build also has later fixes, such as [the change to when calls run](calls-crowd-out-undos.md). The highest rate fell from 20,000 to 15,000,
+That pacing was [taken back](bugs/missing-calls.md) for other reasons. This build also has later fixes, such as [the change to when calls run](bugs/calls-crowd-out-undos.md). The highest rate fell from 20,000 to 15,000,
 in all three pairs. In the first pair, the cores waited for their host for 9 s and 4 s in all, against about 1 s in the others.
 
 | checkouts a second | p99 in each run, ms: 0.2.0 | 6d6055ff | CPU-µs a checkout: 0.2.0 | 6d6055ff |
@@ -42,14 +42,14 @@ and worse than at 15,000. That suggests a wait and not work, and we did not find
 
 Our first guess was the new pacing, since each rate begins after a pause, which might look like missing calls. That was wrong: the tail stayed when the pacing went. Two guesses are untested:
 
-- The log does more at each sync, and [writes a block when it goes quiet](truncated-log-accepted.md).
+- The log does more at each sync, and [writes a block when it goes quiet](bugs/truncated-log-accepted.md).
 - Each rate is measured from 2 s after it begins, and something may now be slower to follow a step in the load. A run with `--rate 5000` would tell.
 
 No fix was timed by itself, no bad day was run, and later commits were not timed.
 
 ## The wait, found: e9f29173
 
-Neither guess was right. [Followers indexed their batches on the loop](follower-indexes-on-its-loop.md) every 30 s. With that mended, and with some sixty more fixes and the pacing back, the same sweep gave:
+Neither guess was right. [Followers indexed their batches on the loop](bugs/follower-indexes-on-its-loop.md) every 30 s. With that mended, and with some sixty more fixes and the pacing back, the same sweep gave:
 
 | checkouts a second | p99 in each run, ms: 0.2.0 | e9f29173 | CPU-µs a checkout: 0.2.0 | e9f29173 |
 | --- | --- | --- | --- | --- |
@@ -80,7 +80,7 @@ d5b40d9 and 29882244 ran `host-death` in turn, three times each, with the comman
 | p99 of the fourfold burst before the fault, ms | 17.3, 29.6, 17.8 | 22.8, 21.2, 22.4 |
 | p99 of the fourfold burst after it, ms (100) | 14.2, 16.8, 17.2 | 8,028, 19.6, 6,783 |
 
-We had hoped that the pacing would hold the peak to 1.5 here, and it did not in two runs of three. The slow bursts came about 50 s after the kill, so the recovery's pacing, which can last a minute, may still have been on. A simulation points to [the hand-over that follows the node's return](hand-over-begins-recovery-again.md).
+We had hoped that the pacing would hold the peak to 1.5 here, and it did not in two runs of three. The slow bursts came about 50 s after the kill, so the recovery's pacing, which can last a minute, may still have been on. A simulation points to [the hand-over that follows the node's return](bugs/hand-over-begins-recovery-again.md).
 
 ## An independent driver's workloads
 

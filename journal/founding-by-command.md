@@ -31,7 +31,7 @@ the path after a crash between the ticket and the format. We rejected exiting fo
 
 If every volume is lost, or the living cluster can't reach its empty founders, the command founds a new cluster. The nodes are then exactly as they were before the first founding: empty volumes, and
 read-only secrets. The command runs in a pod, so it has no folder of its own to remember in. A date in the secrets, after which founding is refused, would stop a late first founding and allow an early second one.
-Run with `--dir`, the command [now remembers](found-again-after-total-loss.md).
+Run with `--dir`, the command [now remembers](bugs/found-again-after-total-loss.md).
 
 ## Spring Boot's jar
 

@@ -14,7 +14,7 @@ They ran on one busy machine, at 104 to 130 ms of CPU for each seed. [The final 
 
 ## Two failures that are not mended
 
-Both replay on 1cf9d293 with `Simulate --replay`. They were mended after the release: see [the stuck read](stuck-read-ahead.md) and [the audit](audit-before-redelivery.md).
+Both replay on 1cf9d293 with `Simulate --replay`. They were mended after the release: see [the stuck read](bugs/stuck-read-ahead.md) and [the audit](bugs/audit-before-redelivery.md).
 
 - **31064298** fails `EVERYTHING_ENDS`, with cold reads, slow disks, and a death followed by a restart. Both shards have leaders, but one leader
   keeps 4,685 bytes in its inbox and applies nothing more. This looks like a real stall. The unconfirmed guess is a prefetch that never completes,
@@ -49,9 +49,9 @@ These ran on crowded cores, at 200 to 230 ms of CPU for each seed.
 | f431b2ce | 42,000,000 | 8,835 | none |
 | 6f556397 | 42,100,000 | 17,913 | 42101537 and 42114674 |
 
-- **41001202,** from an earlier sweep on e7606a63, was [a wait that a fast clock stretched](fast-clock-stretches-retry-after.md). It is mended.
-- **42101537** was [a split that never ended](lone-node-split-never-ends.md). It is mended.
-- **42114674** fails `STEPS_APPLY_ONCE` after its restore, and [is mended](restore-misses-replaced-secret.md). Its only whole backup was taken 0.37 s after the founding, while two shards still had secrets of format 2.
+- **41001202,** from an earlier sweep on e7606a63, was [a wait that a fast clock stretched](bugs/fast-clock-stretches-retry-after.md). It is mended.
+- **42101537** was [a split that never ended](bugs/lone-node-split-never-ends.md). It is mended.
+- **42114674** fails `STEPS_APPLY_ONCE` after its restore, and [is mended](bugs/restore-misses-replaced-secret.md). Its only whole backup was taken 0.37 s after the founding, while two shards still had secrets of format 2.
   The cut of a later backup, which then failed, replaced them. A purchase after that was repeated on the restored cluster under the older secret, and so under another key.
   The seed showed that a new cluster's first moments count as 0.2.0 does, and that a backup need not succeed to replace a secret.
   The audit is right, and is unchanged.

@@ -1,6 +1,6 @@
 # Every 30 s, a node stood still while it indexed all that its followers held
 
-**Found** by our own timing of 0.3.0 against 0.2.0: at 5,000 checkouts a second the p99 was four or five times what it had been, with only 5% more CPU. See [what the fixes cost](cost-of-the-fixes.md).
+**Found** by our own timing of 0.3.0 against 0.2.0: at 5,000 checkouts a second the p99 was four or five times what it had been, with only 5% more CPU. See [what the fixes cost](../cost-of-the-fixes.md).
 
 **Cause.** The fix for [a raised retention](raised-retention-forgets-keys.md) made each replica read two rows every 30 s, to learn what its store must keep. A follower keeps its batches packed until
 the checkpoint, and any look-up indexes them all. So eight followers each indexed all that they held, in the same tick of the loop, and did the rest on the loop too at their next checkpoint.

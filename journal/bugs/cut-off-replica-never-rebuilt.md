@@ -1,6 +1,6 @@
 # A node that reached one peer kept all its replicas
 
-**Found by** reasoning, as the price of [not rebuilding nodes that a peer hears](directory.md#unheard-is-not-dead). Its other shards stayed at two copies.
+**Found by** reasoning, as the price of [not rebuilding nodes that a peer hears](../directory.md#unheard-is-not-dead). Its other shards stayed at two copies.
 
 **Cause.** The directory judged nodes, and what is lost is a replica.
 

@@ -1,6 +1,6 @@
 # `turn.now()` followed a fast clock while a shard had two replicas
 
-**Found** when [the clocks were designed](clocks.md#two-clocks-that-disagree), and left. An independent tester also saw it in 12 turns during splits, with all three nodes alive.
+**Found** when [the clocks were designed](../clocks.md#two-clocks-that-disagree), and left. An independent tester also saw it in 12 turns during splits, with all three nodes alive.
 
 **Cause.** Of two clocks that disagree, the later was taken, since a delay that starts from the earlier could end early. Handlers store that time.
 

@@ -1,6 +1,6 @@
 # A repeat got new keys if the old cluster had replaced a secret of format 2
 
-**Found by** us, by reading, and by [seed 42114674](seed-sweep.md). A backup held a secret of format 2. The old cluster replaced it, and a later purchase was repeated after the restore under the first secret, and charged twice.
+**Found by** us, by reading, and by [seed 42114674](../seed-sweep.md). A backup held a secret of format 2. The old cluster replaced it, and a later purchase was repeated after the restore under the first secret, and charged twice.
 
 **Cause.** Such a secret's successor comes by chance: at its end, at any backup in the second half of its life, or at the first backup at format 3. A new cluster is at format 2 until all its nodes have reported, so it makes such secrets too.
 

@@ -1,6 +1,6 @@
 # Requests that were held up on their way passed the declared rate
 
-**Found** in our own runs for [pacing](pacing-by-modes.md), and answered then with a caveat.
+**Found** in our own runs for [pacing](../pacing-by-modes.md), and answered then with a caveat.
 
 **Cause.** An unanswered call was taken to have arrived after 150 ms. During a longer hold-up more were allowed, and they all arrived together.
 

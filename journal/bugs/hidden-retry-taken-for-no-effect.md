@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was known from reading the JDK (see [library assumptions](library-assumptions.md)). With `jdk.httpclient.enableAllMethodRetry`, a POST
+It was known from reading the JDK (see [library assumptions](../library-assumptions.md)). With `jdk.httpclient.enableAllMethodRetry`, a POST
 whose connection breaks is sent again. If the node has died, the second try can't connect, and the client said that nothing had been sent.
 
 ## Cause

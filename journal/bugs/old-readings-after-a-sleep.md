@@ -1,6 +1,6 @@
 # A machine that had slept took old clock readings for fresh ones
 
-**Found** when [the clocks were designed](clocks.md), and left. It is mended but for one case.
+**Found** when [the clocks were designed](../clocks.md), and left. It is mended but for one case.
 
 **Cause.** Readings are aged by the monotonic clock, which stands still in a sleep. Two old readings then outvoted the leader's own wall clock, though that was right. If the wall clock had stood still too, as in a
 suspended virtual machine, it and one old reading outvoted a peer's new one for up to 2.5 s. Either way `turn.now()` was in the past.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was known from the design (see [JSON](json.md)). The hash is built from a function that can be inverted, so a few lines of script give a
+It was known from the design (see [JSON](../json.md)). The hash is built from a function that can be inverted, so a few lines of script give a
 second body for any first. That body got the first one's answer in place of 409. So did a handler whose name had the same `hashCode`.
 
 ## Cause

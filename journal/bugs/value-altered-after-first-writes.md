@@ -1,6 +1,6 @@
 # A record that alters itself was caught only in its first hundred writes
 
-**Found** by us, and noted in [the page on JSON](json.md) as the price of a cheap write.
+**Found** by us, and noted in [the page on JSON](../json.md) as the price of a cheap write.
 
 **Cause.** A codec stopped reading back plain records after 100 writes. A constructor that adds a fee above some amount, or an accessor that masks long numbers, passed whenever the first such value came later. The read-back also
 skipped the step that looks for a version tag, so it was not the read that would really happen.

@@ -3,7 +3,7 @@
 **Found** by our own `bench host-death`. A provider that recovered just as a host died saw about 3.5 times its normal rate, against a promised 1.5, and over half of the accepted backlog missed its
 deadline. The manual got a caveat, and two cases of `PacingTest` were made weaker.
 
-**Cause.** [One budget](one-budget-for-calls.md) paced the calls that it knew had been held back, and all calls for 10 s after a time without a leader. Clients that wait outside the cluster come
+**Cause.** [One budget](../one-budget-for-calls.md) paced the calls that it knew had been held back, and all calls for 10 s after a time without a leader. Clients that wait outside the cluster come
 back looking new, and can do so after those 10 s.
 
 **Fix.** A returning call can't be recognised, but their number is known: it is how far the calls have fallen short of the normal rate. `Recovery` keeps that count, and hands it to the next leader in

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was found while writing [the third example](third-example.md), and the page on erasure was then changed to exclude it. A deleted
+It was found while writing [the third example](../third-example.md), and the page on erasure was then changed to exclude it. A deleted
 customer's address could stay on disk for ever, in a message that the customer had refused.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester, whose one client wrote to objects on nine shards, each write after the last was answered. A restored cluster had deposit 2,804, and lacked 11 that came before it.
 
-**Cause.** [The cut](backup.md) orders only what travels in parcels and receipts. A shard that had cut went on answering, and a client's next request could reach one that had not. The shards were asked one after another, so the window grew with their number.
+**Cause.** [The cut](../backup.md) orders only what travels in parcels and receipts. A shard that had cut went on answering, and a client's next request could reach one that had not. The shards were asked one after another, so the window grew with their number.
 
 **Fix.** The command arms every leader, has all cut at once, and then lets all go on. Between its cut and that last request a leader seals no batch (`CutRequests`), which to the rest of the system looks like a slow disk. So no answer, read or outside call
 shows anything later than the cut until every shard has cut.

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester, who upgraded a cluster that held `0 9 */1 * MON`, and then compared both releases' parsers on 3,202 expressions. 118 differed.
 
-**Cause.** [The rewrite of old expressions](cron.md#keeping-what-was-stored) had been checked on only 364, and knew one difference from cron-utils. There were three more:
+**Cause.** [The rewrite of old expressions](../cron.md#keeping-what-was-stored) had been checked on only 364, and knew one difference from cron-utils. There were three more:
 
 - Exactly `*/1` counts as a lone star there, though `/1` and `*/01` do not.
 - `SUN` is always 7, so `0-SUN` is every day, and `SUN-7` is Sundays.

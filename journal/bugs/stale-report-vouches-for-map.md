@@ -1,6 +1,6 @@
 # An old map could pass for a whole one
 
-**Found by** reasoning, when [the directory](directory.md#health-needs-a-whole-map) and [health](health.md) were designed. Both parts were reproduced in the simulation.
+**Found by** reasoning, when [the directory](../directory.md#health-needs-a-whole-map) and [health](../health.md) were designed. Both parts were reproduced in the simulation.
 
 **A stale report.** The directory dated reports by their arrival. One from before a move, delivered late, let a wiped node say that it was whole without the shard that it had been given. A deposed leader's report would do the same, and removing a node relied on the same dates.
 

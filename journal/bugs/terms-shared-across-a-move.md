@@ -1,6 +1,6 @@
 # Two groups of one shard could share a term
 
-**Found by** reasoning, as the two gaps at the end of [Moving a replica](moving-replicas.md). Either could let an empty entry of the old group stand for, or outrank, a write of the new one. The model now asserts that the groups never share a term, and broke that in both ways. We did not take either as far as a lost write.
+**Found by** reasoning, as the two gaps at the end of [Moving a replica](../moving-replicas.md). Either could let an empty entry of the old group stand for, or outrank, a write of the new one. The model now asserts that the groups never share a term, and broke that in both ways. We did not take either as far as a lost write.
 
 **No founder.** Only founders jumped to the last batch's term. If every holder had restarted, the new group went on from the old one's terms. With one restart the model finds nothing, since a founder's term spreads through the guard; it needs two (`LOW_NEWCOMERS`). Now any member that has the last batch starts at its term, and every candidate has it. The batch may not be known to have committed, so the unapplied end of the log is searched too.
 

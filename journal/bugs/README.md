@@ -1,0 +1,487 @@
+# Bugs
+
+Each bug since 0.2.0 has a file of its own, named for it: who found it, how it showed, its cause, the fix and the test. A few were made by an earlier fix, and
+an entry says so if its bug is still open. The independent testers are models.
+
+## Storage
+
+- [A data folder lost under a running node reset its objects](disk-lost-while-running-resets-objects.md)
+- [One flipped bit in a manifest rolled a leader's store back](manifest-damage-rolls-store-back.md)
+- [With `lock` deleted, a second start lost the first node's writes](deleted-lock-loses-writes.md)
+- [A log that had lost its end was accepted](truncated-log-accepted.md)
+- [A store that lacked a table passed the start](missing-table-passes-start.md)
+- [One failed sync ruined a store with many tables](failed-sync-destroys-store.md)
+- [A shortage of descriptors passed for damage](file-shortage-discards-stores.md)
+- [An empty store could be taken for a snapshot](staged-empty-store-taken-for-snapshot.md)
+- [A nearly full disk deadlocked a store for good](full-disk-deadlocks-node.md)
+- [One waiting shard kept a node's whole log](waiting-shard-pins-log.md)
+- [An application that read its own data folder freed the folder's locks](own-copy-frees-locks.md)
+- [A store that could not be written kept its node's whole log](stuck-store-pins-log.md)
+- [A leader that had lost its disk went back to format 2](leader-falls-back-to-format-2.md)
+- [A one-node cluster that lost its map never served the upper halves of split shards](lone-node-loses-split-shards.md)
+- [Renaming a running cluster's folder, and renaming it back, erased every replica](renamed-folder-erases-every-replica.md)
+- [A folder that was renamed while its nodes started had every log cleared](rename-during-start-clears-logs.md)
+- [A replica fetched snapshots without end if the log turned over during each](writes-outrun-snapshots.md)
+- [A one-node cluster that crashed during a split stopped serving the lower half](lone-node-split-never-ends.md)
+- [Stores or logs that were missing on every node lost confirmed writes](missing-stores-clear-logs.md)
+- [An arriving snapshot made a renamed data folder again](snapshot-recreates-data-folder.md)
+- [One damaged store kept its node's whole log while a peer was away](damaged-store-pins-log.md)
+- [Stores that went missing in turn lost confirmed writes](missing-stores-in-turn-clear-logs.md)
+- [A cleared log kept its old commit index](cleared-log-keeps-commit-index.md)
+
+## Outside calls
+
+- [A deploy that changed a request's key charged cards twice](deploy-rekeys-call-in-doubt.md)
+- [A saved request was sent in place of a charge](skipped-request-replaces-charge.md)
+- [A request of over 1 MiB was repeated under another key](large-request-repeated-under-new-key.md)
+- [An attempt that had timed out went on, and paid](timed-out-attempt-goes-on.md)
+- [Blocking work that had begun was dropped as never sent](blocking-step-dropped-as-unsent.md)
+- [A slow action made a charge only to refund it](slow-run-makes-unsent-charge.md)
+- [A late handler repeated a payment that had given up](late-handler-repeats-spent-call.md)
+- [A retry whose answer was lost granted two attempts](lost-retry-grants-two-attempts.md)
+- [A paused node sent calls whose keys had been forgotten](paused-node-sends-after-key-lifetime.md)
+- [A service's answer that was cut short passed as whole](answer-without-its-body.md)
+- [A HEAD of a large file was never answered](head-of-large-file-never-answered.md)
+- [`skald resolve` raced the call's own retries](resolve-races-attempts.md)
+- [The stalled list showed a key that the service never saw](stalled-list-hides-request-keys.md)
+- [Tidewell took any 400 for a refund](gateway-400-taken-for-refund.md)
+- [The Spring example lost the invoices of completed purchases](spring-example-loses-invoices.md)
+- [A paused leader sent a call that an operator had resolved](paused-leader-sends-resolved-call.md)
+- [A request outlived its attempt, and was sent after the call had been resolved](ended-attempt-sends-resolved-call.md)
+- [A renamed key passed for another item of a batch, and the card was charged twice](renamed-key-passes-for-another-item.md)
+- [A request to a fetched address was never repeated](fetched-path-stalls-retry.md)
+- [One 503 stalled an action with several well-keyed requests](resumed-batch-of-requests-stalls.md)
+- [One 503 in a paged batch quarantined its saga](resumed-batch-quarantines-saga.md)
+- [One late handler makes other objects' calls give up as unknown](late-handler-drops-others-calls.md)
+- [A retry's requests were matched to saved ones by their words](requests-matched-by-resemblance.md)
+- [A request that a deploy had dropped was sent in place of the charge](dropped-request-replayed-as-charge.md)
+- [Actions that kept 0.2.0's rules stalled after one 503](ordinary-retries-now-stall.md)
+- [The roll from 0.2.0 stalls "register if new, then charge"](roll-stalls-register-then-charge.md)
+- [One late handler made `resolve --not-applied` forget blocking code that still ran](resolve-forgets-open-work.md)
+- [With a slow clock and a node down, a call was repeated before its `Retry-After`](slow-clock-retries-before-retry-after.md)
+- [One slowly streamed answer made a service's other large answers time out](stalled-answer-stops-sound-answers.md)
+- [With a service that has one address, a dropped request is replayed as the charge](dropped-request-at-same-path.md)
+- [An action that posts either an alert or a receipt to one address stalls](alert-and-receipt-at-one-path-stall.md)
+- [A request with a random key was sent twice](random-key-sent-twice.md)
+- [A random key was still sent twice if another request was made beside it](random-key-beside-another-request.md)
+- [A charge that followed a failure was left out while in doubt, and made again](fallback-charge-in-doubt-charged-again.md)
+- [One 503 stalled "charge, then send a receipt" if the charge's body varied](returned-charge-stalls-retry.md)
+- [An action gave up while it was only being put off](put-off-action-gives-up.md)
+- [A fast clock turned a `Retry-After` of one second into a day, and the call was never made](fast-clock-stretches-retry-after.md)
+- [`resolve` recorded -0.0 as 0.0](resolve-drops-sign-of-zero.md)
+- [Checking new keys used up an action's attempts](parallel-retry-spends-its-attempts.md)
+- [A resumed action that waited for its requests inside `blocking` hung until its time-out](blocking-action-waits-out-its-timeout.md)
+- [A held request was never released if blocking work waited for it on another thread](held-request-is-never-released.md)
+- [Parallel chains with slow look-ups failed retry after retry](varying-look-ups-keep-failing-retries.md)
+- [A batch on a thread pool stalls after a few failures](thread-pool-batch-stalls-for-good.md) (open)
+
+## Limits and pacing
+
+- [A limit in flight was passed when a leader ended](limit-passed-at-hand-over.md)
+- [Blocking code that outlasted its time-out passed the limit in flight](limit-passed-by-stuck-blocking-code.md)
+- [Requests that were held up on their way passed the declared rate](held-up-requests-pass-the-rate.md)
+- [A charge waited behind other sagas' failing refunds](charge-waits-behind-failing-refunds.md)
+- [One service's dead host names stopped another's calls](dead-names-hold-up-other-services.md)
+- [A few quick answers cut a slow service to a quarter of its declared rate](quick-refusal-cuts-declared-rate.md)
+- [Hanging refunds took the whole of a declared rate](hanging-refunds-take-declared-rate.md)
+- [Failing calls used up a declared rate, and new calls waited](failing-calls-use-up-declared-rate.md)
+- [The provider is swamped after a host dies](missing-calls.md), and a fix that was taken back
+- [Calls to services crowded out undos](calls-crowd-out-undos.md)
+- [A bystander was refused along with a flooded object](bystander-taken-for-heavy.md)
+- [Accepted sagas missed their deadlines in bulk after a host died](retries-miss-deadlines.md)
+- [A healthy service's slow tail got a third of purchases refused](slow-tail-starts-pacing-with-no-fault.md)
+- [After a pause, regular batches were paced below their usual rate](backlog-after-pause-refuses-usual-batches.md)
+- [A new leader could repeat a call before its `Retry-After`](new-leader-cuts-retry-after-short.md)
+- [A new cluster refused sound purchases in its first seconds](cold-start-refuses-sound-purchases.md)
+- [A sound burst waited for seconds, long after a fault](hand-over-begins-recovery-again.md)
+
+## Values
+
+- [A record that alters itself was caught only in its first hundred writes](value-altered-after-first-writes.md)
+- [A class that is equal by its id was stored without its final fields](class-with-equals-loses-field.md)
+- [A `PriorityQueue` or a `TreeMap` in a field of its interface's type stopped sorting](sorted-collection-comes-back-unsorted.md)
+- [A document that began with `@version` lost that field, or could never be read](document-with-version-field.md)
+- [A document that began with `"@version": 1.1` halted every node](version-field-in-signal-halts-cluster.md)
+- [A result whose type is an interface reached the client as `{}`](interface-result-answered-empty.md)
+- [`Http.post` of a list or a map dropped its items' type tags](posted-list-loses-type-tags.md)
+- [A collection of a primitive type took writes that it could not read](primitive-collection-unreadable.md)
+- [Some bodies that should have got 400 were changed and accepted](client-json-changed-not-refused.md)
+- [Half a character was changed, not refused](half-a-character-from-a-client.md)
+- [A number in a field of type `Object` came back as another class](number-changes-class.md)
+- [One marked number turned a value's `EnumMap`s into `LinkedHashMap`s](mark-unsorts-enum-map.md)
+- [Handlers that copied their map into a `TreeMap` got 500 after the upgrade](sorted-copy-refused-after-upgrade.md)
+- [A value with one instance in two places passed for another value](shared-instance-passes-for-another.md)
+- [States with a null that 0.2.0 omitted get 500 on every write](omitted-null-refused-after-upgrade.md)
+- [A sparse state of 95 KB passes the limit of 1 MiB after the upgrade](sparse-state-too-large-after-upgrade.md)
+- [A stored field that also had `@JsonIgnore` was never checked](json-ignore-field-changes-unchecked.md)
+- [A type that needs `ignoreUnknown` to read its own JSON could no longer be stored](ignore-unknown-refuses-own-json.md)
+- [Two more types that need `ignoreUnknown` to read their own JSON could not be stored](ignore-unknown-variants-refused.md)
+- [A library's class in a state could stop the start](library-class-stops-start.md)
+- [A plain record could not hold a list of a class with its own deserializer](list-with-own-deserializer-stops-start.md)
+- [A `Byte` or an `AtomicLong` with `@JsonFormat` could no longer be written](formatted-byte-stops-start.md)
+- [A value of a `defaultImpl` that is not also in `@JsonSubTypes` could no longer be stored](default-impl-cannot-be-stored.md)
+- [Numbers and sorted collections that 0.2.0 stored were refused](numbers-refused-after-upgrade.md)
+- [A published `Optional<Void>` showed as `true`](published-void-shows-true.md)
+- [A number before a type's tag came back as another class](number-before-tag-changes-class.md)
+- [A result declared as a view showed every field of the record behind it](view-result-shows-whole-record.md)
+- [A query that returned an `Iterator`, a lazy `Iterable` or a large `Stream` got 500](one-shot-result-gets-500.md)
+
+## Migrations and added fields
+
+- [A command's result that a saga had stored was not migrated](command-result-not-migrated.md)
+- [A migration got zero for a field that was added after an entry was stored](migration-given-a-guess.md)
+- [A migration ran at every read if the record's JSON was not an object](migration-repeats-on-json-value.md)
+- [A migration was skipped for a record stored under an interface](migration-skipped-behind-subtypes.md)
+- [A migrated record inside a collection's value was noticed only after the upgrade](migrated-record-inside-collection.md)
+- [After a migration, the Java client read a balance or a result as 0](client-reads-migrated-value-as-zero.md)
+- [An older build moved added fields to other records](added-fields-change-places.md)
+- [An older build dropped a set's item, and dropped or misplaced the added fields of lists' items](added-fields-lost-in-lists.md)
+- [A moved record took the added fields of the one that it replaced](moved-entry-takes-anothers-added-field.md)
+- [With `ignoreUnknown`, an older build erased added fields](ignore-unknown-drops-added-field.md)
+- [With `@JsonInclude`, an added field was null whatever `@Added` or the initial state said](json-include-skips-added-value.md)
+- [A fallback for unknown tags or constants let an older build erase them](fallback-erases-newer-tag.md)
+- [0.2.0 can't read a command's result that a newer node stored during the roll](command-result-stops-return-to-0.2.0.md)
+- [After a rollback, a null that 0.2.0 had omitted comes back as the initial value](rollback-revives-omitted-field.md)
+- [A command's stored result was migrated again once the command had become a step](command-made-step-migrates-twice.md)
+- [Upgrading Skald made objects unreadable that held the former name of an enum's fallback constant](former-enum-name-unreadable-after-upgrade.md)
+- [A record of the initial state passed for a new one](initial-record-takes-added-fields.md)
+- [An older build erased a newer constant if the enum's creator fell back only for higher numbers](numeric-fallback-erases-newer-constant.md)
+- [An older build's turn changed the classes of values in a field that it lacks](older-build-drops-class-marks.md)
+- [A rollback revived a null that 0.2.0 had omitted from a record with `@JsonFormat`](rollback-revives-field-of-annotated-record.md)
+- [An upgrade that was not forced could make the directory forget a migration](unforced-upgrade-forgets-migrations.md)
+- [An older build overwrote a stored field that it only derives in a getter](helper-getter-erases-newer-field.md)
+- [An older build still erased a newer constant of a class that stands for a text](text-class-fallback-erases-newer-constant.md)
+- [A builder's class with `ignoreUnknown` blocked every write if it was stored with a field that the build lacks](builder-class-refuses-removed-field.md)
+- [An older build stored a field's fallback over a newer build's value](field-fallbacks-erase-newer-values.md)
+- [An older build erased an added field of a record that has its own deserializer](own-deserializer-loses-added-field.md)
+- [A number in a generic record that a migration returned came back as another class](generic-migration-loses-marks.md)
+- [A builder that copies itself kept only some added fields](copying-builder-loses-added-field.md)
+- [In a Spring Boot jar, an older build erased a newer subtype](spring-boot-jackson-erases-newer-subtype.md)
+- [A reader that converts an older form blocked every write](converting-reader-blocks-every-write.md)
+- [An older build erased an added field of a record inside one with its own deserializer](own-reader-erases-nested-added-field.md)
+- [An older build erases an added field of a record that is made from a tree or a map](delegating-creator-erases-added-field.md)
+- [An older build erased a field that it derives in a getter which returns null](null-helper-erases-newer-field.md)
+- [An older build erased a newer build's field that it ignores by name](ignored-name-erases-newer-field.md)
+- [An older build stored its fallback over a newer constant in a field with its own serializer](own-serializer-takes-fallback.md)
+- [An older build erases an added field of a record whose own serializer writes a schema number (open)](schema-number-loses-added-field.md)
+- [A new record got the added field of the one that it displaced](own-reader-moved-record-lends-field.md)
+- [On Spring Boot's Jackson, a rollback erased the added field of a record that is stored as an array](spring-jackson-drops-field-of-array-record.md)
+- [A turn that read an entry twice gave a new record another's added field](entry-read-twice-lends-field.md)
+
+## Sagas and deploys
+
+- [The result of `stepIf` was empty though its step ran](step-if-result-empty-though-run.md)
+- [A saga passed a limit just after its point of no return](saga-too-large-past-no-return.md)
+- [Lengthening a wait's time-out undid running sagas](longer-wait-undoes-saga.md)
+- [An old node took a signal of another type during a roll](signal-of-another-type-taken-in-roll.md)
+- [A handler's signal was set aside when it met a build without the plan](handler-signal-lost-to-missing-plan.md)
+- [Retiring a plan under load left sagas running for ever](signal-for-retired-plan-holds-saga.md)
+- [A callback was given to an earlier plan with another result](older-plan-started-for-newer-callback.md)
+- [An upgrade could drop the action that a refund needed](upgrade-strands-refund.md)
+- [Plans went on sending steps that the next build lacked](upgrade-strands-steps-in-flight.md)
+- [`skald upgrade` accepted builds that could not read the stored states](upgrade-accepts-unreadable-state.md)
+- [After a failed `skald upgrade --force`, a plain upgrade accepted a build that lacked a migration](failed-force-forgets-migrations.md)
+- [`skald upgrade` refused a rename with `@Named` if the class had a migration](renamed-class-refused-for-its-migration.md)
+- [An interrupted upgrade put a node back on the old code](interrupted-upgrade-reverts-node.md)
+- [A short `--timeout` made a sound build "not start"](short-timeout-fails-sound-build.md)
+- [A conditional step that gave null broke its plan](conditional-null-result-breaks-plan.md)
+- [`upgrade` put a node that timed out back on the old code](upgrade-reverts-node-that-has-run.md)
+- [Every starting node logged that the cluster now writes the newest format](warm-up-announces-format.md)
+- [Passing a conditional step's `Optional<Void>` to a later step undid the saga](conditional-result-in-message-undoes-saga.md)
+- [A build that moved time from one wait to another undid running sagas](shifted-time-outs-undo-saga.md)
+- [Rolling back a change of time-outs undid sagas that had begun a wait under the other build](rollback-of-time-outs-undoes-saga.md)
+- [A saga past its deadline took a signal, and was then undone](overdue-saga-takes-signal.md)
+- [A handler's late signal to a long saga never got its callback](late-signal-loses-callback.md)
+- [`skald upgrade` compared only states](upgrade-accepts-unreadable-values.md)
+- [The upgrade check did not count messages on their way, or refused ones](upgrade-misses-messages.md)
+- [`skald upgrade` refused every build of an application whose many messages held a large enum](large-application-cannot-upgrade.md)
+- [A node that exited on a new build went back to the old one over migrated values](exited-node-reverts-over-migration.md)
+- [The last node of a roll could be put back on a release that can't read the agreed format](last-node-reverts-below-format.md)
+- [A directory on the new release refused every build on 0.2.0](return-to-0.2.0-refused.md)
+- [`skald upgrade` reported success for a cluster that it could not reach](unreachable-cluster-passes-upgrade.md)
+- [An ended saga was judged by the newest plan](ended-saga-judged-by-newest-plan.md)
+- [A saga passed its point of no return unchecked when its look ahead was put off](put-off-look-ahead-passes-no-return.md)
+- [`skald upgrade` took a newly added node for the one with the oldest build](upgrade-takes-added-node-for-oldest.md)
+- [A failed upgrade left its copy of the code](failed-upgrade-leaves-its-code.md)
+- [`skald upgrade` took a build that could not read a command's result in a running saga](upgrade-misses-command-results.md)
+
+## Schedules and time
+
+- [A short interval lost occurrences](short-interval-drops-occurrences.md)
+- [Occurrences behind a failing schedule never fired](waiting-occurrences-never-fire.md)
+- [A schedule forgot an outage if its first firing afterwards failed](outage-forgotten-after-failed-firing.md)
+- [An interval was cut to whole milliseconds, and fired early](interval-cut-to-millis-fires-early.md)
+- [A cron fired early and then again, after its zone's rules changed](zone-update-fires-cron-twice.md)
+- [A weekly cron from 0.1.0 fired daily](old-weekly-cron-fires-daily.md)
+- [A random cron range with a step left its range](cron-random-step-leaves-range.md)
+- [A client's wrong cron expression got 500](wrong-cron-gets-500.md)
+- [`turn.now()` followed a fast clock while a shard had two replicas](now-follows-a-fast-clock.md)
+- [A machine that had slept took old clock readings for fresh ones](old-readings-after-a-sleep.md)
+- [A slow clock and a restarted follower cost a schedule its occurrences](slow-clock-drops-occurrences.md)
+- [A new leader took a backlog of schedules for an outage](split-in-backlog-drops-occurrences.md)
+- [Restarting the node with the slow clock dropped every occurrence since another node died](restart-with-set-clock-drops-occurrences.md)
+- [With a slow clock and a node down, no failed call was repeated](slow-clock-stops-retries.md)
+
+## Backups
+
+- [A backup held a client's later write and lacked its earlier ones](backup-reorders-client-writes.md)
+- [A damaged file in the backup folder spoilt every later backup](damaged-backup-file-reused.md)
+- [A damaged manifest spoilt every backup](backup-copies-damaged-manifest.md)
+- [A backup that spanned an upgrade held the old code and migrated data](backup-across-upgrade-has-old-code.md)
+- [A reused number in `lib` made a backup take the old code](reused-lib-number-backs-up-old-code.md)
+- [In a locale with other digits, backups held no code](backup-omits-code-in-some-locales.md)
+- [The old cluster's backup job backed up the restored one](backup-takes-another-cluster.md)
+- [After the nodes' addresses changed, no backup succeeded](backup-fails-after-address-change.md)
+- [The backup that was advised for going back could not be restored by 0.2.0](backup-before-upgrade-cannot-go-back.md)
+- [With one node's folder gone, `backup` and `remove-node` refused](lost-node-folder-stops-backups.md)
+- [A nightly backup lacked the secret of the day's last hours](nightly-backup-lacks-secret.md)
+- [One backup by hand makes the next nightly one lack the secret of its day](manual-backup-costs-nightly-its-secret.md)
+- [A backup saved a build that `skald upgrade` then took back](backup-saves-build-on-trial.md)
+- [The first backup after an upgrade dropped a secret that 0.2.0 had restored](backup-after-upgrade-drops-restored-secret.md)
+- [A full backup disk stayed full](full-backup-disk-stays-full.md)
+- [With three or more loops, every backup failed once a shard's slot reached their number](backup-fails-with-three-loops.md)
+- [One damaged or stray file in `backups/` failed every later backup](stray-list-fails-every-backup.md)
+- [A node that was added after a copy overwrote the copy's later writes](node-of-later-history-overwrites-copy.md)
+- [A backup that was renamed without `.json` lost its files](renamed-backup-loses-its-files.md)
+
+## Restores
+
+- [`skald restore --set data=FOLDER` deleted all that was in FOLDER](restore-wipes-data-path.md)
+- [Repeats in another order got other keys after a restore](restore-shifts-call-keys.md)
+- [A repeat got new keys if it was late, or another backup had begun](later-backup-replaces-secret.md)
+- [A repeat after the release was taken for never sent](repeat-after-release-not-in-doubt.md)
+- [A call under a new key escaped a restore's doubt](restore-resends-repeated-call.md)
+- [A second restore forgot the doubt of the first](second-restore-forgets-doubt.md)
+- [After a restore, an optional wait used up its saga's deadline](restore-undoes-optional-wait.md)
+- [A restored cluster refused new sagas for a deploy that was not its own](restore-keeps-upgrade-hold.md)
+- [`skald retry` dated a new action to an old backup](retry-strands-call-after-restore.md)
+- [A call too old to send still said that a release would send it](released-call-still-says-held.md)
+- [`restore` took a renamed backup for the latest](restore-takes-renamed-backup-as-latest.md)
+- [`skald restore --classpath` took any build](restore-takes-unreadable-build.md)
+- [After a restore, the actions of steps and callbacks went under new keys](restore-rekeys-step-and-callback-calls.md)
+- [After a restore, actions from the callbacks of sagas and of calls that gave up got new keys](restore-rekeys-other-callbacks.md)
+- [After a restore, a repeat got the key of an earlier lost use of its id](restore-miscounts-reused-id.md)
+- [After a restore, the items of a set swapped their keys](set-order-swaps-call-keys.md)
+- [An operator's repeat after a restore was taken for never sent](repeat-after-restore-reuses-its-key.md)
+- [Keys and sagas were never forgotten after 0.2.0 had released a restore](restored-secret-held-for-ever.md)
+- [An upgrade dropped the doubt of calls that a restored cluster had not tried](upgrade-drops-doubt-of-untried-calls.md)
+- [A restored cluster with empty volumes was told to found itself](found-after-restore.md)
+- [A purchase that an operator had let through a hold was charged again after a second restore](second-restore-cuts-hold-short.md)
+- [A held request's later calls are sent once the hold's time is over](held-request-later-call-escapes.md)
+- [After a restore, a callback that hears another outcome sends the same action under a new key](restore-rekeys-callback-of-other-outcome.md)
+- [A late release stopped all payments, with no warning and no way out](late-release-stops-payments.md)
+- [A start's callback got other keys if the start was refused in one cluster and taken in the other](restore-rekeys-refused-start.md)
+- [A restore with a longer retention missed that an id may have been used twice](restore-with-other-retention.md)
+- [A restored Tidewell paid at the simulated provider](restore-brings-back-simulated-provider.md)
+- [Ending a restore's hold, or an outage, sent a repeat under a key that the service had forgotten](accepted-hold-sends-forgotten-key.md)
+- [After a late restore, a callback of the backup's work sent its call under a forgotten key](late-restore-resends-callbacks-call.md)
+- [Three repeated effects that a restore still allows](what-a-restore-cannot-know.md)
+- [`restore` failed on a folder of backups that macOS had copied](macos-attributes-stop-restore.md)
+- [After a restore, a saga whose input has the time charged again](restore-rekeys-dated-sagas-charge.md)
+- [A saga's callback paid again if another request started the saga after a restore](restore-rekeys-callback-of-other-starter.md)
+- [Hours after a clean restore, a polling chain stopped, and so did the purchases that it started](restore-stops-polling-hours-later.md)
+- [After a restore, a repeat that is delayed at one call can be charged again at its next](delayed-repeat-gets-fresh-ten-minutes.md)
+- [After a restore, the call after one that was listed as too old went out under a forgotten key](call-after-too-old-repeat-is-sent.md)
+- [A repeat got new keys if the old cluster had replaced a secret of format 2](restore-misses-replaced-secret.md)
+- [A restored cluster that had split filled its heap](restore-of-split-cluster-fills-heap.md)
+
+## Repeats and order
+
+- [A raised retention did not apply to stored keys](raised-retention-forgets-keys.md)
+- [A paused gateway repeated a request that had been forgotten](paused-node-repeats-after-retention.md)
+- [Two bodies could be made to have one fingerprint](weak-fingerprint.md)
+- [A repeat of an equal value got 409](set-order-repeat-conflicts.md)
+- [After a field was added, a repeat got 409](repeat-after-added-field-conflicts.md)
+- [A batch's calls took effect out of order, and both got 200](batch-reordered-after-412.md)
+- [The gateway's own repeat reordered a batch](batch-reordered-by-gateway-repeat.md)
+- [A repeated key let one of the Java client's calls overtake another](client-reorders-behind-repeated-key.md)
+- [A split left a whole batch of calls without keys in doubt](split-fails-unkeyed-batch.md)
+- [A call whose handler hung was told that it had not run](abandoned-call-said-not-run.md)
+- [`skald retry` delivered refused events in random order](refused-events-retried-shuffled.md)
+- [A batch's write took effect behind a query that got 503](held-answer-reorders-batch.md)
+- [A repeat got 409 once its first body lay far back in the journal](repeat-conflicts-deep-in-journal.md)
+- [A repeat got 409 if its set's members had no `equals`](set-without-equals-repeat-conflicts.md)
+- [A node that missed a raised retention forgot keys early](missed-node-forgets-keys-early.md)
+- [A true repeat got 409 once the first body was gone](repeat-conflicts-once-first-body-is-gone.md)
+- [A batch ran though its answer was bound to be dropped](batch-runs-with-no-room-for-answer.md)
+- [Events that were refused during the roll from 0.2.0 are retried out of order](refusals-in-roll-retried-out-of-order.md)
+- [A node that was away while the retention was raised dropped keys as it returned](absent-node-misses-raised-retention.md)
+- [A repeat whose added field was an empty string got 409 once the first body had gone](repeat-with-added-empty-string-conflicts.md)
+- [A retry whose leader died half-way was never finished](cut-retry-never-finished.md)
+- [A handler's start that waited for the directory stalled and reordered other messages](waiting-start-stalls-other-work.md)
+
+## The Java client
+
+- [A proxy's error was reported as "no effect"](proxy-500-taken-for-no-effect.md)
+- [The JDK's own retry could hide that a call had been sent](hidden-retry-taken-for-no-effect.md)
+- [The repeat of an unknown call could say "no effect"](repeat-of-unknown-call-says-no-effect.md)
+- [An interrupted call withheld its idempotency key](interrupted-call-loses-key.md)
+- [One caller's bad value failed other callers' calls](one-call-fails-its-batch.md)
+- [The Java client and `export` changed some values](client-changes-sets-and-numbers.md)
+- [`close()` broke off a `run` that was still waiting](client-close-abandons-waiting-sagas.md)
+- [A proxy that dropped the stream's handshake stopped all sagas](dropped-handshake-stops-sagas.md)
+- [One null token broke all later sagas of a client](missing-token-breaks-stream.md)
+- [The Java client could not read a type whose deserializer calls `readValueAsTree()`](client-breaks-own-deserializers.md)
+- [The Java client misread or refused results that 0.2.0's client read](client-refuses-unwrapped-result.md)
+- [Under `NON_EMPTY`, the Java client read an empty list as null, and could not send one](client-reads-empty-list-as-null.md)
+- [The Java client read an omitted `Long` 0 or `Boolean` false as null](client-reads-zero-as-null.md)
+- [The Java client read a hidden string as empty](client-reads-hidden-string-as-empty.md)
+- [With `ignoreUnknown`, the Java client read a migrated balance as 0](client-misses-rename-under-ignore-unknown.md)
+- [The Java client took a result with its own serializer for a rename](client-takes-own-serializer-for-rename.md)
+- [The Java client read a null `Long` or `Boolean` as 0 or false](client-reads-null-as-zero.md)
+- [The Java client can't send a number that is annotated to be written as a string](client-cannot-send-quoted-numbers.md)
+
+## Listings and the feed
+
+- [The feed skipped changes after a copy was put back](feed-skips-after-copy.md)
+- [A feed's cursor outlived the history that it had read](feed-cursor-survives-folder-copy.md)
+- [The feed skipped entries that a shorter retention had expired](feed-skips-after-retention-rollback.md)
+- [`skald follow` saved its cursor before its output](follow-saves-cursor-before-output.md)
+- [One journal entry stopped `skald follow` for good](follow-stuck-on-one-entry.md)
+- [A search for a prefix with a space found other keys](plus-sign-in-a-query.md)
+- [A listing ignored a filter's second value](repeated-filter-ignored.md)
+- [The feed skips expired entries with no 410, if a fast clock stamped earlier ones](feed-skips-after-fast-clock.md)
+
+## Tokens and certificates
+
+- [A made-up journal cursor showed other types' entries](journal-cursor-passes-scopes.md)
+- [A listing's cursors held the keys of other types](listing-cursor-shows-other-keys.md)
+- [A removed node went on serving, and took revoked tokens](removed-node-still-serves.md)
+- [An added node kept a revoked token](added-node-keeps-revoked-token.md)
+- [In a copy of a cluster, an added node used the original's token file](moved-cluster-strands-added-node.md)
+- [Two token commands at once undid each other](token-commands-race.md)
+- [`skald token add` made the token file unreadable to its node](token-add-locks-clients-out.md)
+- [Revoking a file's last token kept its node from starting](revoking-last-token-stops-node.md)
+- [A missing token file locked clients out](missing-token-file.md)
+- [`skald renew` issued a certificate to a removed node](renew-certifies-removed-node.md)
+- [An admin's cancel of an internal saga was not logged](admin-cancel-not-logged.md)
+- [A service's own trust manager can switch off the check of the host's name](own-trust-manager-skips-host-check.md)
+- [A repeated `add-node` kept a token that had been revoked](repeated-add-node-keeps-revoked-token.md)
+- [`renew` passed over an absent node, and exited with 0](renew-passes-over-absent-node.md)
+- [`skald renew` could leave a new key beside an old or a cut certificate](renew-parts-key-from-certificate.md)
+
+## Erasure
+
+- [A purged saga's input stayed in the other half of a split](purge-misses-split-copy.md)
+- [A purge missed the entries from before the retention was lowered](purge-stops-at-expired-entry.md)
+- [Deleted data outlived `eraseWithin` in the other half of a split](split-copy-outlives-erasure.md)
+- [One journal file from a fast clock kept every later one](fast-clock-keeps-later-journals.md)
+- [A refused message outlived its deleted receiver](refused-message-outlives-receiver.md)
+- [A restart could reuse a log file that erasure had closed](old-log-file-reused-after-erasure.md)
+- [Files that expired during a compaction waited for the time to move on](expiry-skips-busy-files.md)
+- [After a restart, a replica kept all later keys, answers and ended sagas for years](restart-keeps-expired-keys-for-years.md)
+
+## Halts and memory
+
+- [A committed batch that no replica could read](stalled-sagas-overfill-batch.md)
+- [One listing halted node after node](listing-halts-every-node.md)
+- [An odd host name halted every node, after every restart](webhook-host-halts-every-node.md)
+- [Read-only queries filled a node's heap](batch-of-queries-fills-heap.md)
+- [Calls with large bodies filled the heap](large-calls-fill-the-heap.md)
+- [A client that stopped reading halted its node](paused-stream-client-halts-node.md)
+- [HTTPS connections could take a node past its memory](https-connections-pass-memory.md)
+- [Services' answers halted a node](large-answers-halt-node.md)
+- [Batches that came together held their answers without bound](batches-together-fill-heap.md)
+- [A JSON document of one byte could throw, once the JVM had compiled the parser](jit-reads-past-short-json.md)
+- [Slowly streamed answers passed their budget many times over, and the node halted](slow-answers-pass-budget.md)
+- [The mapped page of running work could fault in every turn](running-work-on-copy-on-write.md)
+- [A callback that ended the process on one outcome held up its object's sound callbacks](fatal-callback-holds-up-sound-ones.md)
+- [What a node holds for its peers can exceed its share of `memory`](peers-outside-memory.md) (open)
+
+## Stalls
+
+- [A million waiting steps left a shard without a leader](waiting-sagas-stop-elections.md)
+- [Splitting a shard with two million queued calls took both halves down](call-backlog-stops-split.md)
+- [One page of a listing deposed leader after leader](listing-large-objects-deposes-leaders.md)
+- [A much-used queue stopped its shard for seconds](used-queue-gets-quarantined.md)
+- [A page of a journal could read gigabytes on the loop](journal-page-reads-others-blocks.md)
+- [A wide saga took one reply for each commit](wide-saga-one-reply-a-commit.md)
+- [One stuck read stopped a shard's inbox](stuck-read-ahead.md)
+- [A channel might never catch up while frames were reordered](overtaking-parcels.md)
+- [Every 30 s, a node stood still while it indexed all that its followers held](follower-indexes-on-its-loop.md)
+- [Deleting an object read all its steps' keys in one turn](deletion-reads-every-step-key.md)
+- [Three shards with no leader held up the rest of a batch](leaderless-shards-hold-up-batch.md)
+- [A split's lower half stalls while the upper can't start](unstarted-half-stalls-parent.md)
+- [Where the seconds go after a power cut](where-a-power-cut-goes.md)
+- [Many slowly streamed answers made a service's quick answers time out](many-slow-answers-stop-sound-answers.md)
+- [Batches got 429 behind a handler that had not answered yet](unanswered-handler-holds-up-batches.md)
+- [One answer that went silent near its end made a service's other large answers time out](answer-stalled-near-its-end-stops-others.md)
+- [A busy node answered no new connection after a pause](busy-node-takes-no-new-connections.md)
+- [Deleting an object that had once refused millions of messages stopped its shard](delete-scans-erased-refusals.md)
+
+## Handlers and quarantine
+
+- [A parallel stream saved only part of a turn's effects](parallel-stream-loses-effects.md)
+- [One handler's stack overflow hid other objects' entries](stack-overflow-hides-others-entries.md)
+- [An endless recursion left the store's lock held](runaway-recursion-stops-store.md)
+- [A handler that ran out of memory was run by leader after leader](out-of-memory-again.md)
+- [A stored message whose handler ends the process](handler-ends-process.md)
+- [A page far over its limit quarantined the object](oversize-page-quarantines.md)
+- [The first page after an import quarantined a bystander](page-after-import-quarantines.md)
+- [Taking entries a few at a time quarantined the object](paging-after-removes-quarantines.md)
+- [A resumed handler was paused again with no new hang](resumed-handler-paused-again.md)
+- [A handler's first hang holds up its loop](first-hang-holds-up-loop.md)
+- [A keyed call with a long list quarantined its object](keyed-large-body-quarantines.md)
+- [A plan that used a wide step's results piece by piece was quarantined](wide-results-read-for-each-piece.md)
+- [On crowded cores, quick handlers were taken for slow ones](crowded-cores-move-quick-handlers-aside.md)
+- [An undo that ended the process held up other sagas' sound steps](fatal-undo-holds-up-sound-steps.md)
+- [A plan's function that ended the process after a call was never put off](fatal-plan-after-call-kills-for-ever.md)
+
+## Membership and health
+
+- [`skald found` founded a second cluster beside a living one](found-again-after-drain.md)
+- [A repeated `skald found` wiped a node that had taken writes](repeated-found-wipes-node.md)
+- [`assume-lost` accepted a node that was only cut off](assume-lost-takes-live-node.md)
+- [Two groups of one shard could share a term](terms-shared-across-a-move.md)
+- [A replica that was fetching a snapshot counted as caught up](safe-to-stop-during-snapshot.md)
+- [An old map could pass for a whole one](stale-report-vouches-for-map.md)
+- [Two survivors waited for each other when one had lost its disk](restart-with-lost-disk-deadlock.md)
+- [A cut link and then the leader's death stopped a shard](cut-link-then-dead-leader.md)
+- [The oldest node never rejoined after losing its disk](oldest-node-cannot-rejoin.md)
+- [One node that could take no copy stopped every rebuild](stuck-move-blocks-rebuilds.md)
+- [Quiet shards were never rebuilt if one node was 50 ms further away](distant-node-stops-rebuilds.md)
+- [The wait for a rebuild began again with each new directory](rebuild-starts-its-wait-again.md)
+- [A late handler in the first shard put off every rebuild](late-handler-stops-rebuilds.md)
+- [A node that reached one peer kept all its replicas](cut-off-replica-never-rebuilt.md)
+- [`drain` counted nodes that could take nothing](drain-counts-unusable-nodes.md)
+- [A newcomer whose disk stalled while it installed a snapshot stopped every rebuild](stalled-install-blocks-rebuilds.md)
+- [A node whose store could not be written passed `/health`](failing-store-passes-health.md)
+- [`add-node` reused the folder of a node from an abandoned history](add-node-reuses-folder-of-later-history.md)
+- [`/health/safe-to-stop` passed for some seconds beside a full disk](safe-to-stop-beside-full-disk.md)
+- [With n1's folder lost, the node could not be replaced and no token revoked](lost-first-folder-stops-healing.md)
+- [`skald found` founded a cluster again after every volume was lost](found-again-after-total-loss.md)
+- [A node with an old disk ignored its only live peer, and the whole cluster stayed down](old-disk-ignores-its-only-peer.md)
+
+## Commands and the console
+
+- [`skald up` took a copy's nodes for its own](up-of-copy-adopts-original.md)
+- [The new commands refused a running cluster of 0.2.0](new-commands-refuse-running-0.2.0.md)
+- [A power cut soon after `skald up` left empty jars](power-cut-after-up.md)
+- [An embedded node that crashed in its first start never started again](embedded-first-start-crash.md)
+- [Moving a cluster's folder rewrote paths outside it](moved-folder-rewrites-other-paths.md)
+- [Without a UTF-8 locale, the command line changed keys](cli-locale-changes-keys.md)
+- [`skald retry` stopped at an object's first 1,000 items](retry-stops-at-a-thousand.md)
+- [`bulk retry` reported calls that it had not sent as done](retry-says-done-but-sends-nothing.md)
+- [`bulk cancel --step` could undo a saga that had moved on](bulk-cancel-hits-saga-that-moved-on.md)
+- [`bulk resolve` dropped a misspelt field](bulk-resolve-drops-misspelt-repeat.md)
+- [`skald saga` gave a purge's time as the saga's start](purge-shown-as-start.md)
+- [The console's Retry could hit another saga](console-retries-another-saga.md)
+- [The console's Resolve misled about its outcome](console-resolve-misleads.md)
+- [The console's lists and counts misled](console-lists-mislead.md)
+- [`skald up` could not start a node on a full disk](up-fails-on-full-disk.md)
+- [One click of Retry granted two attempts, and a recorded Resolve was reported as an error](console-resolve-repeated-by-browser.md)
+- [The Resolve dialog showed an old reason, without the key that was charged](console-resolve-shows-stale-keys.md)
+- [The console said "Trying again" when nothing was sent](console-retry-says-done-but-sends-nothing.md)
+- [Commands exited with 0 though their output was lost](unwritten-output-exits-with-zero.md)
+- [`skald down` reported success, and left a renamed cluster's nodes running](down-misses-renamed-cluster.md)
+- [After an interrupted `remove-node`, `up` and `upgrade` timed out](interrupted-remove-node-breaks-up.md)
+
+## The test kit and the simulation
+
+- [The test kit listed only one page of stalled work](test-kit-lists-one-page.md)
+- [An audit that came too soon](audit-before-redelivery.md)
+- [Three simulation tests that passed or failed by chance](marginal-simulation-tests.md)
+- [The log's property tests failed about once in ten runs of CI](log-property-fails-now-and-then.md)
+- [The test kit sent headers that a node refuses](test-kit-sends-forbidden-headers.md)
+- [`PoisonTest` needed a stall to end before an election](poison-test-races.md)
+- [The simulated disk flipped one bit twice, and so mended it](bit-flipped-back.md)
