@@ -1,9 +1,14 @@
 package dev.skald.api;
 
+import static java.net.URLEncoder.encode;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.net.URI;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Requests and responses for {@link Attempt#http}. */
@@ -13,6 +18,19 @@ public final class Http {
   /** A POST of {@code body} as JSON. */
   public static Request post(URI uri, Object body) {
     return new Request("POST", uri, Map.of(), body);
+  }
+
+  /**
+   * A POST of {@code fields} as an HTML form. They are sorted by name, so that equal maps give
+   * equal bodies.
+   */
+  public static Request form(URI uri, Map<String, ?> fields) {
+    StringJoiner body = new StringJoiner("&");
+    new TreeMap<String, Object>(Map.copyOf(fields))
+        .forEach(
+            (name, value) -> body.add(encode(name, UTF_8) + "=" + encode(value.toString(), UTF_8)));
+    return post(uri, body.toString().getBytes(UTF_8))
+        .header("Content-Type", "application/x-www-form-urlencoded");
   }
 
   /** A GET. */

@@ -2,6 +2,7 @@ package dev.skald.api;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param type the type in which its actions are declared
  * @param maxPerSecond the most attempts a second from the whole cluster, or 0 for no limit
  * @param maxInFlight the most attempts at once from the whole cluster, or 0 for no limit
- * @param keyLifetime how long the service remembers an idempotency key. A call that is still
- *     unknown at nine tenths of this is not repeated, and waits for an operator.
+ * @param keys how it treats idempotency keys
  * @param proxy the proxy for its HTTP requests, or null for the one that the environment names
  * @param tls whom its HTTPS requests trust, and their client certificate; or null for the JVM's
  */
@@ -23,12 +23,12 @@ public record Service<P>(
     Retry retry,
     int maxPerSecond,
     int maxInFlight,
-    Duration keyLifetime,
+    KeyPolicy keys,
     @Nullable URI proxy,
     @Nullable SSLContext tls) {
   public Service {
     Names.check("service", name);
-    Names.checkPositive("The key lifetime", keyLifetime);
+    Objects.requireNonNull(keys, "keys");
     if (maxPerSecond < 0 || maxInFlight < 0) {
       throw new IllegalArgumentException("The limits of service " + name + " can't be negative");
     }
@@ -40,36 +40,41 @@ public record Service<P>(
     }
   }
 
-  /** With the default retries, no limits, and keys that last 24 hours. */
+  /** With the default retries, no limits, and {@link KeyPolicy#DEFAULT}. */
   public static <P> Service<P> of(String name, Class<P> type, P instance) {
-    return new Service<>(
-        name, type, instance, Retry.DEFAULT, 0, 0, Duration.ofHours(24), null, null);
+    return new Service<>(name, type, instance, Retry.DEFAULT, 0, 0, KeyPolicy.DEFAULT, null, null);
+  }
+
+  /** How long the service remembers a key. */
+  public Duration keyLifetime() {
+    return keys.lifetime();
   }
 
   public Service<P> withRetry(Retry retry) {
-    return new Service<>(
-        name, type, instance, retry, maxPerSecond, maxInFlight, keyLifetime, proxy, tls);
+    return new Service<>(name, type, instance, retry, maxPerSecond, maxInFlight, keys, proxy, tls);
   }
 
   public Service<P> withLimits(int maxPerSecond, int maxInFlight) {
-    return new Service<>(
-        name, type, instance, retry, maxPerSecond, maxInFlight, keyLifetime, proxy, tls);
+    return new Service<>(name, type, instance, retry, maxPerSecond, maxInFlight, keys, proxy, tls);
   }
 
-  public Service<P> withKeyLifetime(Duration keyLifetime) {
-    return new Service<>(
-        name, type, instance, retry, maxPerSecond, maxInFlight, keyLifetime, proxy, tls);
+  /** Declares how long the service remembers a key, and leaves the rest of {@link #keys} alone. */
+  public Service<P> withKeyLifetime(Duration lifetime) {
+    return withKeys(keys.withLifetime(lifetime));
+  }
+
+  /** Declares how the service treats idempotency keys, such as {@link KeyPolicy#STRIPE}. */
+  public Service<P> withKeys(KeyPolicy keys) {
+    return new Service<>(name, type, instance, retry, maxPerSecond, maxInFlight, keys, proxy, tls);
   }
 
   /** Sends its requests through {@code http://[USER:PASSWORD@]HOST:PORT}, or a SOCKS5 proxy. */
   public Service<P> withProxy(URI proxy) {
-    return new Service<>(
-        name, type, instance, retry, maxPerSecond, maxInFlight, keyLifetime, proxy, tls);
+    return new Service<>(name, type, instance, retry, maxPerSecond, maxInFlight, keys, proxy, tls);
   }
 
   /** Makes its HTTPS connections with {@code tls}. The host's name is always checked as well. */
   public Service<P> withTls(SSLContext tls) {
-    return new Service<>(
-        name, type, instance, retry, maxPerSecond, maxInFlight, keyLifetime, proxy, tls);
+    return new Service<>(name, type, instance, retry, maxPerSecond, maxInFlight, keys, proxy, tls);
   }
 }

@@ -594,7 +594,7 @@ class RestoredChainsTest {
         .saga(DATED)
         .saga(BASKET)
         .saga(NUMBERED)
-        .service(Service.of("till", Till.class, new Till(keys)))
+        .service(Service.of("till", Till.class, new Till(keys)).withKeyLifetime(Duration.ofDays(1)))
         .service(Service.of("courier", Courier.class, courier).withKeyLifetime(courierKeyLifetime));
   }
 

@@ -29,6 +29,7 @@ public final class Tidewell {
         .saga(Checkout.within(checkoutDeadline))
         .service(
             Service.of("payments", Payments.class, Payments.at(provider))
+                .withKeyLifetime(Duration.ofHours(24))
                 .withLimits(maxPerSecond, maxInFlight));
   }
 }
