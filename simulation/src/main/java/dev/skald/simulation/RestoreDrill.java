@@ -72,7 +72,7 @@ final class RestoreDrill {
     world.time().runFor(random.nextInt(20));
     List<String> knownNow = checkouts.known();
     try {
-      backup = taker.take(random.nextBoolean());
+      backup = taker.take();
       known = knownNow;
     } catch (IOException spoiled) {
       world.cluster().trace().note(() -> "the backup fails: " + spoiled.getMessage());

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.deploy.Announcement;
-import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.deploy.Manifest;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Catalog;
@@ -117,16 +116,11 @@ class BackupMomentTest {
           }
 
           @Override
-          public BuildsView builds() throws IOException {
-            return taker.builds();
-          }
-
-          @Override
           public void sleep(long millis) {
             taker.sleep(millis);
           }
         };
-    assertThatThrownBy(() -> new Backup(interrupted).cut(true))
+    assertThatThrownBy(() -> new Backup(interrupted).cut())
         .hasMessageContaining("Shard 0 went on before");
     stage.finish();
   }

@@ -11,7 +11,6 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
 import dev.skald.api.Service;
 import dev.skald.api.Turn;
-import dev.skald.core.frame.Frames;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
@@ -28,7 +27,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A copy of an operator's command does nothing more, and gets the first one's answer. */
@@ -74,7 +72,7 @@ class RepeatedCommandsTest {
   private static final Address ADA = new Address("seller", "ada");
 
   private final AtomicInteger attempts = new AtomicInteger();
-  private Cluster cluster = clusterOf(1);
+  private final Cluster cluster = clusterOf(1);
 
   private Cluster clusterOf(int nodes) {
     return new Cluster(
@@ -108,21 +106,6 @@ class RepeatedCommandsTest {
     ask(new Request.Retry(ADA, "another"));
     ask(new Request.Retry(ADA));
     assertThat(attempts).hasValue(4);
-  }
-
-  @Test
-  @ExpectedToFail("Format 2 has no place for a retry's key, so it is dropped")
-  void soDoesOneBeforeFormat3() {
-    cluster = clusterOf(3);
-    // A node that has never reported keeps the cluster at format 2.
-    cluster.network().trap(frame -> frame.from() == 2 && frame.kind() == Frames.Kind.HEARTBEAT);
-    attempts.set(0);
-    stallACallAndAMessage();
-
-    ask(new Request.Retry(ADA, "k"));
-    ask(new Request.Retry(ADA, "k"));
-
-    assertThat(attempts).hasValue(2);
   }
 
   @Test

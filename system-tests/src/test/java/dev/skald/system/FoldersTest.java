@@ -252,11 +252,11 @@ class FoldersTest {
   @Test
   void aBackupHasTheFormatOfItsClusterAndNotOfTheCommand() throws Exception {
     Path backups = temp.resolve("backups");
-    try (RealCluster cluster = bank(BankBuild.original().withNewestFormat(Format.newest() - 1))) {
+    try (RealCluster cluster = bank(BankBuild.original().withNextFormat())) {
       Cli.succeed("backup", "--dir", cluster.dir(), "--to", backups);
     }
     JsonNode list = Json.tree(Files.readAllBytes(filesIn(backups.resolve("backups")).getFirst()));
-    assertThat(list.path("format").asInt()).isEqualTo(Format.newest() - 1);
+    assertThat(list.path("format").asInt()).isEqualTo(Format.newest() + 1);
   }
 
   @Test

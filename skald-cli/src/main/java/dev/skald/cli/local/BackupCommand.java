@@ -4,7 +4,6 @@ import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.directory.Overview;
-import dev.skald.core.wire.Format;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.FoundedMark;
@@ -153,13 +152,8 @@ public final class BackupCommand extends FolderCommand {
     for (int attempt = 1; ; attempt++) {
       try {
         Trial.awaitEnd(ClusterFile.read(dir));
-        boolean hold =
-            directory.builds().nodes().stream().allMatch(node -> node.format() >= Format.V3);
-        if (!hold) {
-          say(
-              "Some node runs an older release, so writes made during the cut may be kept out of order.");
-        }
-        List<ShardCut> cuts = backup.cut(hold);
+
+        List<ShardCut> cuts = backup.cut();
         ClusterFile cluster = Trial.readSettled(dir);
         for (int node : cuts.stream().map(ShardCut::node).distinct().toList()) {
           cluster.requireOwn(client.viewOf(node));

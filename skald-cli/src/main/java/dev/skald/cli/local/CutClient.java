@@ -3,7 +3,6 @@ package dev.skald.cli.local;
 import dev.skald.client.ClientOptions;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
-import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
@@ -56,11 +55,6 @@ final class CutClient implements Backup.Cluster, AutoCloseable {
     return answer.statusCode() == 200
         ? Optional.of(Json.read(answer.body(), ShardCut.class))
         : Optional.empty();
-  }
-
-  @Override
-  public BuildsView builds() throws IOException {
-    return cluster.builds();
   }
 
   /** What a node says of itself. */

@@ -4,7 +4,6 @@ import dev.skald.client.SkaldException;
 import dev.skald.core.deploy.Announcement;
 import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.deploy.Manifest;
-import dev.skald.core.deploy.Schema;
 import dev.skald.core.deploy.UpgradeCheck;
 import dev.skald.core.json.Json;
 import dev.skald.core.wire.Format;
@@ -14,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 
@@ -26,7 +24,7 @@ final class Preflight implements UpgradeCheck.Cluster {
   private static final long LEAST_START_MILLIS = 60_000;
 
   private static final String NEEDS_A_STOP =
-      "These nodes run Skald 0.1.0, which can't run beside a later release. Run skald down, then this command, then skald up";
+      "These nodes run an earlier release of Skald, which can't run beside this one. Run skald down, then this command, then skald up";
 
   private final DirectoryClient directory;
 
@@ -58,27 +56,6 @@ final class Preflight implements UpgradeCheck.Cluster {
     return Json.read(Files.readAllBytes(file), Manifest.class);
   }
 
-  /**
-   * A node of format 2 does not see the version of a command's result that a saga has stored, so it
-   * must have every migration of such a result that the nodes beside it have.
-   */
-  void requireNoMisreadResults(ClusterFile running, Manifest build, Duration timeout)
-      throws IOException, InterruptedException {
-    if (build.schema().commandResultsMigratedBeyond(Schema.empty()).isEmpty()
-        || directory.builds().format() >= Format.V3) {
-      return;
-    }
-    Manifest old = manifestOf(running.byBuild().getFirst(), Path.of(running.dir()), timeout);
-    List<String> misread = build.schema().commandResultsMigratedBeyond(old.schema());
-    if (old.format() < Format.V3 && !misread.isEmpty()) {
-      throw new UpgradeCheck.Refused(
-          "It adds a migration of "
-              + String.join(", ", misread)
-              + ", which a command returns, and nodes on Skald 0.2.0 could take its new form for the old."
-              + " Upgrade Skald first, and add the migration in the next build.");
-    }
-  }
-
   /** Waits until the announced build is everywhere and every node knows, so all of it is in use. */
   void awaitAgreement(Duration timeout) throws IOException, InterruptedException {
     long deadline = millis() + timeout.toMillis();
@@ -93,16 +70,34 @@ final class Preflight implements UpgradeCheck.Cluster {
     }
   }
 
+  /** Refuses to roll a cluster whose nodes would turn the new ones away. */
+  void requireRollable() throws IOException {
+    int format;
+    try {
+      format = directory.builds().format();
+    } catch (IOException e) {
+      throw statusOf(e) == 404
+          ? new IOException(NEEDS_A_STOP, e)
+          : e; // Format 1 has no such route.
+    }
+    if (format < Format.oldestWritten()) {
+      throw new IOException(NEEDS_A_STOP);
+    }
+  }
+
+  private static int statusOf(IOException e) {
+    return e.getCause() instanceof SkaldException failure ? failure.status() : 0;
+  }
+
   @Override
   public BuildsView announce(Announcement next) {
     try {
       return directory.announce(next);
     } catch (IOException e) {
-      int status = e.getCause() instanceof SkaldException failure ? failure.status() : 0;
-      if (status == 409) {
+      if (statusOf(e) == 409) {
         throw new UpgradeCheck.Refused(String.valueOf(e.getMessage()));
       }
-      throw new UncheckedIOException(status == 404 ? new IOException(NEEDS_A_STOP, e) : e);
+      throw new UncheckedIOException(e);
     }
   }
 

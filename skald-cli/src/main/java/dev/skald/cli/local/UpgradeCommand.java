@@ -105,7 +105,8 @@ public final class UpgradeCommand extends FolderCommand {
       throws IOException, InterruptedException {
     try (DirectoryClient directory = new DirectoryClient(local.file(), plainHttp)) {
       Preflight preflight = new Preflight(directory);
-      check(preflight, local.file(), after);
+      preflight.requireRollable();
+      check(preflight, after);
       boolean everywhere;
       try {
         everywhere = replaceAll(local, after);
@@ -121,7 +122,7 @@ public final class UpgradeCommand extends FolderCommand {
     }
   }
 
-  private void check(Preflight preflight, ClusterFile before, ClusterFile after)
+  private void check(Preflight preflight, ClusterFile after)
       throws IOException, InterruptedException {
     Manifest build;
     try {
@@ -139,7 +140,7 @@ public final class UpgradeCommand extends FolderCommand {
         check.force();
       } else {
         say("Checking that the new code can finish all stored work.");
-        preflight.requireNoMisreadResults(before, build, timeoutOption.timeout());
+
         long millis = timeoutOption.timeout().toMillis();
         check.run(millis, Math.min(millis, FIRM_TIMEOUT_MILLIS));
       }

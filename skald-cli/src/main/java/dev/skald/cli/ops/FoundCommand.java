@@ -1,12 +1,10 @@
 package dev.skald.cli.ops;
 
 import dev.skald.client.HttpCall;
-import dev.skald.client.SkaldException;
 import dev.skald.client.Transport;
 import dev.skald.node.setup.FoundedMark;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
@@ -29,9 +27,6 @@ final class FoundCommand extends ClusterCommand {
   private static final String UNSURE =
       "Nothing was founded. All the founders have empty disks, and only a --dir that can be written shows whether this cluster has run before. If it has, mount its volumes or restore a backup. Only if it has never run, repeat this command with --new-volumes ";
 
-  private static final String TOO_OLD =
-      "Nothing was founded. This cluster has been founded before, and a node runs release 0.2.0 or earlier, which would found it again if its volumes were lost. A node with an empty disk copies its shards from its peers by itself. If all data is lost, restore a backup, or make a new cluster with skald init";
-
   @CommandLine.Option(
       names = "--new-volumes",
       paramLabel = "CODE",
@@ -44,14 +39,14 @@ final class FoundCommand extends ClusterCommand {
     Path dir = connection.dir();
     boolean marked = dir != null && FoundedMark.isIn(dir);
     String allowed = dir != null && marked ? FoundedMark.volumesIn(dir).orElse(NONE) : confirmed;
-    JsonNode answer = found(cluster, allowed, marked);
+    JsonNode answer = found(cluster, allowed);
     if (answer.has("volumes") && !marked) {
       String volumes = answer.path("volumes").asString();
       // The mark comes first, since the founding may succeed though its answer never comes.
       if (dir == null || !FoundedMark.leaveIn(dir, volumes)) {
         throw new Refused(UNSURE + volumes);
       }
-      answer = found(cluster, volumes, marked);
+      answer = found(cluster, volumes);
     }
     if (answer.has("volumes")) {
       throw new Refused(LOST);
@@ -64,20 +59,9 @@ final class FoundCommand extends ClusterCommand {
   }
 
   /** Empty volumes with another code are not founded, and the answer has theirs. */
-  private static JsonNode found(Transport cluster, String volumes, boolean marked) {
+  private static JsonNode found(Transport cluster, String volumes) {
     HttpCall call = HttpCall.of("POST", "v1", "admin", "found", volumes.isBlank() ? NONE : volumes);
-    try {
-      return cluster.send(call.withHold(LISTENING)).join();
-    } catch (CompletionException e) {
-      if (!(e.getCause() instanceof SkaldException failure && failure.status() == 404)) {
-        throw e;
-      }
-    }
-    // Release 0.2.0 has only the route that founds any empty volumes.
-    if (marked) {
-      throw new Refused(TOO_OLD);
-    }
-    return cluster.send(HttpCall.of("POST", "v1", "admin", "found")).join();
+    return cluster.send(call.withHold(LISTENING)).join();
   }
 
   @Override

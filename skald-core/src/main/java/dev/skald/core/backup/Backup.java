@@ -1,9 +1,7 @@
 package dev.skald.core.backup;
 
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.request.Request;
-import dev.skald.core.wire.Format;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +12,6 @@ import java.util.function.IntFunction;
 public final class Backup {
   private static final long POLL_MILLIS = 50;
   private static final long CHECKPOINT_TIMEOUT_MILLIS = 120_000;
-  private static final long FORMAT_TIMEOUT_MILLIS = 10_000;
 
   /**
    * What a shard's leader answers.
@@ -32,8 +29,6 @@ public final class Backup {
     /** Empty while the node is still saving it. Throws if the node does not have it. */
     Optional<ShardCut> describe(int node, int shard, long number) throws IOException;
 
-    BuildsView builds() throws IOException;
-
     void sleep(long millis) throws IOException;
   }
 
@@ -47,22 +42,15 @@ public final class Backup {
    * Makes one attempt, and gives the shards' parts in hash order. It holds all that was answered
    * before this was called.
    *
-   * @param hold whether shards stand still until all have cut, which every node must know how to
-   *     do. Without that, writes that are answered meanwhile may be kept out of their order.
    * @throws IOException if a leader changed or a shard split meanwhile; another attempt may succeed
    */
-  public List<ShardCut> cut(boolean hold) throws IOException {
+  public List<ShardCut> cut() throws IOException {
     List<Reached> shards = new ArrayList<>();
     for (int hash = 0; hash < Topology.HASHES; hash = shards.getLast().end()) {
       shards.add(lookAt(hash));
     }
     long number = shards.stream().mapToLong(Reached::number).max().orElseThrow() + 1;
-    if (number == 1) {
-      awaitFormat();
-    }
-    if (hold) {
-      askEach(shards, shard -> new Request.Hold(shard, 0));
-    }
+    askEach(shards, shard -> new Request.Hold(shard, 0));
     List<Reached> leaders = askEach(shards, shard -> new Request.Cut(shard, number));
     int end = 0;
     for (Reached leader : leaders) {
@@ -75,12 +63,9 @@ public final class Backup {
       throw new IOException("The last shard has split meanwhile");
     }
     // After a failure the holds are left to run out, since another backup may count on them.
-    if (hold) {
-      for (Reached leader : askEach(shards, shard -> new Request.Hold(shard, number))) {
-        if (leader.number() != number) {
-          throw new IOException(
-              "Shard " + leader.shard() + " went on before all the others had cut");
-        }
+    for (Reached leader : askEach(shards, shard -> new Request.Hold(shard, number))) {
+      if (leader.number() != number) {
+        throw new IOException("Shard " + leader.shard() + " went on before all the others had cut");
       }
     }
     List<ShardCut> cuts = new ArrayList<>();
@@ -93,21 +78,6 @@ public final class Backup {
       cuts.add(cut);
     }
     return cuts;
-  }
-
-  /**
-   * A new cluster is at format 2 until all its nodes have reported. A backup from then would hold
-   * secrets that the next one replaces. A founder may stay away, so the wait is bounded.
-   */
-  private void awaitFormat() throws IOException {
-    for (long waited = 0; waited < FORMAT_TIMEOUT_MILLIS; waited += POLL_MILLIS) {
-      BuildsView builds = cluster.builds();
-      if ((builds.format() >= Format.V3 && builds.heard())
-          || builds.nodes().stream().anyMatch(node -> node.format() < Format.V3)) {
-        return;
-      }
-      cluster.sleep(POLL_MILLIS);
-    }
   }
 
   private Reached lookAt(int hash) throws IOException {

@@ -8,7 +8,6 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import dev.skald.core.wire.Sha256;
@@ -99,8 +98,8 @@ public final class Nonces {
       Secret last =
           switch (secret) {
             case Lasting lasting -> lasting.at(passed, millis).lost(backupAt, now, millis);
-            // Format 2 can hold nothing, and a hold must not begin later with no warning.
-            case Brief brief -> rows.format() >= Format.V3 ? brief : brief.sure();
+
+            case Brief brief -> brief;
           };
       save(last.released(now, millis));
     }
@@ -129,7 +128,7 @@ public final class Nonces {
    */
   public long unsureAt(long backupAt, long passed, long now) {
     if (secret instanceof Brief brief) {
-      return rows.format() >= Format.V3 && brief.isUnsure(now) ? now : 0;
+      return brief.isUnsure(now) ? now : 0;
     }
     if (backupAt == 0 || !(secret instanceof Lasting lasting)) {
       return 0;
@@ -244,9 +243,7 @@ public final class Nonces {
 
   /** Sees to it that a backup holds a secret that will go on being used. */
   public void beforeCut(long passed) {
-    if (current(passed, passed) instanceof Brief brief
-        && brief.usedUntil() == 0
-        && (rows.format() >= Format.V3 || brief.endsAt() - passed < retention.getAsLong() / 2)) {
+    if (current(passed, passed) instanceof Brief brief && brief.usedUntil() == 0) {
       renew(passed);
     }
     backedUp = true;
@@ -257,18 +254,12 @@ public final class Nonces {
       case null -> renew(passed);
       case Lasting lasting -> save(lasting.at(passed, retention.getAsLong()));
       // It is replaced early only if no backup can lose by that.
-      case Brief brief ->
-          brief.lastsUntil() <= now || (!backedUp && rows.format() >= Format.V3)
-              ? renew(passed)
-              : brief;
+      case Brief brief -> brief.lastsUntil() <= now || !backedUp ? renew(passed) : brief;
     };
   }
 
   private Secret renew(long passed) {
-    return save(
-        rows.format() >= Format.V3
-            ? Lasting.of(random.getAsLong(), passed, retention.getAsLong())
-            : new Brief(random.getAsLong(), passed, passed + retention.getAsLong(), 0, 0));
+    return save(Lasting.of(random.getAsLong(), passed, retention.getAsLong()));
   }
 
   private Secret save(Secret next) {

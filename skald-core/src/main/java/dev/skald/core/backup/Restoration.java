@@ -4,7 +4,6 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.function.BooleanSupplier;
@@ -145,7 +144,7 @@ public record Restoration(
 
   /** Gives the state of a released shard once it no longer {@link #holdsUnsure}. */
   public Restoration acceptNewKeys(Rows rows, long now) {
-    if (acceptsNewKeys() || rows.format() < Format.V3) {
+    if (acceptsNewKeys()) {
       return this;
     }
     Restoration accepted =

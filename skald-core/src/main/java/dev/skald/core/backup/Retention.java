@@ -4,7 +4,6 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Output;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
@@ -33,7 +32,7 @@ public record Retention(long inForce, long shortest, long upTo) implements Row {
 
   /** Records that a leader writes rows under that retention. */
   public Retention adopt(Rows rows, long own, long now) {
-    if (inForce == own || rows.format() < Format.V3) {
+    if (inForce == own) {
       return this;
     }
     Retention next = new Retention(own, shortest, upTo);

@@ -1,7 +1,6 @@
 package dev.skald.core.call;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 
@@ -50,9 +49,7 @@ final class AskedWaits {
       return new Queued(call, Math.max(earliest, latestEnd));
     }
     long due = Math.max(earliest, context.time.after(millis));
-    if (context.rows.format() < Format.V3) {
-      return new Queued(call, due);
-    }
+
     timer = timer != 0 ? timer : context.loop.random().nextLong() | 1;
     return new Queued(
         call.waiting(new Wait(due, latestEnd, millis, timer, context.loop.millis())), due);

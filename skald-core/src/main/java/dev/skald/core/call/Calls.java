@@ -92,7 +92,7 @@ public final class Calls implements CallIntake {
   private Set<InFlightCall> handedOver = Set.of();
 
   private final KeyAges ages;
-  private final RequestNotes notes;
+
   private final Outcomes outcomes;
   private final Resolutions resolutions;
   private final long openedAt;
@@ -102,7 +102,7 @@ public final class Calls implements CallIntake {
   public Calls(Context context) {
     this.context = context;
     ages = new KeyAges(context);
-    notes = new RequestNotes(context);
+
     outcomes = new Outcomes(context, ages);
     resolutions = new Resolutions(context, ages, outcomes);
     openedAt = nextDeadlineCheck = ranAt = context.loop.millis();
@@ -303,7 +303,7 @@ public final class Calls implements CallIntake {
   }
 
   private InFlightCall.Home homeOf(ServiceQueue calls) {
-    return new InFlightCall.Home(context, calls, notes, ended::add);
+    return new InFlightCall.Home(context, calls, ended::add);
   }
 
   private void holdForItsKey(ServiceQueue calls, Call call, Listener listener) {

@@ -20,7 +20,6 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.NotSentException;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
-import dev.skald.core.wire.Format;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -41,8 +40,7 @@ final class InFlightCall {
   private static final long DEADLINE_GRACE_MILLIS = 100;
 
   /** The leader that records the attempt. */
-  record Home(
-      Context context, ServiceQueue calls, RequestNotes notes, Consumer<InFlightCall> onEnd) {}
+  record Home(Context context, ServiceQueue calls, Consumer<InFlightCall> onEnd) {}
 
   final Throttle throttle;
   final Window window;
@@ -130,7 +128,7 @@ final class InFlightCall {
     keyEndsAt = markedAt + keyMillisLeft;
     this.bodies = bodies;
     share = bodies.open();
-    requests = new Requests(marked, home.notes.recall(marked), env.build());
+    requests = new Requests(marked, marked.history().requests(), env.build());
     attempt = new AttemptHandle(this, requests);
     ServiceModel model = env.catalog().service(throttle.service());
     policy = model == null ? Retry.DEFAULT : model.service().retry();
@@ -172,7 +170,7 @@ final class InFlightCall {
       share.complete();
     }
     savedAtMark = requests.saved();
-    call = home.notes.keep(call, requests.noted(savedAtMark));
+    call = call.with(call.history().sending(requests.noted(savedAtMark)));
   }
 
   /**
@@ -192,9 +190,7 @@ final class InFlightCall {
 
   /** Tells later leaders that something may still be sent. */
   private void noteLeftOpen() {
-    if (home.context.rows.format() >= Format.V3) {
-      call = call.with(call.history().withLeftOpen());
-    }
+    call = call.with(call.history().withLeftOpen());
   }
 
   private void charge(Http.Request outgoing) {
@@ -409,7 +405,7 @@ final class InFlightCall {
       sent.complete(sender.get());
       return;
     }
-    call = home.notes.keep(call, requests.noted(saved));
+    call = call.with(call.history().sending(requests.noted(saved)));
     home.context.rows.put(row, call);
     unsaved.add(() -> saveAndSend(outgoing, sent));
     home.context.afterCommit(
@@ -492,7 +488,7 @@ final class InFlightCall {
     }
     // A request that was asked for but not saved in the row has not left.
     int stored = call.history().requests().size();
-    call = home.notes.keep(call, requests.noted(requests.saved().subList(0, stored)));
+    call = call.with(call.history().sending(requests.noted(requests.saved().subList(0, stored))));
     if (hasOpenWork()) {
       noteLeftOpen();
     }

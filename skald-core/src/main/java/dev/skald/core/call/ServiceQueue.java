@@ -10,7 +10,6 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
@@ -85,11 +84,7 @@ final class ServiceQueue implements Row {
 
   private CallLine lineFor(CallQueue kind, Call call) {
     int action = actions.indexOf(call.action());
-    boolean shared =
-        kind == CallQueue.NEW
-            || kind == CallQueue.PARKED
-            || action < 0
-            || context.rows.format() < Format.V3;
+    boolean shared = kind == CallQueue.NEW || kind == CallQueue.PARKED || action < 0;
     return line(
         shared ? kind.ordinal() : CallLine.idOf(kind, action, call.purpose() == Call.Purpose.UNDO));
   }

@@ -13,7 +13,6 @@ import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.HexFormat;
@@ -120,8 +119,8 @@ public final class RefusedMessages {
 
   /** Has the messages that {@code receiver} has refused so far erased, but none that come later. */
   public void erase(Address receiver) {
-    // Release 0.2.0 takes it for granted that each entry has its message.
-    if (context.rows.format() >= Format.V3 && mayHaveRefused(receiver)) {
+
+    if (mayHaveRefused(receiver)) {
       erasures.add(Key.of(receiver.writeTo(erasures.key(0)).string(nextId())), Row.Raw.EMPTY);
     }
   }

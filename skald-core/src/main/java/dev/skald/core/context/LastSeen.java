@@ -4,12 +4,11 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Output;
 
 /**
  * When a shard last ran, while a slow clock may be holding the time of its batches back. The next
- * leader would otherwise take the difference for an outage. It is stored from format 3 on.
+ * leader would otherwise take the difference for an outage.
  */
 final class LastSeen {
   private static final Key KEY = Key.of(Table.BACKUP.key().u8(25));
@@ -42,9 +41,7 @@ final class LastSeen {
         time = 0;
         rows.delete(KEY);
       }
-    } else if (Math.abs(clocks.now() - time) >= STEP_MILLIS
-        && !clocks.awaitsPeers()
-        && rows.format() >= Format.V3) {
+    } else if (Math.abs(clocks.now() - time) >= STEP_MILLIS && !clocks.awaitsPeers()) {
       time = clocks.now();
       rows.put(KEY, new Stored(time));
     }

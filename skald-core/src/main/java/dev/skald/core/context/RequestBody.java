@@ -11,7 +11,6 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -68,19 +67,14 @@ public final class RequestBody {
 
   /** What to store, for {@link #repeats}. */
   public long fingerprint() {
-    return context.rows.format() >= Format.V3 ? BodyDigest.exact(handler, json) : weak;
+    return BodyDigest.exact(handler, json);
   }
 
   /** Takes what it has been read as, before a handler can change that. */
   public void wasReadAs(Object value) throws Failure {
-    if (context.rows.format() >= Format.V3) {
-      meaning =
-          context.user.runFirmly(
-              owner,
-              code(),
-              UserCode.inputOf("digest", json),
-              () -> ValueDigest.of(handler, value));
-    }
+    meaning =
+        context.user.runFirmly(
+            owner, code(), UserCode.inputOf("digest", json), () -> ValueDigest.of(handler, value));
   }
 
   /** What else to store for {@link #repeats}, from format 3 and once it has been read, or 0. */

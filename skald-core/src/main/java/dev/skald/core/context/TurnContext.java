@@ -7,7 +7,6 @@ import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.ServiceModel;
 import dev.skald.core.port.Observer;
-import dev.skald.core.wire.Format;
 import java.util.function.Supplier;
 
 /**
@@ -82,9 +81,9 @@ public sealed class TurnContext extends BatchContext permits Context {
     return own == 0 && restoration.covers(beganAt) ? markOf(beganAt) : own;
   }
 
-  /** See {@link Restoration#markOf}. It is 0 before format 3. */
+  /** See {@link Restoration#markOf}. */
   public long markOf(long beganAt) {
-    return rows.format() >= Format.V3 ? Restoration.markOf(beganAt) : 0;
+    return Restoration.markOf(beganAt);
   }
 
   /**

@@ -52,7 +52,7 @@ public final class Builds {
   private static final int AGREEMENT = 2;
   private static final int HISTORY = 3;
   private static final int NEXT = 4;
-  private static final int RETENTION = 5; // From format 3.
+  private static final int RETENTION = 5;
 
   private record Next(Manifest build, long digest, boolean firm, long lapsesAt, boolean forced) {}
 
@@ -118,12 +118,6 @@ public final class Builds {
     return stored == null ? Schema.empty() : Json.read(stored.bytes(), Schema.class);
   }
 
-  /** For a rehearsal's empty store, whose move to a new format would be logged as the cluster's. */
-  public static void beginAtNewestFormat(Rows rows) {
-    Agreement first = new Agreement(1, Format.newest(), null, null, 0);
-    rows.put(key(AGREEMENT, 0), new Row.Raw(first.writeTo(new Output(16)).toBytes()));
-  }
-
   BuildReport.Reply receive(int node, BuildReport report) {
     revisionByNode.put(node, report.revision());
     Manifest manifest = manifests.get(report.digest());
@@ -138,7 +132,7 @@ public final class Builds {
         manifest == null, report.revision() < committed.revision() ? committed : null);
   }
 
-  /** Takes a node's own retention, which it reports from format 3, or 0. */
+  /** Takes a node's own retention, or 0 if it gave none. */
   void noteRetention(int node, long millis) {
     if (millis != 0 && !Long.valueOf(millis).equals(retentionByNode.put(node, millis))) {
       changed = true;
@@ -215,6 +209,7 @@ public final class Builds {
     if (digestByNode.keySet().containsAll(nodes)) {
       format = Math.max(format, builds.stream().mapToInt(Manifest::format).min().orElse(format));
     }
+    builds.removeIf(build -> build.format() < Format.oldestWritten()); // They can never lead again.
     if (next != null) {
       builds.add(next.build());
     }
@@ -222,7 +217,7 @@ public final class Builds {
     builds.forEach(build -> everywhere.retainAll(build.parts()));
     builds.forEach(build -> everywhere.addAll(history.statesWithEveryField(build.schema())));
     Set<String> staying = next != null && next.firm() ? stayingIn(next.build()) : null;
-    long retention = format >= Format.V3 ? longestRetention(nodes) : 0;
+    long retention = longestRetention(nodes);
     if (!agreement.equals(
         new Agreement(agreement.revision(), format, everywhere, staying, retention))) {
       agree(new Agreement(agreement.revision() + 1, format, everywhere, staying, retention));

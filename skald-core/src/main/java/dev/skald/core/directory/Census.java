@@ -50,7 +50,7 @@ final class Census {
   }
 
   /** Unless stamps are in use, a report must be taken to be as new as its arrival. */
-  void take(int sender, Heartbeat heartbeat, boolean stamped) {
+  void take(int sender, Heartbeat heartbeat) {
     long now = loop.millis();
     heardAt.put(sender, now);
     aliveAt.put(sender, now);
@@ -60,9 +60,7 @@ final class Census {
       int shard = heartbeat.led().get(i).id();
       reports.put(shard, new Report(sender, now));
       cutOff.remove(shard);
-      if (!stamped) {
-        currentAt.put(shard, now);
-      } else if (stamp != null && i < heartbeat.groups().size()) {
+      if (stamp != null && i < heartbeat.groups().size()) {
         take(shard, heartbeat.groups().get(i), stamp, now);
       }
     }

@@ -12,7 +12,6 @@ import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -92,7 +91,7 @@ public final class Directory {
   public void receive(int sender, Input frame) {
     Heartbeat heartbeat = Heartbeat.read(frame);
     long now = context.loop.millis();
-    census.take(sender, heartbeat, stamps());
+    census.take(sender, heartbeat);
     builds.noteRetention(sender, heartbeat.retentionMillis());
     NodeSpec node = metadata.node(sender);
     // A node that has had no answer may be out of reach, and could take no copy.
@@ -137,11 +136,6 @@ public final class Directory {
     return context.env.topology().shards().stream().allMatch(shard -> census.knows(shard, since));
   }
 
-  /** Whether nodes date their reports, and say how their groups stand. */
-  private boolean stamps() {
-    return context.rows.format() >= Format.V3;
-  }
-
   private void tell(
       int node, long seen, long vouchedRun, List<Order> its, BuildReport.Reply reply) {
     MapUpdate update = metadata.since(seen);
@@ -157,7 +151,7 @@ public final class Directory {
             update,
             its,
             reply,
-            stamps() ? census.stamp() : null);
+            census.stamp());
     context.loop.send(node, heartbeatReply.toFrame());
   }
 
@@ -242,9 +236,7 @@ public final class Directory {
     long now = context.loop.millis();
     if (now - plannedAt >= PLAN_MILLIS) {
       plannedAt = now;
-      if (stamps()) {
-        setbacks.stalled(orders.values(), now).forEach(order -> giveUp(order, now));
-      }
+      setbacks.stalled(orders.values(), now).forEach(order -> giveUp(order, now));
       ClusterState state = state(now);
       builds.update(mayLead(state));
       if (!metadata.nodes().isEmpty()) {

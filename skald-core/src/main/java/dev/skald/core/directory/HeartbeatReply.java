@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param vouchedRun a run of the receiver, if the update has every shard that it was given before
  *     that began, or else 0
  * @param update all that the directory recorded after version {@code after}, up to {@code upTo}
- * @param stamp from the directory itself, from format 3
+ * @param stamp from the directory itself
  */
 record HeartbeatReply(
     int leader,

@@ -8,7 +8,6 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import java.util.List;
 import java.util.Map;
@@ -190,8 +189,7 @@ public final class Heartbeater {
     // Sending it denies that the sender's is current, as does a raise that waits for a leader.
     boolean outdated =
         Heartbeat.read(frame).build().revision() < known.revision()
-            || (known.format() >= Format.V3
-                && known.retentionMillis() < env.settings().retention().toMillis());
+            || known.retentionMillis() < env.settings().retention().toMillis();
     int leader = env.leaders().of(Directory.SHARD);
     int other = leader == env.node() ? Leaders.NOBODY : leader;
     loop.send(

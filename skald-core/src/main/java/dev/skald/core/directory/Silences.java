@@ -5,7 +5,6 @@ import dev.skald.core.context.BatchContext;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.Collection;
@@ -36,9 +35,7 @@ final class Silences {
   }
 
   void record(Collection<NodeSpec> nodes) {
-    if (context.rows.format() < Format.V3) {
-      return;
-    }
+
     long wait = census.rebuildAfter();
     long step = wait / STEPS;
     for (NodeSpec node : nodes) {

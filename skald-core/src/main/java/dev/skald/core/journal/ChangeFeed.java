@@ -40,7 +40,7 @@ public final class ChangeFeed {
   /** {@code retention} is how long the type's entries are kept. */
   public Response page(String type, Duration retention, String cursorText, int limit)
       throws Failure {
-    journal.provenance.begin();
+
     FeedCursor cursor = decode(cursorText);
     // The entries still unread may have been written under any retention since the cursor's.
     long kept =

@@ -149,7 +149,7 @@ public final class Journal {
     return cursor.signed() ? cursor.place() : confirm(owner, head, began, cursor.place());
   }
 
-  /** Release 0.2.0 signed nothing, and nor can a leader check another's signature in format 2. */
+  /** Finds the place of a cursor that this shard has not signed, by walking the journal. */
   private Head confirm(Address owner, Head head, long began, Head wanted) throws Failure {
     if (head.equals(wanted)) {
       return wanted;

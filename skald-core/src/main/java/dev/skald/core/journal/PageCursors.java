@@ -5,13 +5,11 @@ import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import dev.skald.core.wire.Sha256;
 import java.security.MessageDigest;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Signs the cursors of journals' pages. A cursor is a place among the entries of all the shard's
@@ -29,14 +27,10 @@ final class PageCursors {
 
   private final BatchContext context;
 
-  /** In format 2 it can't be stored, and so lasts only as long as the leadership. */
-  private Row.@Nullable Raw secret;
-
   PageCursors(BatchContext context) {
     this.context = context;
   }
 
-  /** It starts with the bare place, which is all that release 0.2.0 reads or writes. */
   byte[] write(Address owner, Head place, long began) {
     return place.writeTo(new Output(48)).varint(began).raw(sign(owner, place, began)).toBytes();
   }
@@ -62,14 +56,8 @@ final class PageCursors {
     if (stored != null) {
       return stored.bytes();
     }
-    if (secret == null) {
-      secret =
-          new Row.Raw(
-              new Output(16).i64(context.loop.secret()).i64(context.loop.secret()).toBytes());
-    }
-    if (context.rows.format() >= Format.V3) {
-      context.rows.put(SECRET, secret);
-    }
-    return secret.bytes();
+    byte[] secret = new Output(16).i64(context.loop.secret()).i64(context.loop.secret()).toBytes();
+    context.rows.put(SECRET, new Row.Raw(secret));
+    return secret;
   }
 }

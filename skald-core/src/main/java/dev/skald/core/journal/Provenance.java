@@ -4,7 +4,6 @@ import dev.skald.core.context.BatchContext;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
@@ -15,7 +14,7 @@ import java.util.Set;
 /**
  * Records which leadership wrote each of a shard's batches, and how long it kept each type's
  * entries. A batch's number says neither: a copy that is put back uses the same numbers again, and
- * an expired block leaves no trace. Nothing is recorded in format 2.
+ * an expired block leaves no trace.
  */
 final class Provenance {
   /** The mark of a batch from before the first record. */
@@ -43,30 +42,19 @@ final class Provenance {
 
   private final BatchContext context;
   private final Set<String> typesRecorded = new HashSet<>();
-  private boolean recording;
 
   /** Marks the batches from the open one on as this leadership's. */
   Provenance(BatchContext context) {
     this.context = context;
-    begin();
-  }
 
-  /**
-   * The format may be agreed at any time, and a new leader may hear of that later than the last.
-   */
-  boolean begin() {
-    if (!recording && (context.rows.format() >= Format.V3 || !leaderships().isEmpty())) {
-      recording = true;
-      List<Leadership> all = new ArrayList<>(leaderships());
-      if (all.size() == MOST_LEADERSHIPS) {
-        // A mark that no cursor has, in place of the two oldest.
-        all.removeFirst();
-        all.set(0, new Leadership(0, newMark()));
-      }
-      all.add(new Leadership(context.rows.batch(), newMark()));
-      context.rows.put(LEADERSHIPS, new Leaderships(all));
+    List<Leadership> all = new ArrayList<>(leaderships());
+    if (all.size() == MOST_LEADERSHIPS) {
+      // A mark that no cursor has, in place of the two oldest.
+      all.removeFirst();
+      all.set(0, new Leadership(0, newMark()));
     }
-    return recording;
+    all.add(new Leadership(context.rows.batch(), newMark()));
+    context.rows.put(LEADERSHIPS, new Leaderships(all));
   }
 
   private long newMark() {
@@ -89,7 +77,7 @@ final class Provenance {
 
   /** An entry of that type is being written. One leadership has one retention for each type. */
   void writing(String type, int retentionSeconds) {
-    if (begin() && typesRecorded.add(type)) {
+    if (typesRecorded.add(type)) {
       byte[] batch = new Output(10).varint(context.rows.batch()).toBytes();
       context.rows.put(Key.of(retentionsOf(type).i32(retentionSeconds)), new Row.Raw(batch));
     }

@@ -6,7 +6,6 @@ import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +39,8 @@ public final class Redactor {
 
   /** The same for one of very many journals. Each block is then rewritten once for them all. */
   public void addInBulk(Address owner, Head head) {
-    // A leader of release 0.2.0 takes only the rows that are due at 0.
-    add(owner, head, context.rows.format() >= Format.V3 ? LAST_RANK - head.batch() : 0);
+
+    add(owner, head, LAST_RANK - head.batch());
   }
 
   /**

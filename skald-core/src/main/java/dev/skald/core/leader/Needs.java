@@ -72,8 +72,7 @@ public final class Needs {
     // Until the parts that are leaving may no longer be used, messages for them keep coming.
     if (from.equals(FIRST)
         && context.agreement().staying() != null
-        && !outbox.forEachUnconfirmed(
-            message -> StoredWork.partsNeeded(context.rows, message, needed))) {
+        && !outbox.forEachUnconfirmed(message -> StoredWork.partsNeeded(message, needed))) {
       needed.accept("whatever a backlog of messages is for");
     }
     int left = ROWS_PER_PAGE;
@@ -113,7 +112,7 @@ public final class Needs {
           SagaNeeds.partsNeeded(rows, Address.read(key.from(Table.OWNER_AT)), needed);
       case CALL -> Calls.partsNeeded(rows, key, needed);
       case OUTBOX ->
-          Outbox.forEachStored(rows, key, message -> StoredWork.partsNeeded(rows, message, needed));
+          Outbox.forEachStored(rows, key, message -> StoredWork.partsNeeded(message, needed));
       default -> StoredWork.partsNeeded(rows, table, key, needed);
     }
   }

@@ -11,7 +11,6 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.HashSet;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a copy of an operator's command the first one's answer, since any browser or proxy may send
- * a request twice. The answers are stored from format 3, and expire like those of clients' calls.
+ * a request twice. The answers are stored, and expire like those of clients' calls.
  */
 final class RepeatedCommands {
   /** Carries a command out, and answers in the batch that holds the last of its effects. */
@@ -120,7 +119,7 @@ final class RepeatedCommands {
     if (earlier != null) {
       answer.accept(earlier.response);
     } else {
-      command.run(listed && context.rows.format() >= Format.V3 ? remembering(key, answer) : answer);
+      command.run(listed ? remembering(key, answer) : answer);
     }
   }
 

@@ -38,7 +38,6 @@ import dev.skald.core.request.Request;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -348,7 +347,7 @@ final class BufferedTurn implements Turn<Object> {
    * part of it, since that time may be all that tells two purchases apart.
    */
   private long nameOfDated(Address saga, byte @Nullable [] undated) {
-    return undated == null || context.rows.format() < Format.V3
+    return undated == null
         ? 0
         : BodyDigest.loose("dated", undated) ^ nextNonce(saga.toString(), "input");
   }
@@ -504,11 +503,7 @@ final class BufferedTurn implements Turn<Object> {
 
   private ReplyTo replyFrom(Saga<?, ?> saga, String id, String what, Callback<Object, ?> callback) {
     String to = address(saga.name(), "A saga's id", id).toString();
-    return replyTo(
-        callback,
-        isNamed()
-            ? useShard(() -> context.rows.format() >= Format.V3 ? nextNonce(to, what) : 0L)
-            : 0);
+    return replyTo(callback, isNamed() ? useShard(() -> nextNonce(to, what)) : 0);
   }
 
   private ReplyTo replyTo(Callback<Object, ?> callback, long cause) {

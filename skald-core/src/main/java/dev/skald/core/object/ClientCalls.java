@@ -29,7 +29,6 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;
@@ -97,7 +96,7 @@ final class ClientCalls {
     }
     Response response = run(address, request, key, body);
     body.spendNonce(key);
-    Head entry = context.rows.format() >= Format.V3 ? journalOf(address) : Head.NONE;
+    Head entry = journalOf(address);
     context.rows.put(
         key, new Remembered(context.expiry(), body.fingerprint(), response, entry, body.meaning()));
     return response;

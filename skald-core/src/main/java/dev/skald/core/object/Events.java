@@ -18,7 +18,6 @@ import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Output;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +60,7 @@ final class Events {
     this.steps = steps;
   }
 
-  void deliver(Envelope.Event given) {
-    // It may have to be stored, and format 2 has no place for its cause.
-    Envelope.Event event = context.rows.format() >= Format.V3 ? given : given.causedBy(0);
+  void deliver(Envelope.Event event) {
     ObjectRow object = ObjectRow.load(context.rows, event.to());
     Parking.Queue queue = parking.find(object, event.from());
     CodeName code = codeOf(event);

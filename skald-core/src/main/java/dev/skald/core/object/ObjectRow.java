@@ -7,7 +7,6 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;
@@ -70,7 +69,7 @@ final class ObjectRow implements Row {
 
   void save(Rows rows) {
     if (journal.number() <= 1) {
-      journalBegan = rows.format() >= Format.V3 ? journal.batch() : 0;
+      journalBegan = journal.batch();
     }
     if (state.length == 0 && journal.number() == 0 && life == 0 && parkedEvents == 0) {
       rows.delete(key);

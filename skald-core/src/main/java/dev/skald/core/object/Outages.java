@@ -5,7 +5,6 @@ import dev.skald.core.context.Outage;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
@@ -13,8 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's latest outages. They are stored from format 3 on, since the leader may change again
- * before every schedule has fired.
+ * A shard's latest outages. They are stored , since the leader may change again before every
+ * schedule has fired.
  */
 final class Outages {
   private static final Key KEY = Key.of(Table.BACKUP.key().u8(24));
@@ -35,7 +34,6 @@ final class Outages {
 
   private final BatchContext context;
   private final List<Outage> known = new ArrayList<>();
-  private boolean unsaved;
 
   Outages(BatchContext context) {
     this.context = context;
@@ -54,16 +52,9 @@ final class Outages {
         known.removeFirst();
       }
       known.add(last);
-      unsaved = true;
-    }
-    if (unsaved && stores()) {
-      unsaved = false;
+
       context.rows.put(KEY, new Stored(List.copyOf(known)));
     }
-  }
-
-  private boolean stores() {
-    return context.rows.format() >= Format.V3;
   }
 
   /** The longest time for which the shard has been down since work fell {@code due}, if any. */
@@ -76,7 +67,6 @@ final class Outages {
         longest = part;
       }
     }
-    // In format 2 a schedule can't remember an outage while it works off what was due before it.
-    return longest == null || stores() ? longest : new Outage(due, longest.until());
+    return longest;
   }
 }

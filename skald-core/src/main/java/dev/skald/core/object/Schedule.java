@@ -5,7 +5,6 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.Outage;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Row;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
@@ -154,11 +153,5 @@ record Schedule(
         0,
         Occurrences.offsetAt(recurrence, next),
         outage != null && next <= outage.until() ? outage : null);
-  }
-
-  Schedule inFormat(int format) {
-    return format >= Format.V3
-        ? this
-        : new Schedule(handler, body, rule, occurrence, due, failures, null, null);
   }
 }

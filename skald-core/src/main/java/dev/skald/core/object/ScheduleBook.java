@@ -60,7 +60,7 @@ final class ScheduleBook {
       }
     }
     if (after != null) {
-      timers.add(timerKey(timer, after.due()), after.inFormat(context.rows.format()));
+      timers.add(timerKey(timer, after.due()), after);
       context.rows.insert(row, new DueAt(after.due()));
     }
   }

@@ -25,22 +25,21 @@ public final class StoredWork {
       case STEP_KEY -> {
         StepKeys.Taken taken = rows.require(key, StepKeys.Taken::read);
         if (taken.object() != null) {
-          stepNeeds(rows, taken.object().type(), taken.handler(), needed);
+          stepNeeds(taken.object().type(), taken.handler(), needed);
         }
       }
-      case PARKED_EVENT -> partsNeeded(rows, rows.require(key, Envelope.ForHandler::read), needed);
+      case PARKED_EVENT -> partsNeeded(rows.require(key, Envelope.ForHandler::read), needed);
       case REFUSED_MESSAGE ->
-          partsNeeded(
-              rows, Envelope.read(new Input(rows.require(key, Row.Raw::read).bytes())), needed);
+          partsNeeded(Envelope.read(new Input(rows.require(key, Row.Raw::read).bytes())), needed);
       default -> throw new IllegalArgumentException(table + " holds no work of objects");
     }
   }
 
   /** The same for a message that has yet to be handled. */
-  public static void partsNeeded(Rows rows, Envelope message, Consumer<String> needed) {
+  public static void partsNeeded(Envelope message, Consumer<String> needed) {
     switch (message) {
       case Envelope.Step step when step.undoable() ->
-          stepNeeds(rows, step.to().type(), step.handler(), needed);
+          stepNeeds(step.to().type(), step.handler(), needed);
       case Envelope.ForHandler any -> needed.accept(Parts.handler(any.to().type(), any.handler()));
       case Envelope.Start start ->
           needed.accept(
@@ -49,10 +48,8 @@ public final class StoredWork {
     }
   }
 
-  private static void stepNeeds(Rows rows, String type, String step, Consumer<String> needed) {
+  private static void stepNeeds(String type, String step, Consumer<String> needed) {
     needed.accept(Parts.handler(type, step));
-    if (rows.format() >= Parts.FIRST_FORMAT_WITH_UNDOS) {
-      needed.accept(Parts.undo(type, step));
-    }
+    needed.accept(Parts.undo(type, step));
   }
 }

@@ -9,7 +9,6 @@ import dev.skald.core.context.Environment;
 import dev.skald.core.context.RejoinPacer;
 import dev.skald.core.context.ShardClock;
 import dev.skald.core.context.SlowCode;
-import dev.skald.core.directory.Builds;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.leader.Leader;
@@ -67,9 +66,8 @@ public final class Rehearsal {
       CommittedState state = new CommittedState(new EmptyStore());
       ShardClock clock = new ShardClock(loop, shard, 0);
       Context context = new Context(env, shard, loop, state, clock, new Counters());
-      if (shard.id() == Directory.SHARD) {
-        Builds.beginAtNewestFormat(context.rows);
-      }
+      if (shard.id() == Directory.SHARD) {}
+
       parts.put(shard.id(), new Part(state, new Leader(context)));
     }
   }

@@ -6,7 +6,6 @@ import dev.skald.core.replication.RaftMessage.Lagging;
 import dev.skald.core.replication.RaftMessage.Seek;
 import dev.skald.core.replication.RaftMessage.TimeoutNow;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -274,9 +273,7 @@ final class LeaderState {
 
   private void compare(FollowerProgress follower, FollowerProgress other) {
     excludeIfSilent(follower, other);
-    if (!follower.heardWithin(JUST_NOW_MILLIS)
-        && other.answering()
-        && context.format >= Format.V3) {
+    if (!follower.heardWithin(JUST_NOW_MILLIS) && other.answering()) {
       // If only the link has failed, leaving it out would make the shard depend on this leader.
       context.send(other.peer, new Seek(follower.peer));
     }

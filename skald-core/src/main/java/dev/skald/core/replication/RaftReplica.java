@@ -85,11 +85,6 @@ public final class RaftReplica implements Replica {
     this.leastTerm = leastTerm;
   }
 
-  @Override
-  public void setFormat(int format) {
-    context.format = format;
-  }
-
   private void announceCommit() {
     LeaderState leading = leaderState();
     if (leading != null) {

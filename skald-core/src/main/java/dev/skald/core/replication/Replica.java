@@ -88,9 +88,6 @@ public interface Replica {
    */
   void onRecovered(ToIntFunction<List<Log.Entry>> leastTerm);
 
-  /** Says which format version the cluster has agreed on. Until then it sends only the oldest. */
-  void setFormat(int format);
-
   /** Whether the entry at {@code position} was certainly not committed when this replica began. */
   boolean predates(Position position);
 

@@ -5,7 +5,6 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Output;
 import java.util.List;
 
@@ -21,9 +20,6 @@ final class ReplicaContext {
 
   /** See {@link Replica#setReluctant}. */
   boolean reluctant;
-
-  /** See {@link Replica#setFormat}. */
-  int format = Format.oldestWritten();
 
   private final Replica.Owner owner;
 

@@ -26,11 +26,6 @@ public sealed interface Request {
     return Format.oldestWritten();
   }
 
-  /** The same request, less anything that it can do without and that format lacks. */
-  default Request inFormat(int agreed) {
-    return this;
-  }
-
   /** It goes to the shard that holds this hash. */
   int hash();
 
@@ -265,10 +260,6 @@ public sealed interface Request {
 
   /** An operator's {@link Cancel}, which is a conflict if the saga runs at another step. */
   record CancelAt(Address address, String caller, String step) implements Addressed {
-    @Override
-    public int format() {
-      return Format.V3;
-    }
 
     @Override
     public void check() {
@@ -295,17 +286,6 @@ public sealed interface Request {
     }
 
     @Override
-    public int format() {
-      return idempotencyKey.isEmpty() ? Format.oldestWritten() : Format.V3;
-    }
-
-    /** An operator may need a retry to get an upgrade finished. */
-    @Override
-    public Retry inFormat(int agreed) {
-      return agreed >= Format.V3 ? this : new Retry(address);
-    }
-
-    @Override
     public void check() {
       Addressed.super.check();
       if (!idempotencyKey.isEmpty()) {
@@ -320,20 +300,10 @@ public sealed interface Request {
   }
 
   /** Blocking code of that call has outlived its attempt, and is still running on {@code node}. */
-  record StillRunning(Address address, String callKey, int node) implements Addressed {
-    @Override
-    public int format() {
-      return Format.V3;
-    }
-  }
+  record StillRunning(Address address, String callKey, int node) implements Addressed {}
 
   /** Ends a quarantine. Unlike {@link Retry}, it leaves calls and refused messages alone. */
-  record Lift(Address address) implements Addressed {
-    @Override
-    public int format() {
-      return Format.V3;
-    }
-  }
+  record Lift(Address address) implements Addressed {}
 
   /**
    * Discards a message that an object or a saga refused, and gives {@code {"dismissed": 0 or 1}}.

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.deploy.Agreement;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Loop;
@@ -13,7 +12,6 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import java.util.ArrayList;
@@ -128,8 +126,7 @@ public final class Gateway {
   }
 
   /** Calls {@code done} once, with an answer for each request. */
-  public void submit(List<Request> asked, Consumer<List<Response>> done) {
-    List<Request> requests = inAgreedFormat(asked);
+  public void submit(List<Request> requests, Consumer<List<Response>> done) {
     long now = loop.millis();
     if (requests.size() == 1 && faultIn(requests.getFirst()) == null) {
       ShardSpec shard = clusterMap.topology().shardOf(requests.getFirst().hash());
@@ -156,14 +153,6 @@ public final class Gateway {
         admit(group, now);
       }
     }
-  }
-
-  /** A node that has yet to hear of the agreement gives nothing up, since it may be the newest. */
-  private List<Request> inAgreedFormat(List<Request> requests) {
-    Agreement agreed = clusterMap.agreement();
-    return agreed.format() >= Format.V3 || agreed.revision() == 0
-        ? requests
-        : requests.stream().map(request -> request.inFormat(agreed.format())).toList();
   }
 
   /** A group that finds no room for its answers is refused before it has run. */

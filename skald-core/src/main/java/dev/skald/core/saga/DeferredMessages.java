@@ -8,7 +8,6 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 
@@ -53,7 +52,7 @@ final class DeferredMessages {
   /** Says whether it could be kept. The caller has the saga {@link #waitLonger}. */
   boolean add(SagaRow saga, Envelope message, String reason) {
     Queue queue = saga.deferred != null ? saga.deferred : new Queue(0, 0, 0, reason, false);
-    if (context.rows.format() < Format.V3 || queue.bytes > MAX_BYTES) {
+    if (queue.bytes > MAX_BYTES) {
       return false;
     }
     Output stored = new Output(256);

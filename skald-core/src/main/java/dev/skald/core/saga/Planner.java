@@ -152,7 +152,7 @@ final class Planner {
     List<String> leaving =
         pieces.stream()
             .filter(piece -> !piece.branch().isWait())
-            .map(piece -> partOf(saga, piece, agreement))
+            .map(piece -> partOf(saga, piece))
             .filter(agreement::isLeaving)
             .toList();
     if (!leaving.isEmpty()
@@ -177,12 +177,9 @@ final class Planner {
     return false;
   }
 
-  private static String partOf(SagaRow saga, Piece piece, Agreement agreement) {
+  private static String partOf(SagaRow saga, Piece piece) {
     Branch branch = piece.branch();
-    boolean undoable =
-        branch.kind == Branch.Kind.OBJECT
-            && saga.status == SagaRow.Status.RUNNING
-            && agreement.format() >= Parts.FIRST_FORMAT_WITH_UNDOS;
+    boolean undoable = branch.kind == Branch.Kind.OBJECT && saga.status == SagaRow.Status.RUNNING;
     return undoable ? Parts.undo(branch.target.type(), piece.name()) : branch.part(piece.name());
   }
 

@@ -16,7 +16,6 @@ import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -364,7 +363,7 @@ final class SagaMachine {
   private void launch(SagaRow saga, SagaModel model, List<Planner.Piece> pieces) {
     boolean finishing = saga.status == SagaRow.Status.FINISHING;
     boolean sameTerms = Deadlines.followsPlan(saga, model);
-    if (sameTerms && saga.stages == 0 && context.rows.format() >= Format.V3) {
+    if (sameTerms && saga.stages == 0) {
       saga.timeOuts = Deadlines.timeOutsOf(model);
     }
     long since = readySince(saga);
@@ -520,7 +519,7 @@ final class SagaMachine {
   private void end(SagaRow saga, SagaRow.Status status) {
     boolean completed = status == SagaRow.Status.COMPLETED;
     saga.status = status;
-    saga.endedVersion = context.rows.format() >= Format.V3 ? saga.terms.version() : 0;
+    saga.endedVersion = saga.terms.version();
     journal.ended(saga);
     ReplyTo replyTo = saga.hasCallback ? store.origin(saga).replyTo() : null;
     if (replyTo != null) {
@@ -530,10 +529,7 @@ final class SagaMachine {
               : replyTo.refused(saga.address, saga.reason);
       // The saga names it, since another request may start it after a restore.
       long cause = Nonces.forCallback(saga.nonce, "ended");
-      outbox.post(
-          context.rows.format() >= Format.V3
-              ? outcome.causedBy(cause).unsure(unsureAt(saga))
-              : outcome);
+      outbox.post(outcome.causedBy(cause).unsure(unsureAt(saga)));
     }
     deferred.sendAgain(saga);
     store.retire(saga);

@@ -12,7 +12,6 @@ import dev.skald.core.port.Store;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Rows;
-import dev.skald.core.wire.Format;
 import java.util.function.LongBinaryOperator;
 
 /** Tells a replica's store what time has passed, so that its rows expire without any commit. */
@@ -62,7 +61,7 @@ final class ExpiryClock {
     Agreement agreement = env.clusterMap().agreement();
     long retention = agreement.retentionOr(env.settings().retention());
     // Until it has the shard's record, a replica can't tell by how much the retention has grown.
-    boolean lacksRecord = agreement.format() >= Format.V3 && !hasRecord;
+    boolean lacksRecord = !hasRecord;
     long advanced = state.time() - reviewedUpTo;
     if (state.time() != 0
         && (loop.millis() >= reviewAt || advanced > (lacksRecord ? 0 : REVIEW_MILLIS))) {

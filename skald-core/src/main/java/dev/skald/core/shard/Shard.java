@@ -404,7 +404,7 @@ final class Shard implements Replica.Owner {
     if (replica.fetching()) {
       env.rejoinPacer().mayFetch(spec.id(), loop.millis());
     }
-    replica.setFormat(env.clusterMap().agreement().format());
+
     replica.setReluctant(willingness != Willingness.WILLING);
     if (willingness == Willingness.WILLING && trouble().isEmpty()) {
       placement.tick(spec, replica, checkpoints);

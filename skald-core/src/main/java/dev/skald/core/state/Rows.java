@@ -2,7 +2,6 @@ package dev.skald.core.state;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.skald.core.port.Log;
 import dev.skald.core.state.Slots.Slot;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
@@ -314,10 +313,7 @@ public final class Rows {
     for (int i = 0; i < open.size(); i++) {
       write(open.get(i), out);
     }
-    if (out.size() >= Log.MAX_PAYLOAD && format() < Format.V3) {
-      // Committed, it would halt every replica of an older release at each start.
-      throw new IllegalStateException("A batch of " + out.size() + " bytes is too long");
-    }
+
     seals++;
     List<Slot> spare = sealed;
     sealed = open;

@@ -11,8 +11,8 @@ public enum Table {
   /** One batch's journal entries, by retention and batch number. */
   JOURNAL(Store.JOURNAL_TABLE),
   /**
-   * The answer to a client's call, by object and idempotency key. From format 3, also the answer to
-   * an operator's command, and how often a request has been given a nonce. All expire.
+   * The answer to a client's call, by object and idempotency key. Also the answer to an operator's
+   * command, and how often a request has been given a nonce. All expire.
    */
   CLIENT_KEY(2),
   /** A saga's progress or, until it expires, its outcome. */
@@ -76,9 +76,7 @@ public enum Table {
   PAUSE(35),
   /** A journal whose entries are still to be blanked. */
   REDACTION(37),
-  /**
-   * A deleted object or a purged saga whose refused messages are still to be erased. From format 3.
-   */
+  /** A deleted object or a purged saga whose refused messages are still to be erased. */
   REFUSAL_ERASURE(38);
 
   /** Where the address starts in a key made by {@link #key(Address)}. */

@@ -51,21 +51,14 @@ public final class LoneShard implements Loop {
 
   /** What a new leader would find: all that has been committed, and nothing else. */
   public BatchContext.Replica replica() {
-    return replica(Format.oldestWritten());
-  }
 
-  public BatchContext leaderAt(int format) {
-    return new BatchContext(replica(format));
-  }
-
-  private BatchContext.Replica replica(int format) {
     return new BatchContext.Replica(
         shard,
         this,
         state,
         new ShardClock(this, shard, 0),
         Settings.DEFAULT,
-        () -> format,
+        Format::oldestWritten,
         Settings.DEFAULT.retention()::toMillis,
         () -> true);
   }

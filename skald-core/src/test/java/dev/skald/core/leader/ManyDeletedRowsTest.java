@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.LoneShard;
 import dev.skald.core.context.StalledWork;
@@ -14,7 +15,6 @@ import dev.skald.core.request.Response;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,7 +64,7 @@ class ManyDeletedRowsTest {
   @Test
   void itsDeletionPassesFewOfThem() {
     bury(Table.REFUSED_MESSAGE);
-    RefusedMessages refused = new RefusedMessages(shard.leaderAt(Format.V3));
+    RefusedMessages refused = new RefusedMessages(new BatchContext(shard.replica()));
 
     refused.erase(OWNER);
 

@@ -94,15 +94,13 @@ class OccurrencesTest {
         .isEqualTo(Instant.parse("2027-01-17T" + expected + ":00Z").toEpochMilli());
   }
 
-  @ParameterizedTest
-  @CsvSource({"2,", "3,Z"})
-  void theOffsetIsStoredFromFormatThreeOn(int format, ZoneOffset expected) {
+  @Test
+  void theOffsetIsStored() {
     Output row = new Output(64);
     Schedule.of("tick", new byte[0], Recurrence.cron("@daily", LONDON), 1_800_000_000_000L)
-        .inFormat(format)
         .writeTo(row);
 
-    assertThat(Schedule.read(new Input(row.toBytes())).offset()).isEqualTo(expected);
+    assertThat(Schedule.read(new Input(row.toBytes())).offset()).isEqualTo(ZoneOffset.UTC);
   }
 
   private static List<String> firings(String cron, String after, int count) {

@@ -2,7 +2,6 @@ package dev.skald.core.replication;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Position;
-import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
@@ -100,7 +99,7 @@ final class Group {
 
   void start(int node) {
     runs[node] = new Run(this, node);
-    runs[node].replica.setFormat(Format.newest());
+
     runs[node].replica.start();
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -34,13 +35,13 @@ class RowsTest {
 
   @Test
   void aLeaderThatHasNotHeardOfTheAgreementKeepsToTheShardsFormat() {
-    Rows earlier = new Rows(state, () -> Format.V3);
-    assertThat(rows.format()).isEqualTo(Format.oldestWritten());
-    state.apply(new Position(1, 1), earlier.seal(0));
+    IntSupplier outdated = () -> Format.newest() - 1;
+    assertThat(new Rows(state, outdated).format()).isEqualTo(Format.oldestWritten());
+    state.apply(new Position(1, 1), new Rows(state, Format::newest).seal(0));
 
-    state.apply(new Position(2, 2), new Rows(state, Format::oldestWritten).seal(0));
+    state.apply(new Position(2, 2), new Rows(state, outdated).seal(0));
 
-    assertThat(new Rows(state, Format::oldestWritten).format()).isEqualTo(Format.V3);
+    assertThat(new Rows(state, outdated).format()).isEqualTo(Format.newest());
   }
 
   /** Half of these stay decoded after their commit. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param format the format version to write. It never goes down.
  * @param everywhere the parts that every node and the announced next build have; null if unknown
  * @param staying the parts that the next build has, once others may not be used; otherwise null
- * @param retentionMillis the longest retention of any node, from format 3, or 0 if unknown
+ * @param retentionMillis the longest retention of any node, or 0 if unknown
  */
 public record Agreement(
     long revision,
@@ -31,17 +31,18 @@ public record Agreement(
   public static Agreement read(Input in) {
     long revision = in.varlong();
     int format = in.varint();
-    return new Agreement(
-        revision,
-        format,
-        readParts(in),
-        readParts(in),
-        format >= Format.V3 && in.remaining() > 0 ? in.varlong() : 0);
+    Set<String> everywhere = readParts(in);
+    Set<String> staying = readParts(in);
+    long retentionMillis = in.remaining() > 0 ? in.varlong() : 0;
+    // Builds of an older format can't run beside this one, so what they lacked no longer counts.
+    return format < Format.oldestWritten()
+        ? new Agreement(revision, Format.oldestWritten(), null, null, retentionMillis)
+        : new Agreement(revision, format, everywhere, staying, retentionMillis);
   }
 
   public Output writeTo(Output out) {
     writeParts(staying, writeParts(everywhere, out.varint(revision).varint(format)));
-    return format >= Format.V3 ? out.varint(retentionMillis) : out;
+    return out.varint(retentionMillis);
   }
 
   /** For how long a node whose own retention is that must remember keys and ended sagas. */

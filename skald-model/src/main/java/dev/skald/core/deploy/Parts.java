@@ -1,13 +1,10 @@
 package dev.skald.core.deploy;
 
-import dev.skald.core.wire.Format;
 import java.util.HexFormat;
 import java.util.Set;
 
 /** Names the pieces of an application that stored work can refer to. Operators see these names. */
 public final class Parts {
-  /** The manifests of earlier formats name no {@link #undo}. */
-  public static final int FIRST_FORMAT_WITH_UNDOS = Format.V3;
 
   private static final String ACTION = "action ";
 

@@ -111,14 +111,6 @@ public record Schema(SortedMap<String, State> states, SortedMap<String, Integer>
     states.merge(COMMANDS, new State(0, new TreeSet<>(Set.of(javaName))), State::union);
   }
 
-  /** The commands' results that have more migrations here than in {@code other}. */
-  public List<String> commandResultsMigratedBeyond(Schema other) {
-    return lines(COMMANDS).stream()
-        .filter(
-            name -> other.migrationsOf(name, lines(NAMES + name)) < migrationsOf(name, Set.of()))
-        .toList();
-  }
-
   private static String shapeKey(String type, int version) {
     return SHAPE + version + " " + type;
   }

@@ -2,15 +2,13 @@ package dev.skald.core.wire;
 
 /**
  * The versions of the encoding of everything that nodes store and send each other. Release 0.1.0
- * has version 1, 0.2.0 has version 2, and 0.3.0 has version 3. {@code docs/compatibility.md} has
- * the policy.
+ * has version 1, 0.2.0 has version 2, 0.3.0 has version 3 and 0.4.0 has version 4. {@code
+ * docs/compatibility.md} has the policy.
  *
  * <p>A node writes the version that its cluster has agreed on, which may be below {@link #newest}.
  * The bounds are methods, so that the compiler copies them into no other class.
  */
 public final class Format {
-  /** The version of release 0.3.0. Write what it added only once the cluster has agreed on it. */
-  public static final int V3 = 3;
 
   private Format() {}
 
@@ -21,12 +19,12 @@ public final class Format {
 
   /** The oldest version that this release writes and sends, until its cluster agrees on a newer. */
   public static int oldestWritten() {
-    return 2;
+    return 4;
   }
 
   /** The newest version that this release reads and writes. */
   public static int newest() {
-    return 3;
+    return 4;
   }
 
   public static boolean isReadable(int version) {

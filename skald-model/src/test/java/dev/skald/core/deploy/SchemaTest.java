@@ -122,18 +122,6 @@ class SchemaTest {
     }
   }
 
-  @Test
-  void aNewMigrationOfACommandsResultIsKnownAsSuch() {
-    App app = App.named("shop").object("scales", new Scales());
-    Schema migrating =
-        of(
-            app.migration(Pay.class, Long.class, Pay::new)
-                .migration(Zip.class, String.class, Zip::new));
-
-    assertThat(migrating.commandResultsMigratedBeyond(of(app))).containsExactly("SchemaTest.Pay");
-    assertThat(migrating.commandResultsMigratedBeyond(migrating)).isEmpty();
-  }
-
   /** All that release 0.2.0 recorded of a build with that state. */
   private static Schema inFormat2(Object state) {
     Schema history = Schema.empty();

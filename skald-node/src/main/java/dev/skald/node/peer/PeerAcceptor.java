@@ -59,6 +59,14 @@ final class PeerAcceptor {
     channel.closeFuture().addListener(done -> known.trySuccess(null));
   }
 
+  private static String otherRelease(int oldest, int newest) {
+    return newest < Format.oldestWritten()
+        ? "it runs an older release of Skald (format %d), which can't run beside this one (format %d). Stop it, and start it on this release"
+            .formatted(newest, Format.oldestWritten())
+        : "it runs a newer release of Skald (format %d), which can't run beside this one (format %d). Upgrade this node"
+            .formatted(oldest, Format.newest());
+  }
+
   private final class Handshake implements HandshakeLimit.Waiter {
     private final LoopTransport port;
     private final Channel channel;
@@ -110,8 +118,7 @@ final class PeerAcceptor {
             channel.remoteAddress(),
             magic != MAGIC
                 ? "it is not a Skald node (clients use the HTTP port)"
-                : "it speaks formats up to %d, and this node %d to %d"
-                    .formatted(newest, Format.oldestWritten(), Format.newest()));
+                : otherRelease(oldest, newest));
         channel.close();
         return;
       }

@@ -3,13 +3,11 @@ package dev.skald.testkit.cluster;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.host.CutReader;
 import dev.skald.core.host.Restore;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
-import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Output;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -44,12 +42,8 @@ public final class Snapshot {
 
     /** Makes one attempt, which any fault may spoil. */
     public Snapshot take() throws IOException {
-      return take(true);
-    }
 
-    /** Without {@code hold}, it does as with a cluster in which some node runs release 0.2.0. */
-    public Snapshot take(boolean hold) throws IOException {
-      Snapshot snapshot = new Snapshot(backup.cut(hold));
+      Snapshot snapshot = new Snapshot(backup.cut());
       for (ShardCut cut : snapshot.cuts) {
         Output store = new Output(1024);
         for (int i = 0; i < cut.parts().size(); i++) {
@@ -76,11 +70,6 @@ public final class Snapshot {
         answers.add(send(request, Backup.Reached.class));
       }
       return answers;
-    }
-
-    @Override
-    public BuildsView builds() throws IOException {
-      return send(new Request.Cluster("builds", "", Bytes.EMPTY), BuildsView.class);
     }
 
     private <T> T send(Request request, Class<T> type) throws IOException {
