@@ -8,11 +8,14 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.AsciiString;
 import java.net.InetAddress;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection, which carries one request at a time. */
 final class Http1Connection extends ServiceConnection {
+  private static final AsciiString KEEP_ALIVE = AsciiString.cached("keep-alive");
+
   private final ResponseReader reader;
   private @Nullable ChannelFuture written;
   private boolean answered;
@@ -33,19 +36,16 @@ final class Http1Connection extends ServiceConnection {
   @Override
   void write(OutboundRequest request) {
     reader.expect(request);
-    written =
-        request
-            .writeTo(channel, pool.forwarder())
-            .addListener(
-                done -> {
-                  if (!done.isSuccess()) {
-                    request.fail(done.cause());
-                  }
-                });
+    written = request.writeTo(channel, pool.forwarder());
   }
 
   private void answered(FullHttpResponse response) {
-    answered = written != null && written.isSuccess() && HttpUtil.isKeepAlive(response);
+    long reusable = KeepAlive.reusableMillis(response.headers().get(KEEP_ALIVE));
+    if (reusable > 0 && reusable != KeepAlive.NO_HINT) {
+      pool.keepAliveFor(reusable);
+    }
+    answered =
+        written != null && written.isSuccess() && HttpUtil.isKeepAlive(response) && reusable > 0;
     if (!answered) {
       channel.close();
     }
@@ -61,6 +61,7 @@ final class Http1Connection extends ServiceConnection {
       context.fireChannelReadComplete();
       if (answered) {
         answered = false;
+        heardAt = HttpCaller.millis();
         ended();
       }
     }

@@ -5,10 +5,12 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2GoAwayFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2ResetFrame;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2SettingsFrame;
 import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
@@ -37,7 +39,6 @@ final class Http2Connection extends ServiceConnection {
   private final Set<OutboundRequest> unflushed = new HashSet<>();
 
   private int sent;
-  private long reads;
 
   /**
    * {@code onSettings} runs whenever the service sends its settings, which it does first of all.
@@ -59,7 +60,7 @@ final class Http2Connection extends ServiceConnection {
             new LastLook(),
             // All the requests of one round of the loop leave in one write.
             new FlushConsolidationHandler(MOST_STREAMS, true),
-            new ReadCounter(),
+            new Ear(),
             codec,
             new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()),
             new Control(onSettings));
@@ -90,31 +91,58 @@ final class Http2Connection extends ServiceConnection {
   }
 
   private void write(OutboundRequest request, Channel stream) {
-    long readsBefore = reads;
-    stream
-        .closeFuture()
-        .addListener(
-            closed -> {
-              if (reads == readsBefore) {
-                retire(); // It has been silent for a whole time-out, so it is probably dead.
-              }
-              ended();
-            });
+    stream.closeFuture().addListener(closed -> ended());
     if (request.outcome.isDone()) {
       stream.close();
       return;
     }
-    new ResponseReader(stream, pool, response -> stream.close()).expect(request);
+    ResponseReader reader = new ResponseReader(stream, pool, response -> stream.close());
+    reader.expect(request);
+    stream.pipeline().addFirst(new Unprocessed(request, reader));
     unflushed.add(request);
-    request
-        .writeTo(stream, null)
-        .addListener(
-            done -> {
-              unflushed.remove(request);
-              if (!done.isSuccess()) {
-                request.fail(done.cause());
-              }
-            });
+    request.writeTo(stream, null).addListener(done -> unflushed.remove(request));
+  }
+
+  /**
+   * Hears the two ways in which a service promises that it has not processed a stream (RFC 9113,
+   * section 8.7). Netty tells a stream of a GOAWAY only if it lies beyond that frame's last id.
+   */
+  private final class Unprocessed extends ChannelInboundHandlerAdapter {
+    private final OutboundRequest request;
+    private final ResponseReader reader;
+
+    /** A service that has begun to answer has processed the request, whatever it says later. */
+    private boolean believed = true;
+
+    Unprocessed(OutboundRequest request, ResponseReader reader) {
+      this.request = request;
+      this.reader = reader;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object frame) {
+      believed = false;
+      context.fireChannelRead(frame);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof Http2GoAwayFrame) {
+        takeBack("ended the connection without processing it");
+      } else if (event instanceof Http2ResetFrame reset
+          && reset.errorCode() == Http2Error.REFUSED_STREAM.code()) {
+        takeBack("refused its stream");
+      }
+      context.fireUserEventTriggered(event);
+    }
+
+    private void takeBack(String how) {
+      if (believed) {
+        believed = false;
+        reader.forget();
+        request.unprocessed(pool, how);
+      }
+    }
   }
 
   /** Gives the connection up, rather than let out requests that a pause has made too late. */
@@ -130,10 +158,10 @@ final class Http2Connection extends ServiceConnection {
     }
   }
 
-  private final class ReadCounter extends ChannelInboundHandlerAdapter {
+  private final class Ear extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-      reads++;
+      heardAt = HttpCaller.millis();
       context.fireChannelRead(bytes);
     }
   }

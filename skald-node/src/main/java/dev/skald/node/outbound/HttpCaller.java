@@ -11,11 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.TimeoutException;
 
 /**
- * One loop's HTTP client. It sends each request at most once. A request of which nothing has left
- * fails with {@link dev.skald.core.port.NotSentException}.
+ * One loop's HTTP client. A service gets to process each request at most once. One that it can't
+ * have processed fails with {@link dev.skald.core.port.NotSentException}.
  */
 public final class HttpCaller {
   private static final int IDLE_SECONDS = 30;
@@ -98,15 +97,7 @@ public final class HttpCaller {
       return;
     }
     pool.add(request);
-    request.timer =
-        loop.after(
-            timeoutMillis,
-            () -> {
-              pool.withdraw(request);
-              request.fail(
-                  new TimeoutException(
-                      request.origin + " did not answer in " + timeoutMillis + " ms"));
-            });
+    request.timer = loop.after(timeoutMillis, () -> pool.timeOut(request, timeoutMillis));
     loop.atEndOfRound(pool::serveOne);
   }
 
@@ -126,6 +117,11 @@ public final class HttpCaller {
             new Pool.Route(
                 List.of(resolver.resolve(host)),
                 origin.tls() ? TlsContexts.of(service.tls()) : null));
+  }
+
+  /** The monotonic clock. */
+  static long millis() {
+    return Math.floorDiv(System.nanoTime(), 1_000_000);
   }
 
   /** A coarse clock, for idle connections and look-ups. */

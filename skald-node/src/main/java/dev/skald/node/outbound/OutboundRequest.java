@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.concurrent.Future;
+import java.io.IOException;
 import java.net.URI;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
@@ -38,8 +39,10 @@ final class OutboundRequest {
   private final byte[] body;
   private final long sendBy;
 
-  /** The connection or stream that it was written to. Until then, none of it has left. */
+  /** The connection or stream on which the service may have got it. Without one, it can't have. */
   private @Nullable Channel carrier;
+
+  private boolean turnedAway;
 
   /** Throws IllegalArgumentException for anything that could be read as another request. */
   OutboundRequest(Http.Request request, long sendBy) {
@@ -101,7 +104,7 @@ final class OutboundRequest {
 
   /** Whether it may no longer leave. After a pause, its timer would fire only once it had. */
   boolean tooLate() {
-    return Math.floorDiv(System.nanoTime(), 1_000_000) > sendBy;
+    return HttpCaller.millis() > sendBy;
   }
 
   /** Writes it. From now on it may have reached the service. */
@@ -118,7 +121,28 @@ final class OutboundRequest {
             headers,
             EmptyHttpHeaders.INSTANCE);
     carrier = channel;
-    return channel.writeAndFlush(message);
+    return channel
+        .writeAndFlush(message)
+        .addListener(
+            done -> {
+              if (!done.isSuccess() && channel.equals(carrier)) {
+                fail(done.cause());
+              }
+            });
+  }
+
+  /**
+   * The service has said that it did not process this, and never will. That is routine once, as
+   * when it ends a connection, so the request is written again at no cost to its call.
+   */
+  void unprocessed(Pool pool, String how) {
+    carrier = null;
+    if (turnedAway || outcome.isDone()) {
+      fail(new IOException(origin + " " + how));
+    } else {
+      turnedAway = true;
+      pool.addAgain(this);
+    }
   }
 
   void succeed(Http.Response response) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ final class Pool {
   private static final int LOOK_UP_SECONDS = 2;
 
   private static final long LOOK_UP_TIMEOUT_MILLIS = 30_000;
+
+  /** After a time-out, a connection that has been silent for this long is presumed dead. */
+  private static final long SILENT_MILLIS = 2000;
 
   /** Where an origin is, and how to speak to it. Finding out may block. */
   record Route(List<InetAddress> addresses, @Nullable SslContext tls) {}
@@ -52,6 +56,12 @@ final class Pool {
   private boolean lookingUp;
   private long lookedUpAt;
   private long usedAt;
+
+  /** For how long the service last said that an idle HTTP/1.1 connection may be used. */
+  private long reusableMillis = KeepAlive.NO_HINT;
+
+  /** A connection takes requests only if it has heard from the service since this time. */
+  private long trustedFrom = Long.MIN_VALUE;
 
   Pool(
       HttpCaller caller,
@@ -87,8 +97,35 @@ final class Pool {
     waiting.add(request);
   }
 
-  void withdraw(OutboundRequest request) {
-    waiting.remove(request);
+  /** Queues a request that the service has said it did not process, ahead of the others. */
+  void addAgain(OutboundRequest request) {
+    waiting.addFirst(request);
+    caller.serveSoon();
+  }
+
+  /**
+   * Gives a request up. A firewall or a dead host ends all connections at once and without a word,
+   * so the retry must not try the others in turn, at a time-out each.
+   */
+  void timeOut(OutboundRequest request, long afterMillis) {
+    if (!waiting.remove(request)) {
+      long silent = Math.min(SILENT_MILLIS, afterMillis / 2);
+      trustedFrom = Math.max(trustedFrom, HttpCaller.millis() - silent);
+    }
+    request.fail(new TimeoutException(origin + " did not answer in " + afterMillis + " ms"));
+  }
+
+  /** Holds for all of its connections, since one that has yet to be used has had no hint. */
+  void keepAliveFor(long millis) {
+    reusableMillis = millis;
+  }
+
+  /** Whether the service probably still has its end of the connection. */
+  boolean trusts(ServiceConnection connection) {
+    return connection.heardAt >= trustedFrom
+        && (reusableMillis == KeepAlive.NO_HINT
+            || connection instanceof Http2Connection
+            || HttpCaller.millis() - connection.heardAt < reusableMillis);
   }
 
   void serve() {
@@ -110,7 +147,7 @@ final class Pool {
         connection.send(waiting.removeFirst());
         return true;
       }
-      free.removeLast();
+      free.removeLast().closeIfUnused();
     }
     // One connection may turn out to carry them all.
     int useful = multiplexes() ? 1 : waiting.size();

@@ -38,6 +38,11 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
     asked = request;
   }
 
+  /** No answer will come, and nothing that happens here concerns the request any more. */
+  void forget() {
+    asked = null;
+  }
+
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
     OutboundRequest request = asked;

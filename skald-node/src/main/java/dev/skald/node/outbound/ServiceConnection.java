@@ -13,6 +13,9 @@ abstract sealed class ServiceConnection permits Http1Connection, Http2Connection
   /** When it last had a request, on {@link HttpCaller#seconds}. */
   long usedAt;
 
+  /** When anything last came from the service, on {@link HttpCaller#millis}. */
+  long heardAt = HttpCaller.millis();
+
   int requests;
   private boolean retired;
 
@@ -27,7 +30,7 @@ abstract sealed class ServiceConnection permits Http1Connection, Http2Connection
   abstract void write(OutboundRequest request);
 
   boolean hasRoom() {
-    return !retired && channel.isActive() && requests < mostRequests();
+    return !retired && channel.isActive() && requests < mostRequests() && pool.trusts(this);
   }
 
   void send(OutboundRequest request) {
@@ -51,14 +54,18 @@ abstract sealed class ServiceConnection permits Http1Connection, Http2Connection
     requests--;
     if (hasRoom()) {
       pool.offer(this);
-    } else if (requests == 0) {
-      channel.close();
+    } else {
+      closeIfUnused();
     }
   }
 
   /** Takes no more requests, and closes once those under way have ended. */
   void retire() {
     retired = true;
+    closeIfUnused();
+  }
+
+  void closeIfUnused() {
     if (requests == 0) {
       channel.close();
     }

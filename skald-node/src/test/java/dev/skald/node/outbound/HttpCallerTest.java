@@ -45,6 +45,10 @@ class HttpCallerTest {
   private final AtomicInteger closed = new AtomicInteger();
   private HttpCaller caller = new HttpCaller(loops.first(), 3, 64 << 20);
   private volatile String answer = OK;
+
+  /** So many connections, from the first, answer nothing more. */
+  private volatile int deadUpTo;
+
   private Service<?> service = Service.of("pay", String.class, "");
   private final List<String> lookedUp = new CopyOnWriteArrayList<>();
   private volatile InetAddress[] addresses = {};
@@ -142,6 +146,40 @@ class HttpCallerTest {
     eventually(() -> assertThat(closed).hasValue(opened.get()));
     answer = OK;
     assertThat(send(Http.get(uri)).join().status()).isEqualTo(200);
+  }
+
+  @Test
+  void connectionsThatDieSilentlyCostOneTimeOutBetweenThem() {
+    openEveryConnection();
+    deadUpTo = opened.get();
+
+    assertThatThrownBy(caller.send(service, Http.get(uri), 1000).toCompletableFuture()::get)
+        .hasRootCauseInstanceOf(TimeoutException.class);
+    assertThat(send(Http.get(uri)).join().status()).isEqualTo(200);
+  }
+
+  private void openEveryConnection() {
+    eventually(
+        () -> {
+          IntStream.range(0, 20)
+              .mapToObj(i -> send(Http.get(uri)))
+              .toList()
+              .forEach(CompletableFuture::join);
+          assertThat(opened).hasValueGreaterThanOrEqualTo(3);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"timeout=0, 2", "'max=9, Timeout=1', 2", "timeout=600, 1", "timeout=soon, 1"})
+  void aConnectionIsNotUsedWhenTheServiceIsAboutToCloseIt(String hint, int connections)
+      throws Exception {
+    answer = "HTTP/1.1 200 OK\r\nKeep-Alive: " + hint + "\r\nContent-Length: 0\r\n\r\n";
+    send(Http.get(uri)).get();
+    loops.first().submit(() -> {}).sync(); // The read that brought the answer has ended.
+    Thread.sleep(600);
+    send(Http.get(uri)).get();
+
+    assertThat(opened).hasValue(connections);
   }
 
   @Test
@@ -289,8 +327,8 @@ class HttpCallerTest {
           try {
             while (true) {
               Socket socket = listener.accept();
-              opened.incrementAndGet();
-              Thread.startVirtualThread(() -> converse(socket));
+              int number = opened.incrementAndGet();
+              Thread.startVirtualThread(() -> converse(socket, number));
             }
           } catch (IOException over) {
             // The test has closed the listener.
@@ -298,13 +336,13 @@ class HttpCallerTest {
         });
   }
 
-  private void converse(Socket socket) {
+  private void converse(Socket socket, int number) {
     byte[] buffer = new byte[4096];
     try (socket) {
       InputStream in = socket.getInputStream();
       for (int count; (count = in.read(buffer)) > 0; ) { // Each request is one small write.
         requests.add(new String(buffer, 0, count, UTF_8));
-        String script = answer;
+        String script = number <= deadUpTo ? "" : answer;
         socket.getOutputStream().write(script.replace(CLOSE, "").getBytes(UTF_8));
         if (script.endsWith(CLOSE)) {
           break;

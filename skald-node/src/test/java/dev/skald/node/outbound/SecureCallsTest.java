@@ -30,10 +30,14 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http2.DefaultHttp2GoAwayFrame;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2FrameWriter;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
@@ -56,6 +60,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -79,6 +84,7 @@ class SecureCallsTest {
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final List<Channel> connections = new CopyOnWriteArrayList<>();
   private final List<String> paths = new CopyOnWriteArrayList<>();
+  private final AtomicInteger toTurnAway = new AtomicInteger();
   private Service<?> service = Service.of("pay", String.class, "");
   private File authority;
   private File certificate;
@@ -184,6 +190,50 @@ class SecureCallsTest {
     assertThat(connections).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/refused", "/goaway"})
+  void aRequestThatWasNotProcessedIsWrittenOnceMoreAndThenCountsAsUnsent(String path)
+      throws Exception {
+    URI uri = serveHttp2(10).resolve(path);
+    toTurnAway.set(1);
+    assertThat(post(uri).get().json(Integer.class)).isEqualTo(1);
+    assertThat(paths).hasSize(2);
+
+    toTurnAway.set(100);
+    assertThatThrownBy(post(uri)::get).hasCauseInstanceOf(NotSentException.class);
+    assertThat(paths).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/reset", "/goaway-after", "/refused-after-head"})
+  void oneThatMayHaveBeenProcessedStaysInDoubtAndIsNotWrittenAgain(String path) throws Exception {
+    toTurnAway.set(1);
+    assertInDoubt(post(serveHttp2(10).resolve(path)));
+    assertThat(paths).hasSize(1);
+  }
+
+  @Test
+  void http2ConnectionsThatDieSilentlyCostOneTimeOutBetweenThem() throws Exception {
+    URI uri = serveHttp2(1);
+    eventually(
+        () -> {
+          assertEchoes(uri, 20);
+          assertThat(connections).hasSizeGreaterThan(2);
+        });
+    for (Channel connection : connections) {
+      connection.eventLoop().submit(() -> connection.pipeline().addFirst(new BlackHole())).sync();
+    }
+
+    assertThatThrownBy(caller.send(service, Http.get(uri), 1000).toCompletableFuture()::get)
+        .hasRootCauseInstanceOf(TimeoutException.class);
+    assertEchoes(uri, 1);
+  }
+
+  private static final class BlackHole extends SimpleChannelInboundHandler<Object> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Object lost) {}
+  }
+
   @Test
   void http2KeepsToTheServicesLimitOnStreams() throws Exception {
     assertEchoes(serveHttp2(2), 100);
@@ -193,7 +243,7 @@ class SecureCallsTest {
   void aTimeOutOnHttp2SparesTheOtherRequests() throws Exception {
     URI uri = serveHttp2(1000);
     assertEchoes(uri, 1);
-    var silent = caller.send(service, Http.get(uri.resolve("/silent")), 2000).toCompletableFuture();
+    var silent = caller.send(service, Http.get(uri.resolve("/silent")), 4000).toCompletableFuture();
     while (!silent.isDone()) {
       assertEchoes(uri, 1);
     }
@@ -433,7 +483,9 @@ class SecureCallsTest {
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
       paths.add(request.uri());
-      if (request.uri().equals("/closed") || request.uri().equals("/cut")) {
+      if (toTurnAway.getAndDecrement() > 0) {
+        turnAway((Http2StreamChannel) context.channel(), request.uri());
+      } else if (request.uri().equals("/closed") || request.uri().equals("/cut")) {
         // Closing below the TLS handler leaves out its notice.
         var closer = request.uri().equals("/cut") ? context.pipeline().firstContext() : context;
         context
@@ -457,6 +509,27 @@ class SecureCallsTest {
         }
         context.writeAndFlush(answer);
       }
+    }
+
+    private void turnAway(Http2StreamChannel stream, String how) {
+      ChannelHandlerContext wire = stream.parent().pipeline().context(Http2FrameCodec.class);
+      Http2FrameWriter frames = ((Http2FrameCodec) wire.handler()).encoder().frameWriter();
+      int id = stream.stream().id();
+      if (how.equals("/refused-after-head")) {
+        frames.writeHeaders(
+            wire, id, new DefaultHttp2Headers().status("200"), 0, false, wire.newPromise());
+      }
+      if (how.startsWith("/goaway")) {
+        int last = how.equals("/goaway") ? Math.max(0, id - 2) : id;
+        frames
+            .writeGoAway(wire, last, 0, Unpooled.EMPTY_BUFFER, wire.newPromise())
+            .addListener(written -> wire.close());
+      } else {
+        Http2Error error =
+            how.equals("/reset") ? Http2Error.INTERNAL_ERROR : Http2Error.REFUSED_STREAM;
+        frames.writeRstStream(wire, id, error.code(), wire.newPromise());
+      }
+      wire.flush();
     }
 
     @Override
