@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Event;
+import dev.skald.api.Http;
 import dev.skald.api.Message;
 import dev.skald.api.Query;
 import dev.skald.api.Refusal;
@@ -31,6 +32,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -70,6 +72,8 @@ public final class Sim {
 
   private @Nullable Deployment deployment;
 
+  private final LostAnswers lostAnswers = new LostAnswers();
+  private boolean keepsAnswers;
   private long calls;
 
   private record Build(App app, Catalog catalog) {}
@@ -132,7 +136,11 @@ public final class Sim {
     }
   }
 
-  /** Answers the application's HTTP requests to {@code host}, such as {@code "pay.example"}. */
+  /**
+   * Answers the application's HTTP requests to {@code host}, such as {@code "pay.example"}. The
+   * first 2xx answer under each idempotency key is lost, and given to the request's repeat, so an
+   * action that can't be repeated stalls in its test. See {@link #keepAnswers}.
+   */
   public Sim serve(String host, FakeService service) {
     cluster
         .outside()
@@ -140,11 +148,28 @@ public final class Sim {
             host,
             request -> {
               try {
-                return CompletableFuture.completedFuture(service.answer(new FakeRequest(request)));
+                return CompletableFuture.completedFuture(answer(service, new FakeRequest(request)));
               } catch (Exception e) {
                 return CompletableFuture.failedFuture(e);
               }
             });
+    return this;
+  }
+
+  private Http.Response answer(FakeService service, FakeRequest request) throws Exception {
+    Optional<String> key =
+        builds.stream()
+            .flatMap(build -> build.app().services().stream())
+            .flatMap(declared -> request.header(declared.keys().header()).stream())
+            .findFirst();
+    return keepsAnswers || key.isEmpty()
+        ? service.answer(request)
+        : lostAnswers.answer(service, request, key.get());
+  }
+
+  /** Stops {@link #serve} from losing answers, for a test that counts or times attempts. */
+  public Sim keepAnswers() {
+    keepsAnswers = true;
     return this;
   }
 

@@ -157,18 +157,19 @@ class ParallelRequestsTest {
             App.named("shop")
                 .object("account", new Account(0))
                 .service(Service.of("bank", Bank.class, new Bank())));
-    sim.serve(
-        "bank.test",
-        request -> {
-          String path = request.path();
-          if (path.equals("/balance")) {
-            return FakeResponse.status(posted.contains("/note") ? 200 : 503);
-          } else if (path.equals("/refunded")) {
-            return FakeResponse.status(posted.contains("/refund") ? 200 : 404);
-          }
-          posted.add(path);
-          return FakeResponse.status(200);
-        });
+    sim.keepAnswers()
+        .serve(
+            "bank.test",
+            request -> {
+              String path = request.path();
+              if (path.equals("/balance")) {
+                return FakeResponse.status(posted.contains("/note") ? 200 : 503);
+              } else if (path.equals("/refunded")) {
+                return FakeResponse.status(posted.contains("/refund") ? 200 : 404);
+              }
+              posted.add(path);
+              return FakeResponse.status(200);
+            });
     sim.send(new Account.Return(), "a");
     sim.advance(Duration.ofMinutes(1));
 
