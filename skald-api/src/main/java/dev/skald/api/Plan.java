@@ -62,7 +62,10 @@ public final class Plan<I> {
 
   Plan() {}
 
-  /** Undoes the saga unless it is decided this soon after its start. The default is 30 s. */
+  /**
+   * Undoes the saga unless it is decided this soon after its start. The default is 30 s. It does
+   * not run while the saga waits for a signal, and begins anew when that wait ends.
+   */
   public Plan<I> deadline(Duration deadline) {
     Names.checkPositive("The deadline", deadline);
     this.deadline = deadline;
@@ -123,8 +126,7 @@ public final class Plan<I> {
 
   /**
    * Waits for a client or a handler to send the signal {@code name}, and undoes the saga after
-   * {@code timeout}. A signal that comes early is kept. The saga's deadline grows by {@code
-   * timeout}.
+   * {@code timeout}. A signal that comes early is kept. The saga's {@link #deadline} begins anew when the wait ends.
    */
   public <R> Result<R> awaitSignal(String name, Class<R> type, Duration timeout) {
     return addWait(name, Kind.SIGNAL, (input, done) -> true, type, timeout);

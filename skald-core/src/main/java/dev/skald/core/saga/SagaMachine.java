@@ -173,7 +173,7 @@ final class SagaMachine {
     journal.signalled(saga, sender, signal.name(), value);
     for (Branch branch : saga.branches) {
       if (branch.step == signal.step()) {
-        branch.settle(Branch.State.APPLIED);
+        saga.endWait(branch, context.now());
       }
     }
     proceed(saga);
@@ -192,7 +192,7 @@ final class SagaMachine {
             .restoration()
             .earliestDeadline(saga.startedAt, saga.unsureAt, saga::waitsForCall, context.now());
     if (earliest != 0) {
-      saga.postponeTo(earliest, Deadlines.timeToGoOn(saga, planner.planOf(saga)));
+      saga.postponeTo(earliest);
     }
     if (saga.deadline() <= context.passed()) {
       decideToUndo(
@@ -225,7 +225,7 @@ final class SagaMachine {
 
   private void stopWaiting(SagaRow saga, int index) {
     if (saga.status != SagaRow.Status.COMPENSATING) {
-      saga.branches.get(index).settle(Branch.State.APPLIED);
+      saga.endWait(saga.branches.get(index), context.now());
       journal.branch(
           saga, index, Entry.Verdict.DROPPED, "its signal did not come in time".getBytes(UTF_8));
     }
@@ -362,10 +362,6 @@ final class SagaMachine {
 
   private void launch(SagaRow saga, SagaModel model, List<Planner.Piece> pieces) {
     boolean finishing = saga.status == SagaRow.Status.FINISHING;
-    boolean sameTerms = Deadlines.followsPlan(saga, model);
-    if (sameTerms && saga.stages == 0) {
-      saga.timeOuts = Deadlines.timeOutsOf(model);
-    }
     long since = readySince(saga);
     CallPlaces places = new CallPlaces(pieces);
     saga.stages++;
@@ -416,12 +412,11 @@ final class SagaMachine {
         case SIGNAL, OPTIONAL_SIGNAL -> {
           branch.time = context.now() + model.step(branch.step).timeout().toMillis();
           if (saga.signal(model.step(branch.step).name()) != null) {
-            branch.settle(Branch.State.APPLIED);
+            saga.endWait(branch, context.now());
           }
         }
       }
     }
-    Deadlines.stageBegun(saga, model, sameTerms, context.now());
   }
 
   private long nameOf(SagaRow saga, SagaModel model, Planner.Piece call, CallPlaces places) {

@@ -42,6 +42,7 @@ final class SagaRow implements Row {
   private static final int HAS_MEANINGS = 2;
   private static final int HAS_TIME_OUTS = 4;
   private static final int UNSURE = 8;
+  private static final int DEADLINE_RESTARTED = 16;
 
   private static final Status[] STATUSES = Status.values();
 
@@ -50,7 +51,7 @@ final class SagaRow implements Row {
   private static final int MANY_BRANCHES = 32;
 
   // Bounds on the encoding: of the saga's own numbers, of a branch's or a signal's, and of UTF-8.
-  private static final int NUMBER_BYTES = 186;
+  private static final int NUMBER_BYTES = 188;
   private static final int PART_NUMBER_BYTES = 32;
   private static final int MOST_BYTES_A_CHAR = 3;
 
@@ -88,10 +89,10 @@ final class SagaRow implements Row {
   /** Its plan's version, which outlasts its terms if it ended in format 3, or else 0. */
   int endedVersion;
 
-  /** The hash of the time-outs that its deadline was made of, or 0. It is stored from format 3. */
-  long timeOuts;
-
   long startedAt;
+
+  /** When its deadline last began anew, or 0 if that still runs from its start. */
+  private long restartedAt;
 
   /** When the latest stage, or the undoing, began; or when it ended. */
   long phaseAt;
@@ -141,27 +142,29 @@ final class SagaRow implements Row {
     return status == Status.COMPLETED || status == Status.COMPENSATED;
   }
 
+  /** It runs from the saga's start, or from the end of its latest wait, which may be to come. */
   long deadline() {
-    return startedAt + terms.deadlineMillis();
+    long from = Math.max(startedAt, restartedAt);
+    for (Branch branch : branches) {
+      from = branch.isWait() && branch.timed() ? Math.max(from, branch.time) : from;
+    }
+    return from + terms.deadlineMillis();
   }
 
-  /**
-   * Moves the time-outs of the signals that it waits for to no sooner than {@code time}, and its
-   * deadline to {@code reserve} after those or that.
-   */
-  void postponeTo(long time, long reserve) {
-    long resumesAt = time;
+  /** A wait is over, with or without its signal, and the deadline begins anew. */
+  void endWait(Branch wait, long now) {
+    wait.settle(Branch.State.APPLIED);
+    restartedAt = Math.max(restartedAt, now);
+  }
+
+  /** Moves its deadline, and the time-outs of its waits, to no sooner than {@code time}. */
+  void postponeTo(long time) {
     for (Branch branch : branches) {
       if (branch.isWait() && branch.timed()) {
         branch.time = Math.max(branch.time, time);
-        resumesAt = Math.max(resumesAt, branch.time);
       }
     }
-    long allowed = resumesAt + reserve - startedAt;
-    if (terms.deadlineMillis() < allowed) {
-      terms =
-          new SagaModel.Terms(terms.version(), terms.shape(), allowed, terms.independentUndos());
-    }
+    restartedAt = Math.max(restartedAt, time - terms.deadlineMillis());
   }
 
   @Nullable Signal signal(String name) {
@@ -293,7 +296,8 @@ final class SagaRow implements Row {
     if ((flags & HAS_MEANINGS) != 0) {
       readMeanings(in);
     }
-    timeOuts = (flags & HAS_TIME_OUTS) != 0 ? in.i64() : 0;
+    in.skip((flags & HAS_TIME_OUTS) != 0 ? Long.BYTES : 0); // Only format 3 wrote it.
+    restartedAt = (flags & DEADLINE_RESTARTED) != 0 ? in.varlong() : 0;
     unsureAt = (flags & UNSURE) != 0 ? in.varlong() : 0;
     deferred = in.remaining() > 0 ? DeferredMessages.Queue.read(in) : null;
     return this;
@@ -339,7 +343,7 @@ final class SagaRow implements Row {
     int flags =
         (namesCalls ? NAMES_CALLS : 0)
             | (meanings ? HAS_MEANINGS : 0)
-            | (timeOuts != 0 ? HAS_TIME_OUTS : 0)
+            | (restartedAt != 0 ? DEADLINE_RESTARTED : 0)
             | (unsureAt != 0 ? UNSURE : 0);
     if (flags != 0 || deferred != null) {
       out.u8(flags);
@@ -347,8 +351,8 @@ final class SagaRow implements Row {
     if (meanings) {
       writeMeanings(out);
     }
-    if (timeOuts != 0) {
-      out.i64(timeOuts);
+    if (restartedAt != 0) {
+      out.varint(restartedAt);
     }
     if (unsureAt != 0) {
       out.varint(unsureAt);

@@ -8,11 +8,8 @@ import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.lang.invoke.MethodType;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +25,6 @@ public final class SagaModel {
       return new Terms(in.varint(), in.i32(), in.varlong(), in.bool());
     }
 
-    public Terms sooner(Duration by) {
-      return new Terms(
-          version, shape, Math.max(0, deadlineMillis - by.toMillis()), independentUndos);
-    }
-
     public void writeTo(Output out) {
       out.varint(version).i32(shape).varint(deadlineMillis).bool(independentUndos);
     }
@@ -41,7 +33,6 @@ public final class SagaModel {
   private final Saga<Object, Object> saga;
   private final Codec<Object> input;
   private final List<Codec<Object>> signals = new ArrayList<>();
-  private final Map<Integer, List<Integer>> conditionalWaits = new HashMap<>();
   private final Terms terms;
   private final String part;
 
@@ -50,24 +41,15 @@ public final class SagaModel {
     saga = (Saga<Object, Object>) declared;
     input = versions.versioned(Codec.of(saga.inputType()).storable());
     Output shape = new Output(128).i32(saga.firstFinalStage());
-    Duration deadline = saga.deadline();
     for (Plan.Entry<Object> step : saga.steps()) {
       shape.string(step.name()).string(step.kind().name()).varint(step.stage());
       signals.add(versions.versioned(Declarations.codec(step.signalType())));
-      if (step.stage() < saga.firstFinalStage()) {
-        deadline = deadline.plus(step.timeout());
-        if (step.kind().waits() && step.kind() != Plan.Kind.SIGNAL) {
-          conditionalWaits
-              .computeIfAbsent(step.stage(), stage -> new ArrayList<>())
-              .add(signals.size() - 1);
-        }
-      }
     }
     terms =
         new Terms(
             saga.version(),
             (int) Bytes.hash(shape.array(), 0, shape.size()),
-            deadline.toMillis(),
+            saga.deadline().toMillis(),
             saga.independentUndos());
     part = Parts.plan(saga.name(), terms.version(), terms.shape());
   }
@@ -91,11 +73,6 @@ public final class SagaModel {
 
   public Plan.Entry<Object> step(int index) {
     return saga.steps().get(index);
-  }
-
-  /** The steps of that stage whose time-outs count towards the deadline, but may be skipped. */
-  public List<Integer> conditionalWaits(int stage) {
-    return conditionalWaits.getOrDefault(stage, List.of());
   }
 
   public int stages() {
