@@ -32,7 +32,8 @@ spec:
   ordinals: {start: 1}
   # No node is ready until it has a majority, so they can't start one after another.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # A rolling update would stop one pod while another is down. Replace the pods with roll-pods.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: skald}
   template:
@@ -63,6 +64,15 @@ spec:
             # Lets kubectl port-forward reach the console.
             - name: SKALD_HTTP_LISTEN
               value: 0.0.0.0:9010
+            # A pod's own DNS record appears only some time after its start.
+            - name: SKALD_PEER_LISTEN
+              value: 0.0.0.0:9011
+            # The JVM ignores the request, and would size the node for the whole host.
+            - name: CPUS
+              valueFrom:
+                resourceFieldRef: {resource: requests.cpu}
+            - name: SKALD_JAVA_OPTS
+              value: -XX:ActiveProcessorCount=$(CPUS)
           ports:
             - {name: https, containerPort: 9010}
             - {name: peer, containerPort: 9011}

@@ -24,6 +24,17 @@
         <include>deploy/**</include>
         <include>docs/**</include>
       </includes>
+      <excludes>
+        <exclude>deploy/roll-pods</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../deploy</directory>
+      <outputDirectory>deploy</outputDirectory>
+      <includes>
+        <include>roll-pods</include>
+      </includes>
+      <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
       <directory>${project.basedir}/../target/repository</directory>

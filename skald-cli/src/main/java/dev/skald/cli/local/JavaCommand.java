@@ -38,6 +38,8 @@ final class JavaCommand {
         List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=100", "-XX:MaxInlineLevel=9"));
     // The JVM's statistics file is mapped memory, and a write to it can wait for a busy disk.
     command.add("-XX:+PerfDisableSharedMem");
+    // A node shortens the cache of addresses itself, but too late if a framework has looked one up.
+    command.add("-Dsun.net.inetaddr.ttl=1");
     if (System.getProperty("os.name").equals("Linux")) {
       // Lookups in recent batches are scattered, and each would otherwise miss the TLB.
       command.add("-XX:+UseTransparentHugePages");

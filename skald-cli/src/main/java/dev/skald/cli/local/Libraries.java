@@ -32,10 +32,25 @@ final class Libraries {
   private final @Nullable SpringBootJar springBoot;
 
   Libraries(@Nullable String applicationClasspath) throws IOException {
+    this(applicationClasspath, System.getProperty("java.class.path"));
+  }
+
+  Libraries(@Nullable String applicationClasspath, String ownClasspath) throws IOException {
     application = applicationClasspath == null ? List.of() : entries(applicationClasspath, true);
     springBoot = application.isEmpty() ? null : SpringBootJar.read(application.getFirst());
     // Such a jar holds its own Skald, and its launcher would prefer any copy on the class path.
-    skald = springBoot == null ? entries(System.getProperty("java.class.path"), false) : List.of();
+    skald = springBoot == null ? inFixedOrder(entries(ownClasspath, false)) : List.of();
+  }
+
+  /**
+   * Skald's jars come in the order of their folder, which differs between file systems, and an
+   * {@link AotCache} fits only one order. Folders of classes stay in front.
+   */
+  private static List<Path> inFixedOrder(List<Path> entries) {
+    return Stream.concat(
+            entries.stream().filter(Files::isDirectory),
+            entries.stream().filter(entry -> !Files.isDirectory(entry)).sorted())
+        .toList();
   }
 
   @Nullable SpringBootJar springBoot() {

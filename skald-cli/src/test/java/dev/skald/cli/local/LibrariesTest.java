@@ -19,6 +19,16 @@ class LibrariesTest {
   }
 
   @Test
+  void theClassPathDoesNotDependOnTheOrderInWhichAFolderListsItsJars(@TempDir Path dir)
+      throws IOException {
+    Path a = Files.createFile(dir.resolve("a.jar"));
+    Path b = Files.createFile(dir.resolve("b.jar"));
+
+    assertThat(new Libraries(null, b + ":" + a).inPlace())
+        .isEqualTo(new Libraries(null, a + ":" + b).inPlace());
+  }
+
+  @Test
   void codeThatWasInstalledInALocaleWithOtherDigitsIsStillTheApplications() {
     String number = String.format(Locale.forLanguageTag("fa-IR"), "%03d", 0);
     assertThat(number).isNotEqualTo("000");
