@@ -126,7 +126,8 @@ public final class Plan<I> {
 
   /**
    * Waits for a client or a handler to send the signal {@code name}, and undoes the saga after
-   * {@code timeout}. A signal that comes early is kept. The saga's {@link #deadline} begins anew when the wait ends.
+   * {@code timeout}. A signal that comes early is kept. The saga's {@link #deadline} begins anew
+   * when the wait ends.
    */
   public <R> Result<R> awaitSignal(String name, Class<R> type, Duration timeout) {
     return addWait(name, Kind.SIGNAL, (input, done) -> true, type, timeout);

@@ -79,6 +79,9 @@ final class Node {
   Node(NodeConfig config, App app, Deque<Runnable> cleanUp) {
     this.config = config;
     this.app = app;
+    if (!alone(config)) {
+      HostNames.cacheBriefly();
+    }
     NodeConfig.Http http = config.http();
     ClusterMap clusterMap = config.clusterMap();
     guard =
@@ -91,6 +94,10 @@ final class Node {
     cleanUp.push(() -> meters.join().close());
     Tls.checkPeerCertificate(config); // Before an empty data folder is claimed for this identity.
     CompletableFuture<Tls.Peers> peers = meanwhile(() -> Tls.peers(config));
+    HostNames.await(http.listen());
+    if (!alone(config)) {
+      HostNames.await(config.peer().listen());
+    }
     founding = new Founding(this, config);
     NodeStorage storage = openStorage(config);
     cleanUp.push(storage::close);
@@ -141,7 +148,8 @@ final class Node {
             httpShares(clientLoops),
             r -> new Api(r, coreOn(r), views, clusterMap::topology, guard, metrics.requests()),
             clientTls,
-            HttpServer.Limits.of(http.maxConnections(), config.memory().requests()));
+            HttpServer.Limits.of(
+                http.maxConnections(), config.memory().requests(), http.idleTimeout()));
 
     // Each start is queued before any loop runs, so that no frame comes ahead of it.
     var starts = reactors.stream().map(r -> r.submit(host.worker(r.index())::start)).toList();
@@ -234,7 +242,7 @@ final class Node {
 
   private Core coreOn(Reactor loop) {
     Worker worker = host.worker(loop.index());
-    return (requests, done) -> loop.guarded(() -> worker.submit(requests, done));
+    return (requests, hurried, done) -> loop.guarded(() -> worker.submit(requests, hurried, done));
   }
 
   private URI listen(Transport transport) {

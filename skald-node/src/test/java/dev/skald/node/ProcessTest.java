@@ -2,19 +2,26 @@ package dev.skald.node;
 
 import static dev.skald.node.TestLoops.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Turn;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.config.NodeConfig.Member;
 import dev.skald.node.setup.ClusterSetup;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,7 +29,7 @@ import org.junit.jupiter.api.condition.DisabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What only a process of its own can show: signals and exit statuses. */
+/** What only a process of its own can show: signals, exit statuses and the look-up of names. */
 @Timeout(180)
 @DisabledOnOs(OS.WINDOWS)
 public class ProcessTest {
@@ -92,19 +99,51 @@ public class ProcessTest {
     assertThat(log()).contains("colour is not a known key").hasLineCount(1);
   }
 
+  @Test
+  void aNodeWaitsForItsOwnNameAndFollowsAPeerToANewAddress() throws Exception {
+    Path config =
+        ClusterSetup.onLoopback(3, TestLoops.freePorts()).write(dir).nodes().getFirst().config();
+    List<Member> members = NodeConfig.load(config).nodes();
+    String text = Files.readString(config);
+    for (Member member : members) {
+      text =
+          text.replace(member.peer().toString(), member.name() + ".test:" + member.peer().port());
+    }
+    Path hosts = Files.createFile(dir.resolve("hosts"));
+    // Left to itself, this JVM would keep every address for ever.
+    process =
+        launch(
+            ProcessTest.class,
+            Files.writeString(config, text),
+            dir.resolve("log"),
+            "-Xmx512m",
+            "-Djdk.net.hosts.file=" + hosts,
+            "-Dsun.net.inetaddr.ttl=-1");
+    eventually(() -> assertThat(log()).contains("n1.test is unknown"));
+
+    Files.writeString(hosts, "127.0.0.1 n1.test n2.test n3.test\n");
+    eventually(() -> assertThat(log()).contains("Can't reach n2"));
+
+    int port = members.get(1).peer().port();
+    try (ServerSocket moved = new ServerSocket(port, 1, InetAddress.getByName("127.0.0.2"))) {
+      Files.writeString(hosts, "127.0.0.1 n1.test n3.test\n127.0.0.2 n2.test\n");
+      moved.setSoTimeout(60_000);
+      assertThatNoException().isThrownBy(() -> moved.accept().close());
+    }
+  }
+
   private void start(Path config) throws IOException {
     process = launch(ProcessTest.class, config, dir.resolve("log"), "-Xmx512m");
   }
 
-  static Process launch(Class<?> main, Path config, Path log, String heap) throws IOException {
-    return new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:TieredStopAtLevel=1",
-            heap,
-            "-cp",
-            System.getProperty("java.class.path"),
-            main.getName(),
-            config.toString())
+  static Process launch(Class<?> main, Path config, Path log, String... flags) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("-XX:TieredStopAtLevel=1");
+    command.addAll(List.of(flags));
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), main.getName(), config.toString()));
+    return new ProcessBuilder(command)
         .redirectErrorStream(true)
         .redirectOutput(log.toFile())
         .start();

@@ -76,7 +76,11 @@ class StatefulSetTest {
     script.environment().put("LOG", temp.resolve("log").toString());
     script.environment().put("FAILING", failing);
     script.environment().put("ROLL_TIMEOUT", "0");
-    return script.redirectErrorStream(true).redirectOutput(temp.resolve("out").toFile()).start().waitFor();
+    return script
+        .redirectErrorStream(true)
+        .redirectOutput(temp.resolve("out").toFile())
+        .start()
+        .waitFor();
   }
 
   private List<String> log() throws IOException {

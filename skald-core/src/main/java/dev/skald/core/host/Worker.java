@@ -21,6 +21,7 @@ import dev.skald.core.shard.Willingness;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -142,7 +143,13 @@ public final class Worker {
 
   /** Takes requests, in order for each object, and answers them all, within 5 s beyond any wait. */
   public void submit(List<Request> requests, Consumer<List<Response>> done) {
-    gateway().submit(requests, done);
+    submit(requests, () -> false, done);
+  }
+
+  /** The same, but waits for sagas end within a second once {@code hurried} is true. */
+  public void submit(
+      List<Request> requests, BooleanSupplier hurried, Consumer<List<Response>> done) {
+    gateway().submit(requests, hurried, done);
   }
 
   /** Made on first use, because only the loop's own thread may draw its random numbers. */

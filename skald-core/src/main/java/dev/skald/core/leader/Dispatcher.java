@@ -89,12 +89,12 @@ final class Dispatcher {
             .toList());
   }
 
-  /** Runs one request, and answers it now or later. */
-  void run(Request request, Consumer<Response> answer) throws Failure {
+  /** Runs one request of the group with that id, and answers it now or later. */
+  void run(Request request, long group, Consumer<Response> answer) throws Failure {
     switch (request) {
       case Request.Start start -> {
         ExpiredIds.requireFreeOrTaken(context, start.address());
-        sagas.start(start.address(), start, answer);
+        sagas.start(start.address(), start, group, answer);
       }
       case Request.Call call -> answer.accept(objects.call(call.address(), call));
       case Request.Read read -> answer.accept(objects.read(read.address()));
@@ -103,7 +103,8 @@ final class Dispatcher {
               context.env.catalog().saga(page.address().type()) != null
                   ? sagas.journal(page.address(), page.cursor(), pageSize(page))
                   : objects.journal(page.address(), page.cursor(), pageSize(page)));
-      case Request.Inspect inspect -> sagas.status(inspect.address(), inspect.waitMillis(), answer);
+      case Request.Inspect inspect ->
+          sagas.status(inspect.address(), inspect.waitMillis(), group, answer);
       case Request.Signal signal -> answer.accept(sagas.signal(signal));
       case Request.Cancel cancel -> answer.accept(sagas.cancel(cancel));
       case Request.Purge purge -> answer.accept(sagas.purge(purge));

@@ -130,6 +130,11 @@ public final class Leader {
     }
   }
 
+  /** These groups of requests should wait no longer for their sagas. */
+  public void hurry(List<Long> groups) {
+    sagas.hurry(groups);
+  }
+
   public void receiveParcel(int node, Input frame) {
     inbox.receive(node, frame);
   }

@@ -298,7 +298,7 @@ final class RequestQueue {
     }
     group.inTurn = true;
     try {
-      dispatcher.run(request, response -> group.answer(position, response));
+      dispatcher.run(request, group.caller.id(), response -> group.answer(position, response));
     } catch (Failure failure) {
       ResultCode code = failure.code();
       // Any copy of a group may be followed by another, in which this request gets through.

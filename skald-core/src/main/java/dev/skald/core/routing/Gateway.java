@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An inquiry also finds a new leader. Requests that were lost or turned away are held until one
  * is answered, so that an election costs one frame a tick however many requests wait for it.
+ *
+ * <p>An inquiry also names the requests whose clients will wait no longer, and the leader answers
+ * those at once. Only that answer frees a request, so this node's memory limit bounds the leader's.
  */
 public final class Gateway {
   /** How long beyond its wait a request is tried. */
@@ -58,6 +62,7 @@ public final class Gateway {
     final int shard;
     final LeaderClient leader;
     final List<Long> toInquire = new ArrayList<>(0);
+    final List<Long> toHurry = new ArrayList<>(0);
 
     /** The groups that wait for a leader to be found. */
     final List<RequestGroup> held = new ArrayList<>(0);
@@ -127,10 +132,18 @@ public final class Gateway {
 
   /** Calls {@code done} once, with an answer for each request. */
   public void submit(List<Request> requests, Consumer<List<Response>> done) {
+    submit(requests, () -> false, done);
+  }
+
+  /** The same, but waits for sagas end early once {@code hurried} is true. */
+  public void submit(
+      List<Request> requests, BooleanSupplier hurried, Consumer<List<Response>> done) {
     long now = loop.millis();
     if (requests.size() == 1 && faultIn(requests.getFirst()) == null) {
       ShardSpec shard = clusterMap.topology().shardOf(requests.getFirst().hash());
-      admit(new RequestGroup(shard, requests, now, done), now);
+      RequestGroup group = new RequestGroup(shard, requests, now, done);
+      group.hurried = hurried;
+      admit(group, now);
       return;
     }
     Response[] responses = new Response[requests.size()];
@@ -147,6 +160,7 @@ public final class Gateway {
     }
     Pacer pacer = new Pacer(heldAnswers);
     for (RequestGroup group : groups) {
+      group.hurried = hurried;
       if (heldAnswers.mayExceedLimit(group.requests)) {
         admitPaced(group, pacer);
       } else {
@@ -250,6 +264,7 @@ public final class Gateway {
     for (RequestGroup part :
         RequestGroup.byShard(
             topology, whole.requests, responses, heldAnswers, whole.submittedAt, whole.done)) {
+      part.hurried = whole.hurried;
       part.redirects = whole.redirects;
       part.heldMillis = whole.heldMillis;
       part.mayHaveRun = whole.mayHaveRun;
@@ -396,8 +411,12 @@ public final class Gateway {
     loop.send(
         destination.leader.node(),
         RequestFrames.inquiryFrame(
-            destination.shard, index, destination.shard, destination.toInquire));
+            destination.shard,
+            index,
+            destination.shard,
+            new RequestFrames.Inquiry(destination.toInquire, destination.toHurry)));
     destination.toInquire.clear();
+    destination.toHurry.clear();
   }
 
   private void followLeaders(long now) {
@@ -445,8 +464,13 @@ public final class Gateway {
         break;
       } else if (timedOut(group, now) || group.target != destination.leader.node()) {
         overdue.add(id);
-      } else if (now >= destination.nextInquiry) {
+        continue;
+      }
+      if (now >= destination.nextInquiry) {
         destination.toInquire.add(id);
+      }
+      if (group.hurried.getAsBoolean()) {
+        destination.toHurry.add(id);
       }
     }
     overdue.forEach(this::lostIfUnanswered);
@@ -454,6 +478,8 @@ public final class Gateway {
       expireHeld(destination, now);
       if (!destination.toInquire.isEmpty()) {
         destination.nextInquiry = now + INQUIRY_MILLIS;
+        inquire(destination);
+      } else if (!destination.toHurry.isEmpty()) {
         inquire(destination);
       } else if (now >= destination.nextInquiry && destination.held.isEmpty()) {
         destination.inquiring = false; // All that it asked about has been answered.

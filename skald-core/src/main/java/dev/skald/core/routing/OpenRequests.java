@@ -1,7 +1,7 @@
 package dev.skald.core.routing;
 
 import dev.skald.core.port.Loop;
-import dev.skald.core.wire.Input;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /** The groups of requests that one leader has yet to answer, for gateways' inquiries. */
@@ -18,10 +18,8 @@ public final class OpenRequests {
         caller.node(), caller.loop(), caller.id(), caller.repeat(), forget);
   }
 
-  /** Takes the rest of an inquiry. The answer depends on no state, so it needs no commit. */
-  public void answerInquiry(Loop loop, RequestFrames.Caller caller, Input frame) {
-    caller.missing(
-        loop,
-        RequestFrames.readInquiry(frame).stream().filter(id -> !unanswered.contains(id)).toList());
+  /** The answer depends on no state, so it needs no commit. */
+  public void answerInquiry(Loop loop, RequestFrames.Caller caller, List<Long> ids) {
+    caller.missing(loop, ids.stream().filter(id -> !unanswered.contains(id)).toList());
   }
 }

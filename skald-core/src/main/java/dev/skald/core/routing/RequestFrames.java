@@ -61,7 +61,7 @@ public final class RequestFrames {
     }
 
     void missing(Loop from, List<Long> groups) {
-      from.send(node, writeIds(start(Fate.MISSING), groups));
+      from.send(node, writeIds(start(Fate.MISSING), groups).toBytes());
     }
 
     private Output start(Fate fate) {
@@ -69,6 +69,14 @@ public final class RequestFrames {
       return Frames.start(Frames.Kind.RESPONSE, loop, 48).varint(id).u8(fate.ordinal());
     }
   }
+
+  /**
+   * What a gateway asks a leader about its groups, by their ids.
+   *
+   * @param open those that may have been lost
+   * @param hurried those that should be answered now, and wait no longer for their sagas
+   */
+  public record Inquiry(List<Long> open, List<Long> hurried) {}
 
   private RequestFrames() {}
 
@@ -78,8 +86,9 @@ public final class RequestFrames {
   }
 
   /** It begins as a group of no requests, and so is routed as any other. */
-  static byte[] inquiryFrame(int shard, int loop, long id, List<Long> groups) {
-    return writeIds(writeRequests(shard, INQUIRY, loop, id, false, List.of(), 32), groups);
+  static byte[] inquiryFrame(int shard, int loop, long id, Inquiry inquiry) {
+    Output frame = writeRequests(shard, INQUIRY, loop, id, false, List.of(), 32);
+    return writeIds(writeIds(frame, inquiry.open), inquiry.hurried).toBytes();
   }
 
   private static Output writeRequests(
@@ -90,15 +99,15 @@ public final class RequestFrames {
     return frame;
   }
 
-  private static byte[] writeIds(Output frame, List<Long> ids) {
+  private static Output writeIds(Output frame, List<Long> ids) {
     frame.varint(ids.size());
     ids.forEach(frame::varint);
-    return frame.toBytes();
+    return frame;
   }
 
-  static List<Long> readInquiry(Input frame) {
+  public static Inquiry readInquiry(Input frame) {
     readRequests(frame);
-    return readIds(frame);
+    return new Inquiry(readIds(frame), readIds(frame));
   }
 
   static List<Long> readIds(Input frame) {

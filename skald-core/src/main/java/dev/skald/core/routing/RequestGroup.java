@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ final class RequestGroup {
   long heldAt;
 
   Pacer.@Nullable Ticket ticket;
+
+  /** Whether its client no longer wants it to wait. */
+  BooleanSupplier hurried = () -> false;
 
   RequestGroup(
       ShardSpec range, List<Request> requests, long submittedAt, Consumer<List<Response>> done) {
@@ -113,6 +117,7 @@ final class RequestGroup {
         };
     RequestGroup paced = new RequestGroup(range, requests, submittedAt, done.andThen(leave));
     paced.ticket = place;
+    paced.hurried = hurried;
     return paced;
   }
 
@@ -130,7 +135,7 @@ final class RequestGroup {
 
   /** Sending a request again does not lengthen its wait. */
   List<Request> requestsAt(long now) {
-    long waited = now - submittedAt;
+    long waited = waitMillis > 0 && hurried.getAsBoolean() ? waitMillis : now - submittedAt;
     return waitMillis == 0 || waited == 0
         ? requests
         : requests.stream().map(request -> request.afterWaiting(waited)).toList();

@@ -31,6 +31,7 @@ import dev.skald.core.request.Search;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,7 @@ public final class SagaEngine {
   }
 
   /** Starts a saga for a client, once for each id, and answers now or after the request's wait. */
-  public void start(Address address, Request.Start request, Consumer<Response> answer)
+  public void start(Address address, Request.Start request, long group, Consumer<Response> answer)
       throws Failure {
     SagaModel model = context.catalog.saga(address.type());
     if (model != null && !model.saga().exposed()) {
@@ -106,7 +107,7 @@ public final class SagaEngine {
       throw new Failure(ResultCode.CONFLICT, "a saga with that id was started with another body");
     }
     int waitMillis = published.needsAttention(saga) ? 0 : request.waitMillis();
-    report(saga, waitMillis, ResultCode.ACCEPTED, answer);
+    report(saga, waitMillis, ResultCode.ACCEPTED, group, answer);
   }
 
   private SagaRow draft(Address address, SagaModel.Terms terms, RequestBody body) {
@@ -153,16 +154,22 @@ public final class SagaEngine {
     }
   }
 
-  public void status(Address address, int waitMillis, Consumer<Response> answer) throws Failure {
-    report(interventions.existing(address), waitMillis, ResultCode.OK, answer);
+  public void status(Address address, int waitMillis, long group, Consumer<Response> answer)
+      throws Failure {
+    report(interventions.existing(address), waitMillis, ResultCode.OK, group, answer);
+  }
+
+  /** Ends the waits of these groups of requests early. */
+  public void hurry(List<Long> groups) {
+    waiters.hurry(groups);
   }
 
   private void report(
-      SagaRow saga, int waitMillis, ResultCode ifRunning, Consumer<Response> answer) {
+      SagaRow saga, int waitMillis, ResultCode ifRunning, long group, Consumer<Response> answer) {
     if (saga.ended() || waitMillis == 0) {
       answer.accept(describe(saga, ifRunning));
     } else {
-      waiters.add(saga.address, waitMillis, ifRunning, answer);
+      waiters.add(saga.address, waitMillis, ifRunning, group, answer);
     }
   }
 

@@ -7,9 +7,11 @@ import dev.skald.core.request.ResultCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -19,7 +21,7 @@ import java.util.function.Function;
 final class Waiters {
   private static final long SWEEP_MILLIS = 100;
 
-  private record Waiter(long until, ResultCode ifRunning, Consumer<Response> answer) {}
+  private record Waiter(long until, ResultCode ifRunning, long group, Consumer<Response> answer) {}
 
   private record Owed(Waiter waiter, Response response) {}
 
@@ -33,7 +35,9 @@ final class Waiters {
   private final Map<Address, List<Waiter>> waiting = new HashMap<>();
   private final ArrayDeque<Owed> owed = new ArrayDeque<>();
 
-  /** No wait ends before this. */
+  private final Set<Long> hurried = new HashSet<>();
+
+  /** No wait ends before this, unless it is hurried. */
   private long earliestEnd = Long.MAX_VALUE;
 
   private long nextSweep;
@@ -44,12 +48,18 @@ final class Waiters {
     nextSweep = context.loop.millis();
   }
 
-  void add(Address saga, int waitMillis, ResultCode ifRunning, Consumer<Response> answer) {
+  void add(
+      Address saga, int waitMillis, ResultCode ifRunning, long group, Consumer<Response> answer) {
     long until = context.loop.millis() + waitMillis;
     earliestEnd = Math.min(earliestEnd, until);
     waiting
         .computeIfAbsent(saga, any -> new ArrayList<>(1))
-        .add(new Waiter(until, ifRunning, answer));
+        .add(new Waiter(until, ifRunning, group, answer));
+  }
+
+  /** Their gateways repeat this until they are answered, so one sweep's try is enough. */
+  void hurry(List<Long> groups) {
+    hurried.addAll(groups);
   }
 
   /** The saga has ended, or has something to show them while it waits for a signal. */
@@ -84,7 +94,7 @@ final class Waiters {
       answer(next.waiter(), next.response());
     }
     long now = context.loop.millis();
-    if (now < nextSweep || now < earliestEnd) {
+    if (now < nextSweep || (now < earliestEnd && hurried.isEmpty())) {
       return;
     }
     nextSweep = now + SWEEP_MILLIS;
@@ -93,7 +103,7 @@ final class Waiters {
         (saga, waiters) -> {
           for (Iterator<Waiter> each = waiters.iterator(); each.hasNext(); ) {
             Waiter waiter = each.next();
-            if (waiter.until() <= now && hasRoom()) {
+            if ((waiter.until() <= now || hurried.contains(waiter.group())) && hasRoom()) {
               each.remove();
               answer(waiter, reporter.describe(running.apply(saga), waiter.ifRunning()));
             } else {
@@ -101,6 +111,7 @@ final class Waiters {
             }
           }
         });
+    hurried.clear();
     waiting.values().removeIf(List::isEmpty);
   }
 }

@@ -69,7 +69,9 @@ final class LeaderFrames {
     RequestFrames.Caller caller = RequestFrames.Caller.read(node, frame);
     int end = frame.i32();
     if (speculation != null && end == RequestFrames.INQUIRY) {
-      speculation.openRequests().answerInquiry(loop, caller, frame);
+      RequestFrames.Inquiry inquiry = RequestFrames.readInquiry(frame);
+      speculation.openRequests().answerInquiry(loop, caller, inquiry.open());
+      speculation.leader().hurry(inquiry.hurried());
       return;
     }
     if (speculation != null && end <= speculation.rangeEnd()) {

@@ -188,7 +188,7 @@ public class SagaEngineTest {
 
   private void start() throws Failure {
     byte[] booking = Json.write(new Booking("1A", "2B"));
-    sagas.start(SAGA, Request.start(SAGA.type(), SAGA.key(), booking, 0), answer -> {});
+    sagas.start(SAGA, Request.start(SAGA.type(), SAGA.key(), booking, 0), 0, answer -> {});
   }
 
   private void reachThePayment() throws Failure {
@@ -226,7 +226,7 @@ public class SagaEngineTest {
 
   private String status() throws Failure {
     List<Response> answers = new ArrayList<>();
-    sagas.status(SAGA, 0, answers::add);
+    sagas.status(SAGA, 0, 0, answers::add);
     return Json.tree(answers.getFirst().body()).path("status").asString();
   }
 }

@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -192,8 +193,8 @@ public final class Api implements Router {
   }
 
   @Override
-  public Route route(HttpRequest head) throws Rejection {
-    Incoming in = new Incoming(head);
+  public Route route(HttpRequest head, BooleanSupplier hurried) throws Rejection {
+    Incoming in = new Incoming(head, hurried);
     HttpMethod method = head.method().equals(HEAD) ? GET : head.method();
     for (Entry entry : entries) {
       if (entry.method.equals(method) && entry.matches(in.segments)) {
@@ -273,11 +274,20 @@ public final class Api implements Router {
             responses -> done.accept(Answer.of(responses.getFirst())));
   }
 
+  /** The same, for a request that may wait for a saga. */
+  private Action await(Incoming in, Function<byte[], Request> request) {
+    return (body, done) ->
+        core.submit(
+            List.of(request.apply(body)),
+            in.hurried,
+            responses -> done.accept(Answer.of(responses.getFirst())));
+  }
+
   private Action start(Incoming in) throws Rejection {
     Address saga = in.address(2);
     int waitMillis = in.waitMillis();
     String trace = in.trace();
-    return askWithBody(body -> new Request.Start(saga, body, waitMillis, trace, in.caller.name()));
+    return await(in, body -> new Request.Start(saga, body, waitMillis, trace, in.caller.name()));
   }
 
   private Action call(Incoming in) throws Rejection {
@@ -293,7 +303,8 @@ public final class Api implements Router {
   }
 
   private Action inspect(Incoming in) throws Rejection {
-    return ask(new Request.Inspect(in.address(2), in.waitMillis()));
+    Request request = new Request.Inspect(in.address(2), in.waitMillis());
+    return await(in, body -> request);
   }
 
   private Action signal(Incoming in) {

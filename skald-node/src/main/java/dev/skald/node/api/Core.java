@@ -4,13 +4,19 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.node.http.Answer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 
 /** One loop's way into the core, as {@code Worker.submit} describes it. */
 public interface Core {
-  void submit(List<Request> requests, Consumer<List<Response>> done);
+  void submit(List<Request> requests, BooleanSupplier hurried, Consumer<List<Response>> done);
+
+  /** For requests that wait for no saga. */
+  default void submit(List<Request> requests, Consumer<List<Response>> done) {
+    submit(requests, () -> false, done);
+  }
 
   /** Makes one answer of several. If that fails, it fails only this request. */
   default void gather(

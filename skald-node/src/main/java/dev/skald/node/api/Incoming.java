@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -28,6 +29,7 @@ final class Incoming {
       Pattern.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f][13579bdf]");
 
   final HttpRequest head;
+  final BooleanSupplier hurried;
   final String path;
   final List<String> segments = new ArrayList<>(6);
 
@@ -37,8 +39,9 @@ final class Incoming {
   private final String query;
   private final HttpHeaders headers;
 
-  Incoming(HttpRequest head) throws Rejection {
+  Incoming(HttpRequest head, BooleanSupplier hurried) throws Rejection {
     this.head = head;
+    this.hurried = hurried;
     headers = head.headers();
     String target = head.uri();
     if (!target.startsWith("/")) {

@@ -18,6 +18,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Serves {@code /v1/stream}, on which a client starts and awaits many sagas at once. Each is
@@ -36,6 +37,7 @@ final class SagaStream implements WebSocket.Listener {
   private record Item(int id, boolean starts, int waitMillis, Address saga, byte[] body) {}
 
   private final WebSocket socket;
+  private final BooleanSupplier hurried;
   private final HttpRequest handshake;
   private final Guard guard;
   private final Core core;
@@ -44,6 +46,7 @@ final class SagaStream implements WebSocket.Listener {
   SagaStream(
       WebSocket socket, HttpRequest handshake, Guard guard, Core core, RequestMeters meters) {
     this.socket = socket;
+    hurried = socket::hurried;
     this.handshake = handshake;
     this.guard = guard;
     this.core = core;
@@ -83,6 +86,7 @@ final class SagaStream implements WebSocket.Listener {
               : new Request.Inspect(item.saga, item.waitMillis);
       core.submit(
           List.of(request),
+          hurried,
           responses ->
               answer(item, responses.getFirst().status(), responses.getFirst().body(), began));
     }

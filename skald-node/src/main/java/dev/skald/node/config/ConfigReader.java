@@ -5,6 +5,7 @@ import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
 import dev.skald.node.config.NodeConfig.Identity;
 import dev.skald.node.config.NodeConfig.Member;
+import dev.skald.node.http.HttpServer;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
@@ -170,7 +171,8 @@ final class ConfigReader {
         "key",
         "clientTokens",
         "adminTokens",
-        "maxConnections");
+        "maxConnections",
+        "idleTimeout");
     URI own = self.http();
     int port = own.getPort() >= 0 ? own.getPort() : own.getScheme().equals("https") ? 443 : 80;
     Endpoint listen =
@@ -198,7 +200,8 @@ final class ConfigReader {
         path(table, "adminTokens", "admin.tokens"),
         table.has("maxConnections")
             ? table.number("maxConnections", 1, 10_000_000)
-            : Math.min(openFiles(50), tls ? memory.secureConnections() : Integer.MAX_VALUE));
+            : Math.min(openFiles(50), tls ? memory.secureConnections() : Integer.MAX_VALUE),
+        table.duration("idleTimeout", HttpServer.Limits.IDLE_TIMEOUT, "1s"));
   }
 
   /** A share of the files that the process may have open. */

@@ -63,7 +63,8 @@ public record NodeConfig(
       @Nullable Identity tls,
       Path clientTokens,
       Path adminTokens,
-      int maxConnections) {}
+      int maxConnections,
+      Duration idleTimeout) {}
 
   /** How the id of a {@linkplain #restored restored} cluster begins. */
   public static final String RESTORED_PREFIX = "skald-restored-";
@@ -207,7 +208,13 @@ public record NodeConfig(
         rebuildAfter,
         shardsPerNode,
         peer,
-        new Http(listen, http.tls, http.clientTokens, http.adminTokens, http.maxConnections),
+        new Http(
+            listen,
+            http.tls,
+            http.clientTokens,
+            http.adminTokens,
+            http.maxConnections,
+            http.idleTimeout),
         traces,
         app);
   }

@@ -66,6 +66,7 @@ final class Exchange implements Consumer<Answer>, Runnable {
   private boolean answered;
   private boolean written;
   private boolean over;
+  private boolean gone;
 
   Exchange(
       Connections connections,
@@ -91,7 +92,7 @@ final class Exchange implements Consumer<Answer>, Runnable {
     boolean asksFirst = HttpUtil.is100ContinueExpected(request);
     try {
       checkDecoded(request);
-      Router.Route found = connections.router.route(request);
+      Router.Route found = connections.router.route(request, this::hurried);
       client.authenticated |= found.authenticated();
       checkSize(HttpUtil.getContentLength(request, 0L), found);
       String encoding = request.headers().get(CONTENT_ENCODING);
@@ -154,7 +155,12 @@ final class Exchange implements Consumer<Answer>, Runnable {
     }
   }
 
+  private boolean hurried() {
+    return gone || connections.draining;
+  }
+
   void disconnected() {
+    gone = true;
     route = null;
     keepAlive = false;
     if (!running) { // The core still holds a running request's memory.

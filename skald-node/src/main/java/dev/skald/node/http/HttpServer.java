@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -19,9 +20,19 @@ public final class HttpServer {
    * @param memory the bytes of requests and answers that may be under way
    * @param transferSeconds how long a client may take to send a body, or to read an answer
    */
-  public record Limits(int connections, long memory, int transferSeconds, int idleSeconds) {
+  public record Limits(int connections, long memory, int transferSeconds, long idleSeconds) {
+    /**
+     * Longer than common load balancers keep an idle connection, which is up to an hour. If the
+     * node closed it first, a request that was just setting out on it would fail.
+     */
+    public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(65);
+
     public static Limits of(int connections, long memory) {
-      return new Limits(connections, memory, 30, 300);
+      return of(connections, memory, IDLE_TIMEOUT);
+    }
+
+    public static Limits of(int connections, long memory, Duration idleTimeout) {
+      return new Limits(connections, memory, 30, idleTimeout.toSeconds());
     }
 
     Limits dividedBy(int loops) {

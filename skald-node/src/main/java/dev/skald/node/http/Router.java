@@ -1,6 +1,7 @@
 package dev.skald.node.http;
 
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Decides what to do with one loop's requests. */
@@ -18,8 +19,12 @@ public interface Router {
    */
   record Route(int maxBody, boolean authenticated, boolean bulky, Action action) {}
 
-  /** Called before the body is read, so that a rejected request takes no memory. */
-  Route route(HttpRequest head) throws Rejection;
+  /**
+   * Called before the body is read, so that a rejected request takes no memory.
+   *
+   * @param hurried becomes true once its client has gone, or the node is stopping
+   */
+  Route route(HttpRequest head, BooleanSupplier hurried) throws Rejection;
 
   /** Hears of each request that the server or the router turned down. */
   void rejected(int status);

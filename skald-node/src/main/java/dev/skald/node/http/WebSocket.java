@@ -149,6 +149,11 @@ public final class WebSocket implements Connection.Handler {
     return connections.hasRoomForAnswer(client, bytes, 0);
   }
 
+  /** Whether its requests should wait no longer, since the client has gone or the node stops. */
+  public boolean hurried() {
+    return !channel.isActive() || connections.draining;
+  }
+
   /** Counts a request as open, until its {@link #answer} has been written. */
   public void begin(int bodyBytes) {
     connections.account(OVERHEAD + bodyBytes);

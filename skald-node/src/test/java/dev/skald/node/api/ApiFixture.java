@@ -65,7 +65,7 @@ abstract class ApiFixture {
                         ? true
                         : CompletableFuture.completedFuture(Answer.json(method.getName())));
     Core fake =
-        (requests, done) -> {
+        (requests, hurried, done) -> {
           seen.addAll(requests);
           gate.thenRunAsync(() -> done.accept(requests.stream().map(core).toList()), loops.first());
         };

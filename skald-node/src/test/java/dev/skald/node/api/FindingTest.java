@@ -131,7 +131,8 @@ class FindingTest {
 
   private Cluster cluster = start(1);
   private final Finding finding =
-      new Finding((requests, done) -> anyNode().submit(requests, done), () -> cluster.topology());
+      new Finding(
+          (requests, hurried, done) -> anyNode().submit(requests, done), () -> cluster.topology());
 
   private interface Route {
     Router.Action prepare(Incoming in) throws Rejection;
@@ -547,7 +548,7 @@ class FindingTest {
     List<Answer> answers = new ArrayList<>();
     try {
       var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/" + path);
-      route.prepare(new Incoming(head)).run(Bytes.EMPTY, answers::add);
+      route.prepare(new Incoming(head, () -> false)).run(Bytes.EMPTY, answers::add);
     } catch (Rejection rejection) {
       return rejection.answer();
     }

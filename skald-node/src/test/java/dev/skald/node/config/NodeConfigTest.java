@@ -54,6 +54,14 @@ class NodeConfigTest {
   }
 
   @Test
+  void idleConnectionsOutlastThoseOfLoadBalancersUnlessSetOtherwise() throws IOException {
+    assertThat(load(TEXT).http().idleTimeout()).isGreaterThan(Duration.ofHours(1));
+    assertThat(
+            load(TEXT.replace("maxConnections = 50", "idleTimeout = '90s'")).http().idleTimeout())
+        .isEqualTo(Duration.ofSeconds(90));
+  }
+
+  @Test
   void readsValuesAndFillsInDefaults() throws IOException {
     NodeConfig config = load(TEXT);
     assertThat(config.node()).isEqualTo(1);
