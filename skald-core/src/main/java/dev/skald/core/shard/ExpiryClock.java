@@ -6,6 +6,7 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.ShardClock;
 import dev.skald.core.deploy.Agreement;
+import dev.skald.core.legacy.Migration;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Store;
@@ -74,7 +75,8 @@ final class ExpiryClock {
     if (current && !lacksRecord) {
       confirmed = passed;
     }
-    store.keepFrom(keepsFrom.applyAsLong(retention, confirmed));
+    // The migration must find every saga that is still stored.
+    store.keepFrom(Migration.isDue(state) ? 0 : keepsFrom.applyAsLong(retention, confirmed));
     store.expire(passed);
     // Clocks' readings ride on Raft's messages, and replicas whose disks are all full send none.
     // Nor do followers send each other any, though the next leader must know whose clock is wrong.

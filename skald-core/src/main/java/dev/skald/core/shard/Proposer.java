@@ -2,6 +2,7 @@ package dev.skald.core.shard;
 
 import dev.skald.core.call.Survivors;
 import dev.skald.core.leader.Leader;
+import dev.skald.core.legacy.Migration;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Store;
 import dev.skald.core.reconfiguration.Mover;
@@ -43,6 +44,7 @@ final class Proposer {
   private final CommittedState state;
   private final CheckpointPolicy checkpoints;
   private final Supplier<Speculation> speculations;
+  private final Supplier<byte[]> migration;
 
   /** Null once the term is over, and while an entry of the last speculation is still to commit. */
   private @Nullable Speculation speculation;
@@ -52,6 +54,9 @@ final class Proposer {
 
   /** Whether its leader's tasks are in the present round. */
   private boolean inRound;
+
+  /** Whether it logs the shard's {@link Migration}, which comes before any speculation. */
+  private boolean migrating;
 
   private boolean proposing;
   private long proposedAt;
@@ -65,7 +70,8 @@ final class Proposer {
       Store store,
       CommittedState state,
       CheckpointPolicy checkpoints,
-      Supplier<Speculation> speculations) {
+      Supplier<Speculation> speculations,
+      Supplier<byte[]> migration) {
     this.node = node;
     this.term = term;
     this.loop = loop;
@@ -74,6 +80,7 @@ final class Proposer {
     this.state = state;
     this.checkpoints = checkpoints;
     this.speculations = speculations;
+    this.migration = migration;
   }
 
   int term() {
@@ -86,6 +93,10 @@ final class Proposer {
 
   /** Starts from the committed state, which must hold every entry proposed so far. */
   void beginSpeculation() {
+    migrating = Migration.isDue(state);
+    if (migrating) {
+      return;
+    }
     speculation = speculations.get();
     if (survivors != null) {
       speculation.leader().inherit(survivors);
@@ -120,6 +131,12 @@ final class Proposer {
 
   /** Ends a round of that length, and returns whether there is more to do at once. */
   boolean endRound(boolean ended, long roundNanos) {
+    if (migrating && !ended && !proposing && !checkpoints.backlogged()) {
+      byte[] batch = migration.get();
+      if (!store.damaged() && !store.unreadable()) {
+        propose(batch);
+      }
+    }
     Speculation current = speculation;
     if (current == null || ended) {
       return false;
@@ -232,7 +249,7 @@ final class Proposer {
       survivors.orphan();
       survivors = null;
     }
-    proposing = false;
+    proposing = migrating = false;
   }
 
   private void dropSpeculation(int nextLeader) {

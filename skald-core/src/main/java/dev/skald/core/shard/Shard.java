@@ -9,6 +9,7 @@ import dev.skald.core.context.Workload;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.health.ReplicaHealth;
 import dev.skald.core.leader.Leader;
+import dev.skald.core.legacy.Migration;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Log;
@@ -300,7 +301,20 @@ final class Shard implements Replica.Owner {
     stopLeading(env.node());
     proposer =
         new Proposer(
-            env.node(), term, loop, replica, store, state, checkpoints, () -> newSpeculation(term));
+            env.node(),
+            term,
+            loop,
+            replica,
+            store,
+            state,
+            checkpoints,
+            () -> newSpeculation(term),
+            () -> Migration.nextBatch(state, spec, loop));
+    if (Migration.isDue(state)) {
+      LOG.info(
+          "Shard {} is migrating from an earlier release's format, and serves after that.",
+          spec.id());
+    }
     reportingDamage(proposer::beginSpeculation);
   }
 
@@ -433,7 +447,11 @@ final class Shard implements Replica.Owner {
     boolean comparable = level && led && !leads() && !replica.behind();
     return new ReplicaHealth(
         spec,
-        rejoined && replica.caughtUp() && trouble().isEmpty() && !reconfiguration.ended(),
+        rejoined
+            && replica.caughtUp()
+            && !Migration.isDue(state)
+            && trouble().isEmpty()
+            && !reconfiguration.ended(),
         led && !replica.excluded(),
         !replica.trailing(),
         replica.allInSync() && !replica.trailing(),

@@ -99,7 +99,8 @@ public final class CommittedState {
     return last.time();
   }
 
-  int format() {
+  /** The version of the last batch. A new shard begins at the oldest that is written. */
+  public int format() {
     return last.format();
   }
 

@@ -60,6 +60,7 @@ final class Ownership {
           SWEEP,
           PAUSE,
           LAST_BUILD,
+          MIGRATION,
           BACKUP ->
           Clue.NONE;
       case CLIENT_KEY, SAGA -> Clue.EXPIRING_PREFIX;

@@ -65,8 +65,9 @@ public final class Rows {
   private @Nullable Ownership ownership;
   private @Nullable Predicate<Key> foreign;
 
+  /** Leaves the shard's format as it is, so that a migration that is due stays due. */
   public Rows(CommittedState committed) {
-    this(committed, Format::oldestWritten);
+    this(committed, Format::unmigrated);
   }
 
   /** {@code format} gives the format version that the cluster has agreed to write. */

@@ -77,7 +77,9 @@ public enum Table {
   /** A journal whose entries are still to be blanked. */
   REDACTION(37),
   /** A deleted object or a purged saga whose refused messages are still to be erased. */
-  REFUSAL_ERASURE(38);
+  REFUSAL_ERASURE(38),
+  /** How far the migration from an earlier format has got. */
+  MIGRATION(39);
 
   /** Where the address starts in a key made by {@link #key(Address)}. */
   public static final int OWNER_AT = 5;

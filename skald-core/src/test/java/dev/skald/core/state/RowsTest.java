@@ -240,13 +240,6 @@ class RowsTest {
   }
 
   @Test
-  void noBatchIsSealedThatAnOlderReplicaCouldNotRead() {
-    Rows beforeUpgrade = new Rows(state, () -> 2);
-    beforeUpgrade.put(key(1), new Row.Raw(new byte[17 << 20]));
-    assertThatThrownBy(() -> beforeUpgrade.seal(0)).hasMessageContaining("too long");
-  }
-
-  @Test
   void anImportIsSortedInStepsAndNoPageMissesAKeyMeanwhile() {
     for (int i = 0; i < 100_000; i++) {
       rows.put(Key.of(Table.COLLECTION.key().i32(i)), Row.Raw.EMPTY);

@@ -22,6 +22,11 @@ public final class Format {
     return 4;
   }
 
+  /** What a shard's batches bear until the last of its migration from an earlier version. */
+  public static int unmigrated() {
+    return oldestWritten() - 1;
+  }
+
   /** The newest version that this release reads and writes. */
   public static int newest() {
     return 4;
