@@ -10,17 +10,19 @@ public record App(
     List<ObjectType<?>> objects,
     List<Saga<?, ?>> sagas,
     List<Service<?>> services,
-    List<RecordMigration<?>> migrations) {
+    List<RecordMigration<?>> migrations,
+    List<Conversion<?, ?>> conversions) {
   public App {
     Names.check("application", name);
     objects = List.copyOf(objects);
     sagas = List.copyOf(sagas);
     services = List.copyOf(services);
     migrations = List.copyOf(migrations);
+    conversions = List.copyOf(conversions);
   }
 
   public static App named(String name) {
-    return new App(name, List.of(), List.of(), List.of(), List.of());
+    return new App(name, List.of(), List.of(), List.of(), List.of(), List.of());
   }
 
   /** Adds an object type, whose objects start in the state {@code initial}. */
@@ -29,16 +31,16 @@ public record App(
   }
 
   public App object(ObjectType<?> type) {
-    return new App(name, with(objects, type), sagas, services, migrations);
+    return new App(name, with(objects, type), sagas, services, migrations, conversions);
   }
 
   /** Adds a saga. Of several versions, clients start the highest that every node has. */
   public App saga(Saga<?, ?> saga) {
-    return new App(name, objects, with(sagas, saga), services, migrations);
+    return new App(name, objects, with(sagas, saga), services, migrations, conversions);
   }
 
   public App service(Service<?> service) {
-    return new App(name, objects, sagas, with(services, service), migrations);
+    return new App(name, objects, sagas, with(services, service), migrations, conversions);
   }
 
   /**
@@ -54,7 +56,28 @@ public record App(
         objects,
         sagas,
         services,
-        with(migrations, new RecordMigration<>(type, from, change)));
+        with(migrations, new RecordMigration<>(type, from, change)),
+        conversions);
+  }
+
+  /**
+   * Says how to store a class that Skald does not know, wherever a field is declared as exactly
+   * that class. Neither function is given null, and {@code from} must undo {@code to}.
+   *
+   * @param stored any class that can be stored, such as {@code String} or a record
+   */
+  public <T, S> App storeAs(
+      Class<T> type,
+      Class<S> stored,
+      Function<? super T, ? extends S> to,
+      Function<? super S, ? extends T> from) {
+    return new App(
+        name,
+        objects,
+        sagas,
+        services,
+        migrations,
+        with(conversions, new Conversion<>(type, stored, to, from)));
   }
 
   private static <T> List<T> with(List<T> list, T last) {
