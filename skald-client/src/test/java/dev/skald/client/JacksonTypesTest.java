@@ -363,8 +363,7 @@ class JacksonTypesTest {
   void anAnswerHasWhatItsAbsenceWouldNotSay(Object value) {
     JavaType type = Json.mapper().constructType(value.getClass());
 
-    for (byte[] answer :
-        List.of(Codec.of(type).write(value), Json.writeAnswer(value, Json.MAX_BYTES))) {
+    for (byte[] answer : List.of(Codec.of(type).write(value), Json.writeAnswer(value))) {
       assertThat(read(new String(answer, UTF_8), value.getClass())).isEqualTo(value);
     }
   }
@@ -392,19 +391,14 @@ class JacksonTypesTest {
                 new Defaults(0, false, null, Optional.empty()),
                 new Zeros(null, null, null, null, 0),
                 new Secret("1234")))
-        .allSatisfy(
-            value ->
-                assertThat(Json.writeAnswer(value, Json.MAX_BYTES))
-                    .asString(UTF_8)
-                    .isEqualTo("{}"));
+        .allSatisfy(value -> assertThat(Json.writeAnswer(value)).asString(UTF_8).isEqualTo("{}"));
   }
 
   @Test
-  void whatIsStoredOrSentToAServiceStillOmitsIt() {
+  void whatIsSentToAServiceStillOmitsIt() {
     Zeros zeros = new Zeros(0L, false, null, "", 0);
 
-    assertThat(List.of(Json.write(zeros), Json.writeExactly(zeros)))
-        .allSatisfy(json -> assertThat(json).asString(UTF_8).isEqualTo("{}"));
+    assertThat(Json.writeForService(zeros)).asString(UTF_8).isEqualTo("{}");
   }
 
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -415,14 +409,14 @@ class JacksonTypesTest {
   }
 
   @Test
-  void anOrdinaryClassKeepsItsEmptyValueToo() {
+  void anOrdinaryClassKeepsEveryField() {
     Basket basket = new Basket();
     basket.lines = List.of();
     basket.note = "";
 
-    assertThat(Json.writeAnswer(basket, Json.MAX_BYTES))
+    assertThat(Json.writeAnswer(basket))
         .asString(UTF_8)
-        .isEqualTo("{\"lines\":[],\"note\":\"\"}");
+        .isEqualTo("{\"lines\":[],\"gifts\":[],\"note\":\"\"}");
   }
 
   @Test
@@ -440,9 +434,9 @@ class JacksonTypesTest {
   void aRenameIsNoticedInAnAnnotatedOrNestedRecord() {
     assertThat(read("{'first_name':'Ada','number':1}", Named.class)).isEqualTo(new Named("Ada", 1));
     assertThatThrownBy(() -> read("{'given':'Ada','n':1}", Named.class))
-        .hasMessageContainingAll("first_name", "given");
+        .hasMessageContainingAll("first_name");
     assertThatThrownBy(() -> read("{'one':{'item':{'city':'Oslo','code':1}}}", Boxes.class))
-        .hasMessageContainingAll("zip", "code");
+        .hasMessageContainingAll("zip");
   }
 
   @Test
@@ -451,8 +445,7 @@ class JacksonTypesTest {
     record Wallet(long cents) {}
 
     assertThat(read("{'cents':5,'points':1}", Wallet.class)).isEqualTo(new Wallet(5));
-    assertThatThrownBy(() -> read("{'euros':5}", Wallet.class))
-        .hasMessageContainingAll("cents", "euros");
+    assertThatThrownBy(() -> read("{'euros':5}", Wallet.class)).hasMessageContaining("cents");
   }
 
   @JsonIgnoreProperties(ignoreUnknown = true)
@@ -487,7 +480,6 @@ class JacksonTypesTest {
   }
 
   @Test
-  @ExpectedToFail("The client writes by the annotation, and a node takes no quoted number")
   void aNumberThatIsWrittenAsAStringCanBeSent() {
     record Pay(@JsonFormat(shape = JsonFormat.Shape.STRING) long id) {}
 

@@ -22,7 +22,9 @@ public record FakeRequest(Http.Request sent) {
 
   public byte[] body() {
     Object body = sent.body();
-    return body == null ? new byte[0] : body instanceof byte[] bytes ? bytes : Json.write(body);
+    return body == null
+        ? new byte[0]
+        : body instanceof byte[] bytes ? bytes : Json.writeForService(body);
   }
 
   /** Reads the body as JSON, ignoring fields that {@code type} lacks. */

@@ -149,19 +149,23 @@ class ValuesTest {
   }
 
   @Test
-  void anAnswerKeepsItsNullsOnlyWhileTheyFit() throws Refusal {
+  void anAnswerKeepsItsNullsOrIsRefused() throws Refusal {
     Sim sim = shop();
 
     assertThat(sim.call(new Shelf.All(10), "s")).isEqualTo(Lines.sparse(10));
-    assertThat(sim.call(new Shelf.All(30_000), "s").lines()).hasSize(30_000);
+    assertThatThrownBy(() -> sim.call(new Shelf.All(30_000), "s"))
+        .hasMessageContaining("the limit is");
   }
 
   @Test
   void soDoesASagasResult() {
-    SagaRun<Lines> run = shop().start(MANY_LINES, "s", true);
-    run.await();
+    Sim sim = shop();
+    SagaRun<Lines> one = sim.start(ONE_LINE, "s", true);
+    SagaRun<Lines> many = sim.start(MANY_LINES, "s", true);
+    sim.settle();
 
-    assertThat(run.result(Lines.class).lines()).hasSize(30_000);
+    assertThat(one.result(Lines.class)).isEqualTo(Lines.sparse(1));
+    assertThatThrownBy(() -> many.result(Lines.class)).hasMessageContaining("the limit is");
   }
 
   @Test

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 
 import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Codec;
+import dev.skald.core.json.ClientJson;
 import dev.skald.core.json.Json;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
@@ -107,7 +107,7 @@ record ClusterFile(
       if (Json.tree(json).path("version").asInt(0) != VERSION) {
         throw new BadJsonException("this release reads only \"version\": " + VERSION);
       }
-      return Codec.of(ClusterFile.class).fromClient(json);
+      return ClientJson.of(ClusterFile.class).read(json);
     } catch (BadJsonException e) {
       throw new ConfigException(in(dir) + ": " + e.getMessage(), e);
     }

@@ -10,7 +10,7 @@ import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Codec;
+import dev.skald.core.json.ClientJson;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
@@ -40,8 +40,7 @@ import org.slf4j.LoggerFactory;
 /** The directory's record of the build that each node runs, and the agreement that follows. */
 public final class Builds {
   private static final Logger LOG = LoggerFactory.getLogger(Builds.class);
-  private static final Codec<Announcement> ANNOUNCEMENT = Codec.of(Announcement.class);
-  private static final Codec<Manifest> MANIFEST = Codec.of(Manifest.class);
+  private static final ClientJson<Announcement> ANNOUNCEMENT = ClientJson.of(Announcement.class);
 
   /** An announcement lapses if no node has changed its build for this long. */
   private static final long ANNOUNCED_MILLIS = 3_600_000;
@@ -159,7 +158,7 @@ public final class Builds {
   private static Manifest parse(BuildReport report) {
     try {
       if (Bytes.hash(report.manifest(), 0, report.manifest().length) == report.digest()) {
-        return MANIFEST.fromStore(report.manifest());
+        return Json.read(report.manifest(), Manifest.class);
       }
       throw new MalformedException("a manifest does not match its digest");
     } catch (BadJsonException bad) {
@@ -265,7 +264,7 @@ public final class Builds {
   void announce(byte[] body) throws Failure {
     Announcement word;
     try {
-      word = ANNOUNCEMENT.fromClient(body);
+      word = ANNOUNCEMENT.read(body);
     } catch (BadJsonException bad) {
       throw new Failure(ResultCode.INVALID, String.valueOf(bad.getMessage()));
     }

@@ -50,9 +50,6 @@ final class Planner {
   /** Once a saga has decided to complete, only the size of its row limits its pieces in all. */
   private static final int MAX_DECIDED_BRANCHES = 2 * MAX_BRANCHES;
 
-  /** More than the bytes that its record's version adds to a saga's result. */
-  private static final int ROOM_FOR_TAG = 32;
-
   private static final Address SIGNAL = new Address("signal", "");
 
   /**
@@ -410,7 +407,7 @@ final class Planner {
     Handler callback = replyTo == null || object == null ? null : object.handler(replyTo.handler());
     return callback != null
         ? callback.resultCodec().toStore(value)
-        : catalog.tagged(value, Json.writeAnswer(value, Request.MAX_BODY - ROOM_FOR_TAG));
+        : catalog.tagged(value, Json.writeAnswer(value));
   }
 
   /** Use it only inside the application's code. */

@@ -72,8 +72,7 @@ final class PublishedResults {
           saga.address,
           UserCode.inputOf("publish " + published.name()),
           () -> {
-            byte[] json =
-                Json.writeAnswer(planner.progress(saga, plan).get(published.result()), MAX_BYTES);
+            byte[] json = Json.writeAnswer(planner.progress(saga, plan).get(published.result()));
             if (json.length > MAX_BYTES) {
               throw new IllegalStateException(
                   "The published result " + published.name() + " has over " + MAX_BYTES + " bytes");

@@ -2,8 +2,12 @@ package dev.skald.core.json;
 
 import com.fasterxml.jackson.annotation.JacksonAnnotation;
 import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -16,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.annotation.JsonNaming;
 import tools.jackson.databind.introspect.ClassIntrospector;
 
 /** Finds out whether Jackson's annotations give a class a JSON form of its own. */
@@ -23,6 +28,16 @@ final class Annotations {
   /** These say which class a value has, and nothing of that class's fields. */
   private static final Set<Class<?>> TYPE_TAGS =
       Set.of(JsonTypeInfo.class, JsonSubTypes.class, JsonTypeName.class);
+
+  /** These change names or their order, or hide a field, and leave values as they are. */
+  private static final Set<Class<?>> NAMES =
+      Set.of(
+          JsonAlias.class,
+          JsonIgnore.class,
+          JsonNaming.class,
+          JsonPropertyOrder.class,
+          JsonSubTypes.class,
+          JsonTypeName.class);
 
   private Annotations() {}
 
@@ -36,6 +51,30 @@ final class Annotations {
                         annotation ->
                             !TYPE_TAGS.contains(annotation.annotationType())
                                 && !renames(annotation, element, type)));
+  }
+
+  /**
+   * Whether it is a record, an enum or an interface whose JSON shows by its names alone what it
+   * means, so that another build's can be checked as it is read.
+   */
+  static boolean isPlain(Class<?> type) {
+    return (type.isRecord() || type.isEnum() || type.isInterface())
+        && elements(type)
+            .allMatch(element -> on(element).allMatch(found -> isPlain(found, element, type)));
+  }
+
+  private static boolean isPlain(Annotation annotation, AnnotatedElement element, Class<?> type) {
+    return switch (annotation) {
+      case JsonProperty name -> type.isEnum() || renames(name, element, type);
+      case JsonIgnoreProperties ignored -> ignored.value().length == 0;
+      case JsonInclude include -> include.value() != JsonInclude.Include.CUSTOM;
+      case JsonTypeInfo tag ->
+          element instanceof Class<?>
+              && (tag.use() == JsonTypeInfo.Id.NAME || tag.use() == JsonTypeInfo.Id.SIMPLE_NAME)
+              && tag.defaultImpl() == JsonTypeInfo.class
+              && !tag.visible();
+      default -> NAMES.contains(annotation.annotationType());
+    };
   }
 
   static boolean any(Class<?> type) {
@@ -63,18 +102,21 @@ final class Annotations {
   /** A class's annotation as Jackson sees it, so perhaps from a supertype or a bundle. */
   static <A extends Annotation> @Nullable A ofClass(Class<?> type, Class<A> annotation) {
     return classes()
-        .introspectClassAnnotations(Mappers.STORE.constructType(type))
+        .introspectClassAnnotations(JsonMappers.LENIENT.constructType(type))
         .getAnnotation(annotation);
   }
 
   /** What Jackson would write of it. */
   static BeanDescription describe(Class<?> of) {
-    JavaType type = Mappers.STORE.constructType(of);
+    return describe(Json.type(of));
+  }
+
+  static BeanDescription describe(JavaType type) {
     return classes().introspectForSerialization(type, classes().introspectClassAnnotations(type));
   }
 
   private static ClassIntrospector classes() {
-    return Mappers.STORE.serializationConfig().classIntrospectorInstance();
+    return JsonMappers.LENIENT.serializationConfig().classIntrospectorInstance();
   }
 
   static boolean renames(Annotation annotation, AnnotatedElement element, Class<?> type) {
@@ -86,7 +128,7 @@ final class Annotations {
                 .anyMatch(component -> component.getAccessor().equals(method)));
   }
 
-  private static Stream<AnnotatedElement> elements(Class<?> type) {
+  static Stream<AnnotatedElement> elements(Class<?> type) {
     Stream<AnnotatedElement> own =
         Stream.<AnnotatedElement[]>of(
                 new Class<?>[] {type},

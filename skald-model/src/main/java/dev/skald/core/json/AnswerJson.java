@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -14,6 +15,7 @@ import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -42,7 +44,8 @@ public final class AnswerJson {
               .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
               .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES));
 
-  private static final JsonMapper VALUES = Mappers.forAnswers(PARSERS);
+  private static final JsonMapper VALUES =
+      AbsentFields.addTo(JsonMappers.exact(PARSERS)).addModule(StrictScalars.ofTimes()).build();
 
   private final String text;
   private final JsonParser parser;
@@ -66,18 +69,32 @@ public final class AnswerJson {
     }
   }
 
-  /** Throws IllegalStateException for a value in another form, such as before a migration. */
+  /**
+   * Reads a value of this build's own, without a hash of its type. {@link AnswerTypes} reads any.
+   *
+   * @throws IllegalStateException if it is in another form
+   */
   @SuppressWarnings("TypeParameterUnusedInFormals") // The caller's signature ties T to the type.
   public static <T> T value(JsonNode json, Type type) {
+    return value(json, type, AnswerTypes.UNMIGRATED.covered(type));
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  static <T> T value(JsonNode json, Type type, Set<Class<?>> covered) {
     // From a tree, a float would be rounded twice, by way of a double.
     String text = Json.mapper().writeValueAsString(json);
+    ObjectReader reader =
+        VALUES.readerFor(Json.type(type)).withAttribute(AbsentFields.COVERED, covered);
     try {
-      return Json.reading(() -> VALUES.<T>readValue(text, VALUES.constructType(type)));
+      return Json.reading(() -> reader.<T>readValue(text));
     } catch (BadJsonException other) {
-      throw new IllegalStateException(
-          "The request succeeded, but this build can't read its answer. " + other.getMessage(),
-          other);
+      throw unreadable(String.valueOf(other.getMessage()), other);
     }
+  }
+
+  static IllegalStateException unreadable(String why, @Nullable Throwable cause) {
+    return new IllegalStateException(
+        "The request succeeded, but this build can't read its answer. " + why, cause);
   }
 
   private JsonNode node() {

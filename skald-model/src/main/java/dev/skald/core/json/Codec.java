@@ -55,7 +55,7 @@ public final class Codec<T> {
   /** The application's records that have migrations. Only a whole value may be one of them. */
   private final Set<Class<?>> migrated;
 
-  private final ObjectReader client;
+  private final ClientJson<T> client;
   private final ObjectReader store;
   private final ObjectReader sealed;
 
@@ -72,11 +72,6 @@ public final class Codec<T> {
   /** Leaves out all that {@code @JsonInclude} asks. */
   private final RootWriter shown;
 
-  /** For clients. Made when it is first needed, as most types are only stored. */
-  private volatile @Nullable Answers answers;
-
-  private record Answers(RootWriter full, RootWriter sparse) {}
-
   private Codec(JavaType type, @Nullable Supplier<@Nullable Object> initial, Form form) {
     this(type, initial, form, Migrations.NONE, Set.of());
   }
@@ -92,7 +87,7 @@ public final class Codec<T> {
     this.form = form;
     this.migrations = migrations;
     this.migrated = migrated;
-    client = Mappers.CLIENT.readerFor(type);
+    client = ClientJson.of(type);
     JsonMapper mapper = form.seals() ? Mappers.STATE : Mappers.STORE;
     store = withInitial(ReusedParser.readerFor(mapper, type));
     sealed = store.withAttribute(Seal.ATTRIBUTE, true);
@@ -107,13 +102,6 @@ public final class Codec<T> {
     ObjectReader reader =
         form != Form.DOCUMENT ? plain.withAttribute(OmittedNulls.NO_STATE, true) : plain;
     return initial == null ? reader : reader.withAttribute(MissingFields.INITIAL, initial);
-  }
-
-  private static boolean isUntyped(JavaType type) {
-    return type.isJavaLangObject()
-        || (Annotations.isJdk(type.getRawClass())
-            && type.getContentType() != null
-            && isUntyped(type.getContentType()));
   }
 
   public static <T> Codec<T> of(Class<T> type) {
@@ -179,11 +167,7 @@ public final class Codec<T> {
    * or an {@code Optional} may be missing or null.
    */
   public T fromClient(byte[] json) {
-    T value = Json.read(client, json);
-    if (value == null && !type.hasRawClass(Void.class)) {
-      throw new BadJsonException("The body must not be null");
-    }
-    return value;
+    return client.read(json);
   }
 
   /**
@@ -348,7 +332,7 @@ public final class Codec<T> {
   /** A reused parser would not pass {@code skipped} on to its own {@code readValueAs}. */
   private T parse(ObjectReader reader, byte[] json, @Nullable SkippedFields skipped) {
     return skipped == null
-        ? Json.readStored(reader, json)
+        ? Json.reading(() -> ReusedParser.read(reader, Json.orEmptyObject(json)))
         : Json.read(
             skipping(reader, skipped).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS), json);
   }
@@ -530,7 +514,7 @@ public final class Codec<T> {
   /** Writes what a migration has returned, for the next version's codec to read. */
   static byte[] migrated(Object value) {
     if (!(value instanceof Record)) {
-      return Json.writeExactly(value);
+      return Json.writeRequest(value);
     }
     // A generic record's class does not say enough to read it back, so it keeps every mark.
     return value.getClass().getTypeParameters().length == 0
@@ -549,31 +533,11 @@ public final class Codec<T> {
 
   /** Writes a value that only goes to a client. */
   public byte[] write(@Nullable T value) {
-    return write(value, Json.MAX_BYTES);
+    return client.write(value);
   }
 
-  /** As {@link Json#writeAnswer}, by the declared type. */
-  public byte[] write(@Nullable T value, int limit) {
-    if (isUntyped(type) && !OneShotValues.mayBe(type)) {
-      return Json.writeAnswer(value, limit);
-    }
-    Answers writers = answers();
-    Supplier<@Nullable Object> again = OneShotValues.repeatable(type, value);
-    byte[] full = writers.full().write(again.get());
-    return Json.validText(full.length <= limit ? full : writers.sparse().write(again.get()));
-  }
-
-  private Answers answers() {
-    Answers made = answers;
-    if (made == null) {
-      RootWriter sparse =
-          Views.isOrHolds(type) || OneShotValues.mayBe(type)
-              ? RootWriter.asDeclared(Mappers.STORE, type)
-              : shown;
-      made = new Answers(sparse.withAttribute(OmittedValues.ANSWER), sparse);
-      answers = made;
-    }
-    return made;
+  public byte[] write(@Nullable T value, int unusedLimit) {
+    return write(value);
   }
 
   /** Whether no part of a value can be changed, so that turns may share it. */

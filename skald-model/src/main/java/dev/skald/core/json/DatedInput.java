@@ -52,7 +52,7 @@ public final class DatedInput {
             .write(
                 input,
                 (writer, root) ->
-                    Json.writeExactly(writer.withAttribute(DatedInput.class, search), root));
+                    ReusedGenerator.write(writer.withAttribute(DatedInput.class, search), root));
     return search.found ? json : null;
   }
 

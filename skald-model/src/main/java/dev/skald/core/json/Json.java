@@ -1,11 +1,13 @@
 package dev.skald.core.json;
 
+import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JavaType;
@@ -17,8 +19,8 @@ import tools.jackson.databind.node.POJONode;
 import tools.jackson.databind.type.TypeFactory;
 
 /**
- * JSON whose type is not known in advance; {@link Codec} is for the rest. An empty body reads as
- * {@code {}}, and every failure is a {@link BadJsonException}.
+ * JSON whose type is not known in advance; {@link ClientJson} is for the rest. An empty body reads
+ * as {@code {}}, and every failure is a {@link BadJsonException}.
  */
 public final class Json {
   /** The most bytes in a body, a message, a result or an object's state. */
@@ -35,17 +37,17 @@ public final class Json {
 
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
   private static final byte[] REPLACEMENT = {'F', 'F', 'F', 'D'};
-  private static final ObjectWriter WRITER = Mappers.STORE.writer();
-  private static final ObjectWriter SHOWN = WRITER.withAttribute(NoResult.SHOWN, true);
-  private static final ObjectWriter ANSWERS = SHOWN.withAttribute(OmittedValues.ANSWER, true);
-  private static final ObjectWriter REQUESTS = Mappers.REQUESTS.writer();
-  private static final ObjectReader TREES = Mappers.TREE.readerFor(JsonNode.class);
+  private static final ObjectWriter PLAIN = JsonMappers.PLAIN.writer();
+  private static final ObjectWriter ANSWERS = JsonMappers.TO_CLIENTS.writer();
+  private static final ObjectWriter REQUESTS = JsonMappers.TO_NODES.writer();
+  private static final ObjectWriter SERVICES = JsonMappers.TO_SERVICES.writer();
+  private static final ObjectReader TREES = JsonMappers.TREE.readerFor(JsonNode.class);
 
   private static final ClassValue<ObjectReader> LENIENT =
       new ClassValue<>() {
         @Override
         protected ObjectReader computeValue(Class<?> type) {
-          return Mappers.LENIENT.readerFor(type);
+          return JsonMappers.LENIENT.readerFor(type);
         }
       };
 
@@ -53,49 +55,52 @@ public final class Json {
 
   /** The mapper behind {@link #read}, for trees and generic types. It throws as Jackson does. */
   public static JsonMapper mapper() {
-    return Mappers.LENIENT;
+    return JsonMappers.LENIENT;
+  }
+
+  public static JavaType type(Type type) {
+    return type instanceof JavaType resolved ? resolved : JsonMappers.PLAIN.constructType(type);
   }
 
   /** Writes a value by the classes that it has, with the type tags that those ask for. */
   public static byte[] write(@Nullable Object value) {
-    return validText(writeExactly(SHOWN, itemsIfContainer(value)));
+    return validText(writeWith(PLAIN, itemsIfContainer(value, items -> items)));
   }
 
-  /**
-   * As {@link #write}, for a client, with every field that it could not do without, unless those
-   * take it past {@code limit} bytes.
-   */
-  public static byte[] writeAnswer(@Nullable Object value, int limit) {
-    byte[] full = writeExactly(ANSWERS, itemsIfContainer(value));
-    return full.length <= limit ? validText(full) : write(value);
+  /** As {@link #write}, for a client, with every field that it could not do without. */
+  public static byte[] writeAnswer(@Nullable Object value) {
+    return validText(writeWith(ANSWERS, itemsIfContainer(value, items -> items)));
   }
 
-  /** As {@link #write}, but half a character stays, for the reader to keep or refuse. */
-  public static byte[] writeExactly(@Nullable Object value) {
-    return writeExactly(WRITER, itemsIfContainer(value));
+  /** As {@link #write}, with times as RFC 3339 has them, and in the same order on every JVM. */
+  public static byte[] writeForService(@Nullable Object value) {
+    return validText(writeWith(SERVICES, itemsIfContainer(value, ServiceJson::ordered)));
   }
 
-  /** As {@link #writeExactly}, with every field that a node requires of a client. */
+  /** With every field that a node requires. Half a character stays, for the node to refuse. */
   public static byte[] writeRequest(@Nullable Object value) {
-    return writeExactly(REQUESTS, itemsIfContainer(value));
+    return writeWith(REQUESTS, itemsIfContainer(value, items -> items));
   }
 
-  private static @Nullable Object itemsIfContainer(@Nullable Object value) {
-    return isContainer(value) ? itemsAsRoots(value) : value;
+  private static @Nullable Object itemsIfContainer(
+      @Nullable Object value, UnaryOperator<Collection<?>> order) {
+    return isContainer(value) ? itemsAsRoots(value, order) : value;
   }
 
   /** With no declared type to go by, Jackson leaves out the type tags of all but a root. */
-  private static @Nullable Object itemsAsRoots(@Nullable Object value) {
+  private static @Nullable Object itemsAsRoots(
+      @Nullable Object value, UnaryOperator<Collection<?>> order) {
     if (!isContainer(value)) {
       return value == null ? null : new POJONode(value);
     }
     return switch (value) {
-      case Optional<?> optional -> itemsAsRoots(optional.orElse(null));
-      case Object[] items -> itemsAsRoots(Arrays.asList(items));
-      case Collection<?> items -> items.stream().map(Json::itemsAsRoots).toList();
+      case Optional<?> optional -> itemsAsRoots(optional.orElse(null), order);
+      case Object[] items -> itemsAsRoots(Arrays.asList(items), order);
+      case Collection<?> items ->
+          order.apply(items).stream().map(item -> itemsAsRoots(item, order)).toList();
       case Map<?, ?> map -> {
         Map<Object, @Nullable Object> copy = new LinkedHashMap<>();
-        map.forEach((key, item) -> copy.put(key, itemsAsRoots(item)));
+        map.forEach((key, item) -> copy.put(key, itemsAsRoots(item, order)));
         yield copy;
       }
       case null, default -> value;
@@ -141,9 +146,9 @@ public final class Json {
     return json[at + 1] == 'D' && json[at + 2] >= '8';
   }
 
-  static byte[] writeExactly(ObjectWriter writer, @Nullable Object value) {
+  static byte[] writeWith(ObjectWriter writer, @Nullable Object value) {
     try {
-      return ReusedGenerator.write(writer, value);
+      return writer.writeValueAsBytes(value);
     } catch (JacksonException e) {
       throw Problems.writing(e);
     }
@@ -164,12 +169,6 @@ public final class Json {
     return reading(() -> reader.readValue(orEmptyObject(json)));
   }
 
-  /** Reads what Skald wrote, with a reader from {@link ReusedParser#readerFor}. */
-  @SuppressWarnings("TypeParameterUnusedInFormals")
-  static <T> T readStored(ObjectReader reader, byte[] json) {
-    return reading(() -> ReusedParser.read(reader, orEmptyObject(json)));
-  }
-
   static <T> T reading(Supplier<T> read) {
     try {
       return read.get();
@@ -182,7 +181,7 @@ public final class Json {
 
   /** What {@code of} passes to {@code genericInterface} at {@code index}; Object if it is raw. */
   public static JavaType typeArgument(Class<?> of, Class<?> genericInterface, int index) {
-    TypeFactory types = Mappers.STORE.getTypeFactory();
+    TypeFactory types = JsonMappers.PLAIN.getTypeFactory();
     JavaType[] arguments = types.findTypeParameters(types.constructType(of), genericInterface);
     return index < arguments.length ? arguments[index] : types.constructType(Object.class);
   }

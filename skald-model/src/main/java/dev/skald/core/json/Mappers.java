@@ -1,12 +1,8 @@
 package dev.skald.core.json;
 
-import com.fasterxml.jackson.annotation.Nulls;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.BeanDescription;
@@ -15,53 +11,22 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JacksonModule;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ValueDeserializer;
-import tools.jackson.databind.cfg.CoercionAction;
-import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.JsonNodeFeature;
-import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
-import tools.jackson.databind.introspect.AccessorNamingStrategy;
-import tools.jackson.databind.introspect.AnnotatedClass;
-import tools.jackson.databind.introspect.AnnotatedField;
-import tools.jackson.databind.introspect.AnnotatedMethod;
-import tools.jackson.databind.introspect.DefaultAccessorNamingStrategy;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
-import tools.jackson.databind.type.LogicalType;
 
 /** Jackson's settings, once for each source of JSON. */
 final class Mappers {
-  static final int MAX_CLIENT_DEPTH = 64;
   private static final int MAX_DEPTH = 500;
-
-  /** For clients' bodies: nothing is guessed. */
-  static final JsonMapper CLIENT =
-      exact(builder(MAX_CLIENT_DEPTH, Json.MAX_NAME))
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-          .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
-          .withCoercionConfig(
-              LogicalType.Textual,
-              text ->
-                  text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
-                      .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
-                      .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
-          .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
-          .addModule(new SimpleModule("items").setDeserializerModifier(new OwnItems()))
-          .addModule(records(true))
-          .addModule(StrictScalars.module())
-          .build();
 
   /** For what Skald writes and reads back. */
   static final JsonMapper STORE =
-      stored(JsonMapper.builder(factory(MAX_DEPTH, Json.MAX_NAME)))
-          .addModule(new SimpleModule("omitted").setSerializerModifier(new OmittedValues()))
-          .build();
+      stored(JsonMapper.builder(factory(MAX_DEPTH, Json.MAX_NAME))).build();
 
   /** As {@link #STORE}, for the values that have a {@link Seal}. */
   static final JsonMapper STATE =
@@ -88,32 +53,7 @@ final class Mappers {
   static final JsonMapper REQUESTS =
       STORE.rebuild().annotationIntrospector(new RequiredFields()).build();
 
-  /** For JSON that is passed on: a fraction keeps its digits. */
-  static final JsonMapper TREE =
-      builder(MAX_DEPTH, StreamReadConstraints.DEFAULT_MAX_NAME_LEN)
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-          .build();
-
-  /** For other systems' answers. */
-  static final JsonMapper LENIENT =
-      builder(MAX_DEPTH, StreamReadConstraints.DEFAULT_MAX_NAME_LEN)
-          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-          .build();
-
   private Mappers() {}
-
-  /**
-   * For Skald's answers. A result need not be storable, so it is left to Jackson's own readers, and
-   * not to the store's.
-   */
-  static JsonMapper forAnswers(JsonFactory parsers) {
-    return AnswerRecords.addTo(exact(common(JsonMapper.builder(parsers))))
-        .annotationIntrospector(new LosslessAnnotations())
-        .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-        .build();
-  }
 
   private static JsonMapper marked(JsonMapper plain) {
     return plain
@@ -133,10 +73,6 @@ final class Mappers {
         .addModule(NoResult.Storage.module())
         .addModule(new SimpleModule("classes").setSerializerModifier(new WholeClasses()))
         .addModule(new SimpleModule("numbers").setSerializerModifier(new ClassMarks.Disguises()));
-  }
-
-  private static JsonMapper.Builder builder(int maxDepth, int maxName) {
-    return common(JsonMapper.builder(factory(maxDepth, maxName)));
   }
 
   private static JsonFactory factory(int maxDepth, int maxName) {
@@ -201,38 +137,5 @@ final class Mappers {
                     : standard;
               }
             });
-  }
-
-  /** Keeps a record's helpers, such as {@code isEmpty()}, from becoming fields. */
-  private static final class ComponentsOnly extends DefaultAccessorNamingStrategy.Provider {
-    private static final long serialVersionUID = 1;
-
-    @Override
-    public AccessorNamingStrategy forRecord(MapperConfig<?> config, AnnotatedClass record) {
-      return new AccessorNamingStrategy() {
-        @Override
-        public @Nullable String findNameForRegularGetter(AnnotatedMethod method, String name) {
-          return Arrays.stream(record.getRawType().getRecordComponents())
-                  .anyMatch(component -> component.getName().equals(name))
-              ? name
-              : null;
-        }
-
-        @Override
-        public @Nullable String findNameForIsGetter(AnnotatedMethod method, String name) {
-          return null;
-        }
-
-        @Override
-        public @Nullable String findNameForMutator(AnnotatedMethod method, String name) {
-          return null;
-        }
-
-        @Override
-        public String modifyFieldName(AnnotatedField field, String name) {
-          return name;
-        }
-      };
-    }
   }
 }

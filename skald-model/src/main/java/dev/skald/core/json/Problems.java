@@ -96,7 +96,7 @@ final class Problems {
       case Worded worded -> subject(worded) + " " + original;
       case InputCoercionException range -> subject(range) + " is out of range";
       case StreamConstraintsException limit when original.contains("nesting") ->
-          "The JSON is nested too deeply; a client's limit is " + Mappers.MAX_CLIENT_DEPTH;
+          "The JSON is nested too deeply; a client's limit is " + JsonMappers.MAX_CLIENT_DEPTH;
       case StreamConstraintsException limit ->
           "The JSON has a number, name or text that is too long";
       case StreamReadException syntax when original.startsWith("Duplicate") ->
@@ -109,7 +109,8 @@ final class Problems {
       case MismatchedInputException wrong -> subject(wrong) + " " + expected(wrong.getTargetType());
       case ValueInstantiationException failed when failed.getCause() != null ->
           subject(failed) + ": " + failed.getCause().getMessage();
-      case InvalidDefinitionException type -> subject(type) + " has a type that JSON can't fill";
+      case InvalidDefinitionException type ->
+          subject(type) + " has a type that JSON can't fill, such as an interface without a tag";
       default -> subject(e) + " is not valid";
     };
   }

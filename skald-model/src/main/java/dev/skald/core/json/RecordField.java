@@ -2,6 +2,7 @@ package dev.skald.core.json;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.Added;
+import dev.skald.api.Unknown;
 import java.lang.reflect.RecordComponent;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +36,7 @@ public record RecordField(String name, JavaType type, boolean nullable, @Nullabl
             names.put(component.getName(), plain ? component.getName() : renamed.value());
           }
           if (Annotations.customize(record)) { // It may have a naming strategy.
-            Annotations.describe(record)
+            Annotations.describe(Json.type(record))
                 .findProperties()
                 .forEach(property -> names.replace(property.getInternalName(), property.getName()));
           }
@@ -43,14 +44,16 @@ public record RecordField(String name, JavaType type, boolean nullable, @Nullabl
         }
       };
 
+  /** Its components, but for an {@link Unknown}, which clients never see. */
   public static List<RecordField> of(JavaType record) {
     Map<String, String> names = jsonNames(record.getRawClass());
     return Stream.of(record.getRawClass().getRecordComponents())
+        .filter(component -> component.getType() != Unknown.class)
         .map(
             component ->
                 new RecordField(
                     names.getOrDefault(component.getName(), component.getName()),
-                    Mappers.STORE
+                    JsonMappers.PLAIN
                         .getTypeFactory()
                         .resolveMemberType(component.getGenericType(), record.getBindings()),
                     component.getAnnotatedType().isAnnotationPresent(Nullable.class),
@@ -67,6 +70,10 @@ public record RecordField(String name, JavaType type, boolean nullable, @Nullabl
 
   /** Whether a client may leave it out. */
   public boolean optional() {
-    return nullable || OPTIONALS.contains(type.getRawClass());
+    return nullable || isOptionalClass();
+  }
+
+  boolean isOptionalClass() {
+    return OPTIONALS.contains(type.getRawClass());
   }
 }

@@ -3,6 +3,7 @@ package dev.skald.core.json;
 import dev.skald.core.wire.Output;
 import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.ObjectWriter;
 
@@ -24,6 +25,14 @@ final class ReusedGenerator extends OutputStream {
 
   /** {@code writer} must come from {@link Mappers#STORE}. */
   static byte[] write(ObjectWriter writer, @Nullable Object value) {
+    try {
+      return writeOrThrow(writer, value);
+    } catch (JacksonException e) {
+      throw Problems.writing(e);
+    }
+  }
+
+  private static byte[] writeOrThrow(ObjectWriter writer, @Nullable Object value) {
     ReusedGenerator own = IDLE.get();
     // It stays busy after a failure, and is busy while a value's accessor writes JSON itself.
     if (own == null || own.busy) {

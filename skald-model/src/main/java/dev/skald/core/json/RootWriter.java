@@ -32,20 +32,12 @@ final class RootWriter {
     this.held = held;
   }
 
-  /**
-   * Writes a root and its items as their declared class after all. It has a mapper of its own, so
-   * that it neither takes another writer's choice from the cache nor leaves its own there.
-   */
-  static RootWriter asDeclared(JsonMapper mapper, JavaType type) {
-    return new RootWriter(mapper.rebuild().build().writerFor(type), false);
-  }
-
   RootWriter withAttribute(Object attribute) {
     return new RootWriter(writer.withAttribute(attribute, true), held);
   }
 
   byte[] write(@Nullable Object value) {
-    return write(value, Json::writeExactly);
+    return write(value, ReusedGenerator::write);
   }
 
   byte[] write(@Nullable Object value, BiFunction<ObjectWriter, @Nullable Object, byte[]> through) {

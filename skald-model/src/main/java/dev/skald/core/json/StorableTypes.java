@@ -50,7 +50,7 @@ public final class StorableTypes {
       if (migrated.contains(part.getRawClass())) {
         throw new IllegalArgumentException(migratedInside(part.getRawClass(), whole));
       }
-      if (depth < Mappers.MAX_CLIENT_DEPTH && seen.add(part)) {
+      if (depth < JsonMappers.MAX_CLIENT_DEPTH && seen.add(part)) {
         visitParts(part, whole, migrated, depth + 1);
       }
     }
@@ -122,7 +122,7 @@ public final class StorableTypes {
   private void visit(JavaType type, String place, int depth) {
     Class<?> raw = type.getRawClass();
     // A generic record can nest its own type argument without end.
-    if (depth > Mappers.MAX_CLIENT_DEPTH || !seen.add(type)) {
+    if (depth > JsonMappers.MAX_CLIENT_DEPTH || !seen.add(type)) {
       return;
     }
     if (type.isContainerType() || type.isReferenceType()) {

@@ -125,6 +125,22 @@ final class StrictScalars extends ValueDeserializerModifier {
         .setDeserializerModifier(new StrictScalars());
   }
 
+  /** Only keeps a number from being read as a time. */
+  static JacksonModule ofTimes() {
+    return new SimpleModule("times")
+        .setDeserializerModifier(
+            new ValueDeserializerModifier() {
+              @Override
+              public ValueDeserializer<?> modifyDeserializer(
+                  DeserializationConfig config,
+                  BeanDescription.Supplier bean,
+                  ValueDeserializer<?> standard) {
+                Form form = formOf(bean.getBeanClass());
+                return form == Form.TIME ? new Checked(standard, form) : standard;
+              }
+            });
+  }
+
   @Override
   public ValueDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {

@@ -1,6 +1,8 @@
 package dev.skald.core.json;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Iterator;
+import java.util.stream.Stream;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.annotation.JsonSerialize;
@@ -12,6 +14,13 @@ import tools.jackson.databind.introspect.BeanPropertyDefinition;
  */
 final class Views {
   private Views() {}
+
+  /** Whether it gives its items one by one. Jackson knows only the declared class of those. */
+  static boolean isLazy(JavaType type) {
+    return type.hasRawClass(Stream.class)
+        || type.hasRawClass(Iterator.class)
+        || type.hasRawClass(Iterable.class);
+  }
 
   /** Whether it is a view, or a container of views. */
   static boolean isOrHolds(JavaType type) {

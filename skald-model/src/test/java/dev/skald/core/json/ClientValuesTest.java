@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.skald.api.Unknown;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Duration;
@@ -23,13 +24,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.OptionalLong;
 import java.util.TimeZone;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /** Nothing in a client's JSON is guessed at. */
 class ClientValuesTest {
@@ -53,6 +58,8 @@ class ClientValuesTest {
       Optional<DayOfWeek> weekday,
       Optional<ZoneId> zone,
       Optional<Date> date,
+      Optional<Long> count,
+      Optional<long[]> counts,
       Optional<Byte> small,
       Optional<Short> medium,
       Optional<byte[]> bytes,
@@ -74,7 +81,7 @@ class ClientValuesTest {
       Optional<JsonNode> tree,
       Optional<Booking> booking) {}
 
-  private static final Codec<All> CODEC = Codec.of(All.class);
+  private static final ClientJson<All> JSON = ClientJson.of(All.class);
 
   private static byte[] json(String field, String value) {
     return ("{'" + field + "':" + value + "}").replace('\'', '"').getBytes(UTF_8);
@@ -138,7 +145,7 @@ class ClientValuesTest {
           booking  | {'day':'20300101','guest':null,'nights':1} | .guest" must not be null
           """)
   void aDoubtfulValueIsRefusedByName(String field, String value, String message) {
-    assertThatThrownBy(() -> CODEC.fromClient(json(field, value)))
+    assertThatThrownBy(() -> JSON.read(json(field, value)))
         .isInstanceOf(BadJsonException.class)
         .hasMessageContainingAll("Field \"" + field, message);
   }
@@ -169,9 +176,9 @@ class ClientValuesTest {
           booking  | {'day':'20300101','stay':5000,'guest':'a','nights':1}
           """)
   void aClearValueIsKept(String field, String value) {
-    byte[] stored = CODEC.toStore(CODEC.fromClient(json(field, value)));
+    byte[] shown = JSON.write(JSON.read(json(field, value)));
 
-    assertThat(Json.tree(stored).get(field).toString()).isEqualTo(value.replace('\'', '"'));
+    assertThat(Json.tree(shown).get(field).toString()).isEqualTo(value.replace('\'', '"'));
   }
 
   @Test
@@ -179,6 +186,72 @@ class ClientValuesTest {
     record Dates(Year year, Month month, Date date) {}
     Dates dates = new Dates(Year.of(2030), Month.MARCH, Date.from(Instant.ofEpochMilli(5)));
 
-    assertThat(Codec.of(Dates.class).fromClient(Json.write(dates))).isEqualTo(dates);
+    assertThat(ClientJson.of(Dates.class).read(Json.writeRequest(dates))).isEqualTo(dates);
+  }
+
+  record Longs(long one, Long boxed, OptionalLong maybe, List<Long> list, long[] array) {}
+
+  private static byte[] longs(String value) {
+    return "{'one':#,'boxed':#,'maybe':#,'list':[#],'array':[#]}"
+        .replace("#", value)
+        .replace('\'', '"')
+        .getBytes(UTF_8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "9007199254740993", "-9223372036854775808"})
+  void aLongMayBeAStringOfDigits(String digits) {
+    ClientJson<Longs> json = ClientJson.of(Longs.class);
+
+    assertThat(json.write(json.read(longs("'" + digits + "'")))).isEqualTo(longs(digits));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          count  | ''                    | must be a whole number
+          count  | ' 5'                  | must be a whole number
+          count  | '+5'                  | must be a whole number
+          count  | '05'                  | must be a whole number
+          count  | '5.0'                 | must be a whole number
+          count  | '1e3'                 | must be a whole number
+          count  | 'true'                | must be a whole number
+          count  | 'null'                | must be a whole number
+          count  | '٥'                   | must be a whole number
+          count  | '9223372036854775808' | is out of range
+          counts | [null]                | must not be null
+          medium | '5'                   | must be a whole number
+          """)
+  void andNoOtherString(String field, String value, String message) {
+    aDoubtfulValueIsRefusedByName(field, value, message);
+  }
+
+  @Test
+  void whatIsWrittenAsAStringIsReadAsOne() {
+    record Quoted(
+        @JsonFormat(shape = JsonFormat.Shape.STRING) int count,
+        @JsonFormat(shape = JsonFormat.Shape.STRING) boolean open,
+        @JsonFormat(shape = JsonFormat.Shape.STRING) List<Double> rates,
+        @JsonSerialize(using = ToStringSerializer.class) BigDecimal price) {}
+    Quoted sent = new Quoted(5, true, List.of(1e-9), new BigDecimal("19.90"));
+
+    assertThat(Json.writeRequest(sent)).asString(UTF_8).contains("\"5\"", "\"19.90\"");
+    assertThat(ClientJson.of(Quoted.class).read(Json.writeRequest(sent))).isEqualTo(sent);
+  }
+
+  @Test
+  void aRecordsUnknownFieldsAreNeitherShownNorTaken() {
+    record Line(String sku, Unknown rest) {}
+    ClientJson<Line> json = ClientJson.of(Line.class);
+    Line plain = new Line("a", Unknown.NONE);
+    byte[] shown = json.write(new Line("a", new Unknown("\"secret\":1")));
+
+    assertThat(shown).isEqualTo(json("sku", "'a'"));
+    assertThat(json.read(shown)).isEqualTo(plain);
+    assertThat(json.read(json("sku", "'a','rest':{'fields':'x'}"))).isEqualTo(plain);
+    assertThat(AnswerJson.<Line>value(Json.tree(shown), Line.class)).isEqualTo(plain);
   }
 }

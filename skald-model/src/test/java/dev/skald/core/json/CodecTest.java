@@ -123,7 +123,7 @@ class CodecTest {
           {'lines':[{'sku':'a'}]}                     | "lines[0].quantity" is required
           {'lines':[{'sku':'a','quantity':null}]}     | "lines[0].quantity" must not be null
           {'lines':[{'sku':'a','quantity':1.0}]}      | "lines[0].quantity" must be a whole number
-          {'lines':[{'sku':'a','quantity':'1'}]}      | "lines[0].quantity" must be a whole number
+          {'lines':[{'sku':'a','quantity':'1.0'}]}    | "lines[0].quantity" must be a whole number
           {'lines':[{'sku':'a','quantity':''}]}       | "lines[0].quantity" must be a whole number
           {'lines':[{'sku':'a','quantity':true}]}     | "lines[0].quantity" must be a whole number
           {'lines':[{'quantity':9223372036854775808}]}| "lines[0].quantity" is out of range
@@ -326,7 +326,7 @@ class CodecTest {
     assertThat(
             answer(new TypeReference<Map<String, List<Profile>>>() {}, Map.of("a", List.of(ada))))
         .isEqualTo("{'a':[" + view + "]}");
-    assertThat(Codec.of(Profile.class).write(ada, 1)).isEqualTo(json(view));
+    assertThat(Codec.of(Profile.class).write(ada)).isEqualTo(json(view));
     assertThat(Codec.of(Profile.class).write(() -> "ada")).isEqualTo(json(view));
   }
 
@@ -347,7 +347,7 @@ class CodecTest {
 
     results.forEach(
         (type, result) ->
-            assertThat(Codec.of(Json.mapper().constructType(type)).write(result, 1))
+            assertThat(Codec.of(Json.mapper().constructType(type)).write(result))
                 .isEqualTo(json("[{'sku':'a'}]")));
   }
 

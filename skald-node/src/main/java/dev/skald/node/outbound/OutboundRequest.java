@@ -51,7 +51,10 @@ final class OutboundRequest {
     method = HttpMethod.valueOf(request.method());
     target = targetOf(request.uri());
     Object given = request.body();
-    body = given == null ? Bytes.EMPTY : given instanceof byte[] raw ? raw : Json.write(given);
+    body =
+        given == null
+            ? Bytes.EMPTY
+            : given instanceof byte[] raw ? raw : Json.writeForService(given);
     headers.add(HttpHeaderNames.HOST, origin.authority());
     request.headers().forEach(this::addHeader);
     addUnlessGiven(HttpHeaderNames.USER_AGENT, "skald");

@@ -1,7 +1,7 @@
 package dev.skald.tidewell.provider;
 
 import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Codec;
+import dev.skald.core.json.ClientJson;
 import dev.skald.core.json.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One client's connection, or one HTTP/2 stream: routes its requests, and answers them in the order
@@ -35,9 +36,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-  private static final Codec<Payment.Charge> CHARGE = Codec.of(Payment.Charge.class);
-  private static final Codec<Payment.Refund> REFUND = Codec.of(Payment.Refund.class);
-  private static final Codec<Behaviour> BEHAVIOUR = Codec.withDefaults(Behaviour.PERFECT);
+  private static final ClientJson<Payment.Charge> CHARGE = ClientJson.of(Payment.Charge.class);
+  private static final ClientJson<Payment.Refund> REFUND = ClientJson.of(Payment.Refund.class);
+  private static final ClientJson<Behaviour> BEHAVIOUR = ClientJson.of(Behaviour.class);
   private static final int LINES_PER_CHUNK = 512;
 
   /** A request's place in the queue of answers. */
@@ -98,10 +99,11 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   private Answer changeSettings(byte[] body) {
     try {
-      Behaviour next = BEHAVIOUR.fromStore(body);
-      if (next == null) {
+      if (!(Json.tree(body) instanceof ObjectNode changes)) {
         return Answer.problem(400, "The body must be an object");
       }
+      ObjectNode settings = Json.mapper().valueToTree(Behaviour.PERFECT);
+      Behaviour next = BEHAVIOUR.read(Json.write(settings.setAll(changes)));
       handler.set(next);
       return Answer.ok(next);
     } catch (BadJsonException e) {

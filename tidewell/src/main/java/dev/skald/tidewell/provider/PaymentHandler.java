@@ -1,7 +1,7 @@
 package dev.skald.tidewell.provider;
 
 import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Codec;
+import dev.skald.core.json.ClientJson;
 import java.math.BigInteger;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -68,7 +68,7 @@ final class PaymentHandler {
   /** Calls {@code reply} once, now or later on {@code loop}. */
   void call(
       @Nullable String key,
-      Codec<? extends Payment> codec,
+      ClientJson<? extends Payment> json,
       byte[] body,
       ScheduledExecutorService loop,
       Consumer<Answer> reply) {
@@ -80,7 +80,7 @@ final class PaymentHandler {
     }
     Ledger.Entry entry;
     try {
-      entry = ledger.entry(key, codec.fromClient(body));
+      entry = ledger.entry(key, json.read(body));
     } catch (BadJsonException e) {
       finish.accept(Answer.problem(400, String.valueOf(e.getMessage())));
       return;
