@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.sun.management.ThreadMXBean;
 import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
@@ -37,7 +36,6 @@ import dev.skald.testkit.cluster.Hang;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.ConnectException;
 import java.net.URI;
 import java.time.Duration;
@@ -54,7 +52,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a service is sent when a call is repeated, and which of its answers settle the call. */
@@ -264,13 +261,12 @@ class RepeatedCallsTest {
     };
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aRepeatAfterACrashAndADeploySendsTheFirstRequestWithFreshCredentials(boolean declarative) {
+  @Test
+  void aRepeatAfterACrashAndADeploySendsTheFirstRequestWithFreshCredentials() {
     bank.request =
         attempt -> Http.post(CHARGES, Map.of("amount", 5)).header("Authorization", "secret-1");
     answers(SILENT, 200);
-    sell(declarative);
+    sell(true);
     cluster.time().runUntil(() -> !seen.isEmpty(), 1000);
     cluster.nodes().forEach(Node::losePower);
     bank.request =
@@ -323,7 +319,7 @@ class RepeatedCallsTest {
           return sent.header("Signed", new String((byte[]) sent.body(), UTF_8));
         };
     answers(LOST, 200);
-    sell(false);
+    sell(true);
     pass(2);
 
     assertThat(seen).hasSize(2).allMatch(request -> request.header("Signed").get().equals("1"));
@@ -385,7 +381,7 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(keys()).containsOnly(keys().getFirst());
-    assertThat(stalled().toString()).contains("could be applied twice");
+    assertThat(stalled().toString()).contains("differs from that of the one saved");
   }
 
   @Test
@@ -411,22 +407,6 @@ class RepeatedCallsTest {
     assertThat(seen).filteredOn(sent -> sent.path().equals("/charges")).hasSize(1);
   }
 
-  @Test
-  void anHttpActionIsNotGivenTheAnswerToAnotherRequest() {
-    bank.request =
-        attempt ->
-            Http.post(CHARGES.resolve("/customers"), 5)
-                .header("Idempotency-Key", attempt.idempotencyKey() + "-customer");
-    answers(LOST, 200);
-    sell(true);
-    cluster.time().runUntil(() -> !seen.isEmpty(), 1000);
-    bank.request = attempt -> Http.post(CHARGES, 5);
-    pass(5);
-
-    assertThat(seen).hasSize(1);
-    assertThat(stalled()).hasSize(1);
-  }
-
   /** The first attempt registers a customer, and the next finds that done. */
   @ParameterizedTest
   @CsvSource({"/customers, 200", "/customers, " + LOST, "/charges, 200"})
@@ -437,61 +417,7 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(seen).filteredOn(sent -> sent.method().equals("POST")).hasSize(1);
-    assertThat(stalled().toString()).contains("its own Idempotency-Key");
-  }
-
-  @Test
-  void aRequestWithItsOwnKeyMayBeSkipped() {
-    registerOnceAndCharge("/customers", "-customer");
-    answers(200, LOST, 200);
-    sell(false);
-    pass(5);
-
-    assertThat(seen.getLast().path()).isEqualTo("/charges");
-    assertThat(stalled()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"-upload, false, true", "-upload, true, true", "'', false, true", "'', true, false"})
-  void aRequestToAFetchedAddressIsRepeatedIfItHasItsOwnKeyOrEndsItsAction(
-      String suffix, boolean followed, boolean repeated) {
-    bank.run =
-        (unused, attempt) -> {
-          CompletionStage<String> upload =
-              attempt
-                  .fetch(Http.get(CHARGES))
-                  .thenCompose(address -> post(attempt, "/uploads/" + attempt.number(), suffix));
-          return followed
-              ? upload.thenCompose(done -> attempt.http(Http.get(CHARGES), Bank::read))
-              : upload.thenApply(String::strip);
-        };
-    answers(200, 503, 200);
-    sell(false);
-    pass(5);
-
-    assertThat(posts())
-        .hasSize(repeated ? 2 : 1)
-        .allMatch(sent -> sent.path().equals("/uploads/1"));
-    assertThat(stalled()).hasSize(repeated ? 0 : 1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void soItIsByAnotherLeaderOrBuild(boolean deploy) {
-    pass(5); // The cluster agrees on its format.
-    bank.run =
-        (unused, attempt) ->
-            attempt
-                .fetch(Http.get(CHARGES))
-                .thenCompose(address -> post(attempt, "/uploads/" + attempt.number(), ""));
-    answers(200, SILENT, 200);
-    sell(false);
-    pass(1);
-    restartOn(deploy ? shop().service(Service.of("bank", Bank.class, bank)) : cluster.app());
-    pass(5);
-
-    assertThat(posts()).extracting(FakeRequest::path).containsExactly("/uploads/1", "/uploads/1");
-    assertThat(stalled()).isEmpty();
+    assertThat(stalled().toString()).contains("differs from that of the one saved");
   }
 
   /** The registration's answer is lost, and the charge then comes under its key. */
@@ -505,18 +431,17 @@ class RepeatedCallsTest {
                 .thenCompose(
                     found ->
                         attempt.number() == 1
-                            ? post(attempt, firstPath, suffix)
+                            ? post(attempt, firstPath, suffix, "register")
                             : CompletableFuture.completedStage(""))
                 .thenCompose(known -> post(attempt, "/charges", suffix));
     answers(200, LOST, 200);
     sell(false);
     pass(5);
 
-    assertThat(stalled().toString()).contains("left out what came after it");
+    assertThat(stalled().toString()).contains("differs from that of the one saved");
   }
 
   @Test
-  @ExpectedToFail("It asks for just what an upload to a fetched address and its confirmation do")
   void norIfAnotherRequestStillFollowsTheOneThatHasTakenItsNumber() {
     bank.run =
         (unused, attempt) -> {
@@ -539,10 +464,10 @@ class RepeatedCallsTest {
   @CsvSource({"200, false", "503, false", "200, true"})
   void aRequestThatADeployDropsIsNotTakenForTheChargeAtTheSameAddress(
       int toRegistration, boolean followed) {
-    pass(5); // The cluster agrees on its format.
     bank.run =
         (unused, attempt) ->
-            post(attempt, "/graphql", "").thenCompose(id -> post(attempt, "/graphql", "-charge"));
+            post(attempt, "/graphql", "", "register")
+                .thenCompose(id -> post(attempt, "/graphql", "-charge"));
     answers(toRegistration, 503);
     sell(false);
     pass(0.05);
@@ -552,12 +477,11 @@ class RepeatedCallsTest {
                 ? post(attempt, "/graphql", "").thenCompose(CompletableFuture::completedStage)
                 : post(attempt, "/graphql", "").thenApply(String::strip));
 
-    assertThat(stalled().toString()).contains("left out what came after it");
+    assertThat(stalled().toString()).contains("differs from that of the one saved");
   }
 
   @Test
-  @ExpectedToFail("Format 2 records nothing that tells this from a request whose path has moved")
-  void norIsItIfItWasSavedBeforeFormat3() {
+  void norIsOneWhoseAttemptDiedWithItsNode() {
     bank.run =
         (unused, attempt) ->
             post(attempt, "/customers", "").thenCompose(id -> post(attempt, "/charges", "-charge"));
@@ -582,8 +506,7 @@ class RepeatedCallsTest {
   }
 
   @Test
-  void anUnchangedActionWhoseBodiesVaryGoesOnAfterADeploy() {
-    pass(5); // The cluster agrees on its format.
+  void anUnchangedActionGoesOnAfterADeploy() {
     bank.run =
         (unused, attempt) ->
             post(attempt, "/graphql", "").thenCompose(id -> post(attempt, "/graphql", "-charge"));
@@ -597,23 +520,22 @@ class RepeatedCallsTest {
   }
 
   @Test
-  void aChargeInDoubtThatFollowedAFailureIsNotMadeAgainUnderAnotherKey() {
+  void noOtherChargeIsMadeInPlaceOfOneThatNeedsAFailedRequest() {
     bank.run =
         (unused, attempt) ->
             post(attempt, "/coupons", "-coupon")
                 .handle((done, failure) -> failure == null ? "-reduced" : "-full")
                 .thenCompose(price -> post(attempt, "/charges", price));
-    answers(503, 503, 200);
+    answers(503, 200);
     sell(false);
     pass(5);
 
     assertThat(posts()).filteredOn(sent -> sent.path().equals("/charges")).hasSize(1);
-    assertThat(stalled().toString()).contains("still in doubt");
+    assertThat(keys()).noneMatch(key -> key.endsWith("-full"));
+    assertThat(stalled()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      "A request that was answered may be left out, as a batch leaves out an item that is done")
   void norIsOneThatWasAnsweredIfSomethingLaterFails() {
     bank.run =
         (unused, attempt) ->
@@ -621,7 +543,6 @@ class RepeatedCallsTest {
                 .handle((done, failure) -> failure == null ? "-reduced" : "-full")
                 .thenCompose(price -> post(attempt, "/charges", price))
                 .thenCompose(id -> attempt.http(Http.get(CHARGES), Bank::read));
-    pass(5); // The cluster agrees on its format.
     answers(503, 200, 503, 200);
     sell(false);
     pass(5);
@@ -636,7 +557,7 @@ class RepeatedCallsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void anActionMayEndWithTheResultOfAnEarlierRequestWhoseBodyVaries(boolean thenLooksUp) {
+  void anActionMayEndWithTheResultOfAnEarlierRequest(boolean thenLooksUp) {
     bank.run =
         (unused, attempt) -> {
           CompletionStage<String> charge = post(attempt, "/charges", "-charge");
@@ -699,12 +620,11 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(posts()).filteredOn(sent -> sent.path().equals("/refunds")).hasSize(1);
-    assertThat(stalled().toString()).contains("changes at every attempt");
+    assertThat(stalled().toString()).contains("has not asked for a saved request");
   }
 
   @Test
-  @ExpectedToFail("It asks for just what a charge does that had fallen back on another price")
-  void aReceiptIsSentThoughTheAlertOfAnEarlierAttemptIsInDoubt() {
+  void anAlertAboutAFailedAttemptDoesNotHoldUpTheReceipt() {
     bank.run =
         (unused, attempt) ->
             post(attempt, "/charges", "-charge")
@@ -717,78 +637,8 @@ class RepeatedCallsTest {
     sell(false);
     pass(5);
 
+    assertThat(keys()).noneMatch(key -> key.endsWith("-alert"));
     assertThat(keys().getLast()).endsWith("-receipt");
-    assertThat(stalled()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 1000})
-  void checkingThatANewKeyStaysTheSameCostsNoAttempt(int keyLength) {
-    bank.run =
-        (unused, attempt) ->
-            attempt
-                .fetch(Http.get(CHARGES))
-                .thenCompose(
-                    found ->
-                        posts().isEmpty()
-                            ? post(attempt, "/customers", "-customer")
-                            : CompletableFuture.completedStage(""))
-                .thenCompose(known -> post(attempt, "/charges", "-".repeat(keyLength)));
-    answers(200, LOST, 200);
-    tell(2, true);
-    pass(5);
-
-    assertThat(heard()).singleElement().asString().contains("Done");
-  }
-
-  @Test
-  void chainsOfRequestsMayOvertakeEachOtherInALaterAttempt() {
-    bank.run =
-        (unused, attempt) ->
-            authoriseAndCapture(attempt, "-a")
-                .thenCombine(authoriseAndCapture(attempt, "-b"), String::concat);
-    // The first chain is the slower, but the only one to get as far as its capture at first.
-    cluster
-        .outside()
-        .serve(
-            "bank.test",
-            request -> {
-              String key = new FakeRequest(request).header("Idempotency-Key").orElseThrow();
-              boolean fails = key.endsWith("-hold-b") && !keys().contains(key);
-              answers(key.endsWith("-hold-a") ? SLOW_200 : fails ? 503 : 200);
-              return answer(request);
-            });
-    sell(false);
-    pass(15);
-
-    assertThat(keys()).hasSize(7).last().asString().endsWith("-capture-b");
-    assertThat(stalled()).isEmpty();
-  }
-
-  private static CompletionStage<String> authoriseAndCapture(Attempt attempt, String card) {
-    return post(attempt, "/holds", "-hold" + card)
-        .thenCompose(held -> post(attempt, "/captures", "-capture" + card));
-  }
-
-  @Test
-  void aBatchMayLeaveOutTheItemsThatAreDone() {
-    List<String> open = new ArrayList<>(List.of("1", "2", "red-hat"));
-    bank.run =
-        (unused, attempt) -> {
-          CompletionStage<?> all = attempt.fetch(Http.get(CHARGES));
-          for (String item : open) {
-            all =
-                all.thenCompose(done -> refund(attempt, "-refund-" + item, Map.of("item", item)))
-                    .thenRun(() -> open.remove(item));
-          }
-          return all.thenApply(done -> "done");
-        };
-    answers(200, 200, 503, 200);
-    sell(false);
-    pass(5);
-
-    assertThat(open).isEmpty();
-    assertThat(posts()).hasSize(4);
     assertThat(stalled()).isEmpty();
   }
 
@@ -810,43 +660,6 @@ class RepeatedCallsTest {
 
     assertThat(posts()).hasSize(1);
     assertThat(stalled().toString()).contains("could be applied twice");
-  }
-
-  @Test
-  void aResumedBatchIsMatchedWithLittleMemory() {
-    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    List<Long> allocated = new ArrayList<>();
-    bank.run =
-        (unused, attempt) ->
-            attempt
-                .fetch(Http.get(CHARGES))
-                .thenCompose(
-                    found -> {
-                      int first = posts().isEmpty() ? 0 : 300;
-                      int end = posts().isEmpty() ? 300 : 400;
-                      List<CompletableFuture<?>> page = new ArrayList<>();
-                      long before = threads.getCurrentThreadAllocatedBytes();
-                      for (int item = first; item < end; item++) {
-                        page.add(
-                            refund(attempt, "-refund-" + item, Map.of("item", item))
-                                .toCompletableFuture());
-                      }
-                      allocated.add(threads.getCurrentThreadAllocatedBytes() - before);
-                      return CompletableFuture.allOf(page.toArray(CompletableFuture<?>[]::new))
-                          .thenCompose(
-                              done ->
-                                  first == 0
-                                      ? CompletableFuture.failedStage(new IOException("no page"))
-                                      : CompletableFuture.completedStage("done"));
-                    });
-    answers(200);
-    sell(false);
-    pass(20);
-
-    assertThat(posts()).hasSize(400);
-    assertThat(stalled()).isEmpty();
-    assertThat(allocated).hasSize(3);
-    assertThat(allocated).allMatch(bytes -> bytes < 16L << 20);
   }
 
   @ParameterizedTest
@@ -889,7 +702,7 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(posts()).filteredOn(sent -> sent.path().equals("/refunds")).hasSize(1);
-    assertThat(stalled().toString()).contains("still in doubt");
+    assertThat(stalled().toString()).contains("has not asked for a saved request");
   }
 
   @ParameterizedTest
@@ -907,11 +720,10 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(posts()).hasSize(1);
-    assertThat(stalled().toString()).contains("changes at every attempt");
+    assertThat(stalled().toString()).contains("has not asked for a saved request");
   }
 
   @Test
-  @ExpectedToFail("It asks for just what a batch does that has finished one item")
   void aKeyThatChangesSlowlyIsNotSentAgainEither() {
     bank.run =
         (unused, attempt) ->
@@ -930,8 +742,7 @@ class RepeatedCallsTest {
 
   @ParameterizedTest
   @CsvSource({"false, " + LOST, "false, 200", "true, " + LOST, "true, 200"})
-  void onlyTheBuildThatSentARequestMayLeaveItOut(boolean deploy, int firstAnswer) {
-    pass(5); // The cluster agrees on its format.
+  void noBuildMayLeaveOutASavedRequest(boolean deploy, int firstAnswer) {
     bank.run =
         (unused, attempt) ->
             attempt
@@ -951,35 +762,8 @@ class RepeatedCallsTest {
     restartOn(deploy ? shop().service(Service.of("bank", Bank.class, bank)) : cluster.app());
     pass(5);
 
-    assertThat(posts()).hasSize(deploy ? 1 : 2);
-    assertThat(stalled().toString().contains("another build")).isEqualTo(deploy);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aBatchIsResumedWhateverItsItemsAreCalled(boolean restart) {
-    pass(restart ? 5 : 0); // The cluster agrees on its format.
-    List<String> open = new ArrayList<>(List.of("SKU-1", "2", "SKU-1-XL"));
-    bank.run =
-        (unused, attempt) -> {
-          CompletionStage<?> all = attempt.fetch(Http.get(CHARGES));
-          for (String item : open) {
-            all =
-                all.thenCompose(done -> refund(attempt, "-" + item, Map.of("ref", item.hashCode())))
-                    .thenRun(() -> open.remove(item));
-          }
-          return all.thenApply(done -> "done");
-        };
-    answers(200, 200, restart ? SILENT : 503, 200);
-    sell(false);
-    cluster.time().runUntil(() -> posts().size() == 2, 1000);
-    if (restart) {
-      restartOn(cluster.app());
-    }
-    pass(5);
-
-    assertThat(open).isEmpty();
-    assertThat(posts()).hasSize(4);
+    assertThat(posts()).hasSize(1);
+    assertThat(stalled().toString()).contains("has not asked for a saved request");
   }
 
   @Test
@@ -993,32 +777,10 @@ class RepeatedCallsTest {
     assertThat(keys()).containsOnly(keys().getFirst());
   }
 
-  @Test
-  void aBatchMayLeaveOutAnItemThatIsAValueInAnothersBody() {
-    List<String> open = new ArrayList<>(List.of("1", "2", "3"));
-    bank.run =
-        (unused, attempt) -> {
-          CompletionStage<?> all = attempt.fetch(Http.get(CHARGES));
-          for (String item : open) {
-            Object body = Map.of("item", item, "quantity", 1);
-            all =
-                all.thenCompose(done -> refund(attempt, "-refund-" + item, body))
-                    .thenRun(() -> open.remove(item));
-          }
-          return all.thenApply(done -> "done");
-        };
-    answers(200, 200, 503, 200);
-    sell(false);
-    pass(5);
-
-    assertThat(open).isEmpty();
-  }
-
   @ParameterizedTest
   @CsvSource({"'', -charge, 200", "-1, -2, 200", "'', -charge, 503", "-1, -2, 503"})
   void aRequestThatADeployDropsIsNotSentInPlaceOfTheCharge(
       String first, String second, int toRegistration) {
-    pass(5); // The cluster agrees on its format.
     bank.run =
         (unused, attempt) ->
             post(attempt, "/customers", first).thenCompose(id -> post(attempt, "/charges", second));
@@ -1028,12 +790,11 @@ class RepeatedCallsTest {
     deploy((unused, attempt) -> post(attempt, "/charges", first));
 
     assertThat(seen).isEmpty();
-    assertThat(stalled().toString()).contains("another method or path");
+    assertThat(stalled().toString()).contains("method or path differs");
   }
 
   @Test
   void aDeployThatRenumbersAChargeToAFetchedAddressDoesNotRepeatIt() {
-    pass(5); // The cluster agrees on its format.
     bank.run = (unused, attempt) -> post(attempt, "/sessions/a/charges", "-1");
     loseTheFirstAnswer();
     deploy(
@@ -1045,12 +806,10 @@ class RepeatedCallsTest {
     assertThat(stalled()).hasSize(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void anActionsOnlyRequestIsRepeatedThoughADeployMovesIt(boolean declarative) {
-    pass(5); // The cluster agrees on its format.
+  @Test
+  void anHttpActionsRequestIsRepeatedThoughADeployMovesIt() {
     answers(503);
-    sell(declarative);
+    sell(true);
     pass(0.05);
     bank.request = attempt -> Http.post(CHARGES.resolve("/v2"), 5);
     deploy(bank.run);
@@ -1085,53 +844,11 @@ class RepeatedCallsTest {
     sell(false);
     pass(5);
 
-    assertThat(stalled().toString()).contains("may have been meant for");
-  }
-
-  @Test
-  void anActionMayChooseItsNextRequestByAnAnswer() {
-    bank.run =
-        (unused, attempt) ->
-            post(attempt, "/charges", "-charge")
-                .exceptionallyCompose(
-                    failure ->
-                        post(attempt, "/alerts", "-alert")
-                            .thenCompose(told -> CompletableFuture.failedStage(failure)))
-                .thenCompose(id -> post(attempt, "/receipts", "-receipt"));
-    answers(503, 200);
-    sell(false);
-    pass(5);
-
-    assertThat(seen)
-        .extracting(FakeRequest::path)
-        .containsExactly("/charges", "/alerts", "/charges", "/charges", "/receipts");
-  }
-
-  @Test
-  void aRequestMayBeSkippedWhateverItsKeyIsMadeFrom() {
-    Http.Request register =
-        Http.post(CHARGES.resolve("/customers"), "ada").header("Idempotency-Key", "customer-ada");
-    bank.run =
-        (unused, attempt) ->
-            attempt
-                .fetch(Http.get(CHARGES))
-                .thenCompose(
-                    found ->
-                        posts().isEmpty()
-                            ? attempt.http(register, Bank::read)
-                            : CompletableFuture.completedStage(""))
-                .thenCompose(known -> post(attempt, "/charges", "-charge"));
-    answers(200, 503, 200);
-    sell(false);
-    pass(5);
-
-    assertThat(posts()).extracting(FakeRequest::path).containsExactly("/customers", "/charges");
+    assertThat(stalled().toString()).contains("body differs");
   }
 
   private static CompletionStage<String> refund(Attempt attempt, String suffix, Object body) {
-    return attempt.http(
-        Http.post(REFUNDS, body).header("Idempotency-Key", attempt.idempotencyKey() + suffix),
-        Bank::read);
+    return post(attempt, "/refunds", suffix, body);
   }
 
   private List<FakeRequest> posts() {
@@ -1139,7 +856,6 @@ class RepeatedCallsTest {
   }
 
   private void registerOnceAndCharge(String path, String suffix) {
-    pass(5); // The cluster agrees on its format.
     bank.run =
         (unused, attempt) ->
             attempt
@@ -1169,7 +885,12 @@ class RepeatedCallsTest {
   }
 
   private static CompletionStage<String> post(Attempt attempt, String path, String suffix) {
-    Http.Request request = Http.post(CHARGES.resolve(path), attempt.number());
+    return post(attempt, path, suffix, 5);
+  }
+
+  private static CompletionStage<String> post(
+      Attempt attempt, String path, String suffix, Object body) {
+    Http.Request request = Http.post(CHARGES.resolve(path), body);
     return attempt.http(
         suffix.isEmpty()
             ? request
@@ -1474,7 +1195,6 @@ class RepeatedCallsTest {
 
   @Test
   void norIfAnAttemptThatWasNotCountedHasFailedBefore() {
-    pass(5); // The cluster agrees on its format.
     Duration delay = Duration.ofSeconds(20);
     Retry slow = new Retry(delay, delay, timeout);
     App whole = shop().service(Service.of("bank", Bank.class, bank).withRetry(slow));

@@ -5,20 +5,23 @@ import java.util.concurrent.CompletionStage;
 
 /** One try at an {@link Action}. */
 public interface Attempt {
-  /** The same for every attempt at this call, on any node. The service must be given it. */
+  /** The same for every attempt at this action, on any node. The service must be given it. */
   String idempotencyKey();
 
-  /** Counts this call's attempts from 1, including any that a failed node may have made. */
+  /** Counts this action's attempts from 1, including any that a failed node may have made. */
   int number();
 
   /**
    * Sends a request on the node's pooled HTTP client. It fails if no answer comes in time.
    *
-   * <p>A request other than a GET or HEAD is taken to change something. If it has no {@code
-   * Idempotency-Key} header, it is given this call's key; a second such request in one attempt
-   * throws IllegalStateException. Its method, path and body are saved before it leaves, and later
-   * attempts send those again under that key, whatever they are given. The host, the query and the
-   * headers are never saved, so credentials belong there.
+   * <p>A request other than a GET or HEAD is taken to change something. If it has no key in the
+   * service's {@linkplain KeyPolicy#header header}, it is given this action's. Its method, path and
+   * body are saved before it leaves. The query and the headers are never saved, so credentials
+   * belong there.
+   *
+   * @throws IllegalStateException if it could repeat an effect: it differs from the request that
+   *     was saved under its key, or its key is new, and a saved request has failed or has not been
+   *     asked for in this attempt. The attempt then fails, even if this is caught.
    */
   CompletionStage<Http.Response> http(Http.Request request);
 
@@ -44,4 +47,17 @@ public interface Attempt {
 
   /** Runs code that blocks on a thread of its own, which is interrupted at the time-out. */
   <T> CompletionStage<T> blocking(Callable<T> work);
+
+  /**
+   * Hands the call over to another action of the same service. Return this stage as it is: once
+   * this attempt has ended, Skald saves {@code next}, and from then on repeats only that, under a
+   * key of its own. So put in its fields whatever this action has looked up or decided.
+   *
+   * <p>The last action's result or refusal is the call's. A call may be handed over to one action
+   * several times only if each has another {@link Action#callName}.
+   *
+   * @throws IllegalStateException unless this attempt has settled every request that the action has
+   *     ever sent, and its own blocking work. The attempt then fails, even if this is caught.
+   */
+  <R> CompletionStage<R> then(Action<?, R> next);
 }

@@ -10,7 +10,8 @@ import java.util.concurrent.CompletionStage;
 public interface HttpAction<P, R> extends Action<P, R> {
   /**
    * Builds the request, and does nothing else: it runs before the intent is durable. The request is
-   * keyed and repeated as {@link Attempt#http} describes.
+   * keyed and saved as {@link Attempt#http} describes, and later attempts send the saved method,
+   * path and body, whatever this builds.
    */
   Http.Request request(P service, Attempt attempt);
 

@@ -11,6 +11,7 @@ import dev.skald.core.json.Codec;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.ServiceModel;
+import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Bytes;
 import java.util.concurrent.CompletionStage;
@@ -22,30 +23,71 @@ record ActionCode(Catalog catalog, String serviceName, Call call) {
     return requireNonNull(catalog.service(serviceName)).service();
   }
 
+  /** That of the call's first action, whose result the call has. */
   ActionModel model() throws Failure {
+    return model(call.action());
+  }
+
+  private ActionModel model(String name) throws Failure {
     ServiceModel service = catalog.service(serviceName);
-    ActionModel action = service == null ? null : service.action(call.action());
+    ActionModel action = service == null ? null : service.action(name);
     if (action == null) {
       throw new Failure(
-          ResultCode.FAILED,
-          "this build has no action " + call.action() + " of service " + serviceName);
+          ResultCode.FAILED, "this build has no action " + name + " of service " + serviceName);
     }
     return action;
   }
 
+  private @Nullable Successor successor() {
+    return call.history().trail().successor();
+  }
+
+  /** The name of the action that now runs. */
+  String name() {
+    Successor successor = successor();
+    return successor == null ? call.action() : successor.action();
+  }
+
+  byte[] body() {
+    Successor successor = successor();
+    return successor == null ? call.body() : successor.body();
+  }
+
+  /** The idempotency key of the action that now runs. */
+  String key() {
+    return call.history().trail().actionKey(call.idempotencyKey());
+  }
+
+  /** Whether it is the action's undo that runs. An undo's successor is run like any action. */
+  boolean undoes() {
+    return call.purpose() == Call.Purpose.UNDO && successor() == null;
+  }
+
   @SuppressWarnings("unchecked") // The catalog has checked the action against its service.
   Action<Object, Object> decode() throws Failure {
-    return (Action<Object, Object>) model().codec().fromStore(call.body());
+    return (Action<Object, Object>) model(name()).codec().fromStore(body());
   }
 
   /** Runs the action or its undo. */
   CompletionStage<?> run(Action<Object, Object> action, Attempt attempt) throws Failure {
-    if (call.purpose() != Call.Purpose.UNDO) {
+    if (!undoes()) {
       return requireNonNull(action.run(service().instance(), attempt));
     }
     Object result = model().resultCodec().fromStore(call.result());
     return requireNonNull(
         ((ExternalStep<Object, Object>) action).undo(service().instance(), result, attempt));
+  }
+
+  Successor encodeSuccessor(Action<?, ?> next) throws Failure {
+    ActionModel model = catalog.actionOf(next);
+    if (!model.service().equals(serviceName)) {
+      throw new Failure(
+          ResultCode.FAILED,
+          "An action of %s can't hand over to one of %s. Make that a step or a call of its own"
+              .formatted(serviceName, model.service()));
+    }
+    byte[] body = Failure.checkSize("the successor", model.codec().toStore(next), Request.MAX_BODY);
+    return Successor.after(successor(), model.name(), next.callName(), body);
   }
 
   byte[] encodeResult(@Nullable Object value) throws Failure {

@@ -1,11 +1,12 @@
 package dev.skald.core.call;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.api.Action;
 import dev.skald.api.Attempt;
 import dev.skald.api.Http;
 import dev.skald.api.Refusal;
 import dev.skald.core.port.NotSentException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -20,21 +21,18 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 final class AttemptHandle implements Attempt {
-  /** The longest time between two looks at an early request. */
-  private static final long REVIEW_MILLIS = 100;
-
-  /**
-   * How many looks blocking work gets to ask for a saved request, if giving up costs an attempt.
-   */
-  private static final int PATIENT_REVIEWS = 5;
+  static final String NOTHING_FOLLOWS =
+      "Nothing may follow attempt.then: return its stage as it is, and do the rest in the successor";
 
   private final InFlightCall flight;
   private final Requests requests;
+  private final int number;
+  private final String trace;
   private volatile boolean opened;
   private boolean closed;
 
-  /** Whether the action has returned its stage, or begun anything that it could learn from. */
-  private boolean underWay;
+  /** The action to which the call is handed over if the attempt ends well. */
+  private @Nullable Action<?, ?> next;
 
   // The requests and blocking calls that can change something, and what became of them.
   private int changes;
@@ -48,20 +46,11 @@ final class AttemptHandle implements Attempt {
 
   private boolean returnedLastChange;
 
-  /** A request that waits for the action to ask for the saved ones that it could be taken for. */
-  private record Early(Requests.Asked asked, CompletableFuture<Requests.Asked> turn) {}
-
-  private final List<Early> early = new ArrayList<>(0);
-
-  /** The stages whose continuations have yet to run, and one until the action has returned. */
-  private int unfinished = 1;
-
-  /** The blocking work among those. */
-  private int working;
-
-  AttemptHandle(InFlightCall flight, Requests requests) {
+  AttemptHandle(InFlightCall flight, Requests requests, Call call) {
     this.flight = flight;
     this.requests = requests;
+    number = call.history().attempts();
+    trace = call.trace();
   }
 
   /** Lets the action have effects, now that the call's mark is durable. */
@@ -86,70 +75,8 @@ final class AttemptHandle implements Attempt {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  void returned(CompletionStage<?> stage) {
-    synchronized (this) {
-      underWay = true;
-      returnedLastChange = stage == lastChange;
-      requests.returned(ChainedStage.linkOf(stage));
-      if (changes == 0) {
-        requests.lookedUp(); // It may be waiting for a client of its own.
-      } else if (changes == 1 && returnedLastChange) {
-        requests.returnedItsOnlyRequest();
-      }
-    }
-    finishedOne();
-  }
-
-  private void finishedOne() {
-    synchronized (this) {
-      unfinished--;
-    }
-    releaseEarly();
-  }
-
-  /**
-   * Once the action waits for nothing but early requests, sends those that are no longer early. If
-   * there is none, it will ask for no more, so they meet their objection.
-   */
-  private void releaseEarly() {
-    List<Early> due;
-    synchronized (this) {
-      if (early.isEmpty() || closed || unfinished > early.size()) {
-        return;
-      }
-      List<Early> cleared = early.stream().filter(each -> !requests.isEarly(each.asked)).toList();
-      due = cleared.isEmpty() ? List.copyOf(early) : cleared;
-      early.removeAll(due);
-    }
-    due.forEach(each -> each.turn.complete(each.asked));
-  }
-
-  /**
-   * What is under way may itself be waiting for {@code held}, in ways that can't be seen. So it is
-   * released once it is no longer early, and at the latest just before the attempt's time is up. If
-   * that costs only another attempt, it is released soon after just blocking work is left.
-   */
-  private void review(Early held, int reviews) {
-    long interval = Math.clamp(flight.timeout() / 20, 1, REVIEW_MILLIS);
-    flight.schedule(
-        interval,
-        () -> {
-          synchronized (this) {
-            if (closed || held.turn.isDone()) {
-              return;
-            }
-            boolean mayBeAwaited =
-                reviews >= PATIENT_REVIEWS && unfinished <= early.size() + working;
-            if (requests.isEarly(held.asked)
-                && flight.timeLeft() > 2 * interval
-                && !(mayBeAwaited && requests.lacksOnlyConfirmation(held.asked))) {
-              review(held, reviews + 1);
-              return;
-            }
-            early.remove(held);
-          }
-          held.turn.complete(held.asked);
-        });
+  synchronized void returned(CompletionStage<?> stage) {
+    returnedLastChange = stage == lastChange;
   }
 
   synchronized void timedOut() {
@@ -175,21 +102,34 @@ final class AttemptHandle implements Attempt {
 
   @Override
   public String idempotencyKey() {
-    return requests.callKey();
+    return requests.actionKey();
   }
 
   @Override
   public int number() {
-    return requests.number();
+    return number;
   }
 
   @Override
   public Http.Request asSent(Http.Request request) {
-    return requests.repeatable(request, place());
+    // Only an HttpAction runs before the attempt is opened.
+    return Outgoing.changesNothing(request) ? unsaved(request) : requests.preview(request, !opened);
   }
 
-  private synchronized Requests.Place place() {
-    return !opened ? Requests.Place.ONLY : underWay ? Requests.Place.LATER : Requests.Place.FIRST;
+  /** A request that changes nothing, as it is sent. */
+  private Http.Request unsaved(Http.Request request) {
+    return Outgoing.traced(Outgoing.encoded(request), trace);
+  }
+
+  /** What is sent for an {@code HttpAction}'s request. */
+  Requests.Asked sole(Http.Request request) {
+    return Outgoing.changesNothing(request)
+        ? new Requests.Asked(unsaved(request), requests.beginWork())
+        : traced(requests.ask(request, true));
+  }
+
+  private Requests.Asked traced(Requests.Asked asked) {
+    return new Requests.Asked(Outgoing.traced(asked.request(), trace), asked.fate());
   }
 
   @Override
@@ -200,54 +140,27 @@ final class AttemptHandle implements Attempt {
   @Override
   public <T> CompletionStage<T> http(Http.Request request, Reader<T> reader) {
     requireOpen();
-    if (Requests.changesNothing(request)) {
-      requests.lookedUp();
-      return watch(flight.fetch(requests.traced(request)), null, reader::read);
+    if (Outgoing.changesNothing(request)) {
+      return watch(flight.fetch(unsaved(request)), null, reader::read);
     }
-    Requests.Asked asked = requests.ask(request, place());
-    Reader<T> noting =
-        response -> {
-          T result = reader.read(response);
-          if (response.status() / 100 == 2) {
-            requests.finished(asked);
-          }
-          return result;
-        };
-    if (!requests.isEarly(asked)) {
-      return change(send(asked), noting).answering(asked.fresh().key());
-    }
-    // Chains that run side by side need not ask in the order of the last attempt.
-    Early held = new Early(asked, new CompletableFuture<>());
-    CompletionStage<T> answer =
-        change(held.turn.thenCompose(this::send), noting).answering(asked.fresh().key());
-    synchronized (this) {
-      early.add(held);
-    }
-    releaseEarly();
-    review(held, 1);
-    return answer;
-  }
-
-  private CompletionStage<Http.Response> send(Requests.Asked asked) {
-    return flight.sendOnceSaved(requests.repeatable(asked));
+    Requests.Asked asked = traced(requests.ask(request, false));
+    return change(flight.sendOnceSaved(asked.request()), asked.fate(), reader);
   }
 
   /** Watches a request that has been saved. */
-  <T> ChainedStage<T> change(CompletionStage<Http.Response> sent, Reader<T> reader) {
-    return watch(sent, NotSentException.class::isInstance, reader::read);
+  <T> CompletionStage<T> change(CompletionStage<Http.Response> sent, Fate fate, Reader<T> reader) {
+    return watch(sent, new Change(fate, NotSentException.class::isInstance), reader::read);
   }
 
   @Override
   public CompletionStage<Http.Response> fetch(Http.Request request) {
     requireOpen();
-    requests.lookedUp();
-    return watch(flight.fetch(requests.traced(request)), null, response -> response);
+    return watch(flight.fetch(unsaved(request)), null, response -> response);
   }
 
   @Override
   public <T> CompletionStage<T> blocking(Callable<T> work) {
     requireOpen();
-    requests.lookedUp();
     // What the work throws says nothing of its effects, even if it comes from an unsent request.
     AtomicBoolean began = new AtomicBoolean();
     Callable<T> noted =
@@ -256,17 +169,25 @@ final class AttemptHandle implements Attempt {
           began.set(true);
           return work.call();
         };
-    synchronized (this) {
-      working++;
-    }
-    return watch(
-        flight.block(noted).whenComplete((result, thrown) -> endedWork()),
-        cause -> cause instanceof NotSentException && !began.get(),
-        result -> result);
+    Change change =
+        new Change(
+            requests.beginWork(), cause -> cause instanceof NotSentException && !began.get());
+    return watch(flight.block(noted), change, result -> result);
   }
 
-  private synchronized void endedWork() {
-    working--;
+  @Override
+  @SuppressWarnings("NullAway") // The stage's null is never anyone's result.
+  public synchronized <R> CompletionStage<R> then(Action<?, R> successor) {
+    requireNonNull(successor, "successor");
+    requireOpen();
+    requests.requireAllSettled();
+    next = successor;
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** The action that {@link #then} was given, or null. */
+  synchronized @Nullable Action<?, ?> next() {
+    return next;
   }
 
   /** It throws at once, or an action that tries again at each failure would never stop. */
@@ -277,6 +198,9 @@ final class AttemptHandle implements Attempt {
     if (!opened) {
       throw new IllegalStateException("An HttpAction's request method may only build the request");
     }
+    if (next != null) {
+      throw requests.mistake(NOTHING_FOLLOWS);
+    }
   }
 
   private interface Converter<A, T> {
@@ -284,19 +208,18 @@ final class AttemptHandle implements Attempt {
   }
 
   /**
-   * Gives the action a stage whose continuations run in a turn.
+   * A request or some blocking work that may have an effect.
    *
-   * @param neverLeft tells the failures by which a change had no effect; null if it is no change
+   * @param neverLeft tells the failures by which it had none
    */
-  private <A, T> ChainedStage<T> watch(
-      CompletionStage<A> stage,
-      @Nullable Predicate<Throwable> neverLeft,
-      Converter<A, T> converter) {
-    ChainedStage<T> watched = new ChainedStage<>();
-    synchronized (this) {
-      underWay = true;
-      unfinished++;
-      if (neverLeft != null) {
+  private record Change(Fate fate, Predicate<Throwable> neverLeft) {}
+
+  /** Gives the action a stage whose continuations run in a turn. */
+  private <A, T> CompletionStage<T> watch(
+      CompletionStage<A> stage, @Nullable Change change, Converter<A, T> converter) {
+    CompletableFuture<T> watched = new CompletableFuture<>();
+    if (change != null) {
+      synchronized (this) {
         changes++;
         lastChange = watched;
       }
@@ -304,33 +227,35 @@ final class AttemptHandle implements Attempt {
     stage.whenComplete(
         (answer, thrown) -> {
           Throwable cause = Ending.unwrap(thrown);
-          note(neverLeft, answer, cause);
+          int status = answer instanceof Http.Response response ? response.status() : 0;
+          boolean neverLeft = change != null && cause != null && change.neverLeft.test(cause);
+          note(change != null, status, cause, neverLeft);
           flight.continueInTurn(
               () -> {
+                T result = null;
+                Throwable failure = cause;
                 try {
-                  requests.answered();
-                  return cause != null
-                      ? watched.completeExceptionally(cause)
-                      : watched.complete(converter.convert(answer));
+                  result = cause == null ? converter.convert(answer) : null;
                 } catch (Refusal | RuntimeException notApplied) {
-                  return watched.completeExceptionally(notApplied);
-                } finally {
-                  finishedOne();
+                  failure = notApplied;
                 }
+                if (change != null) {
+                  change.fate.ended(status, failure, neverLeft);
+                }
+                return failure == null
+                    ? watched.complete(result)
+                    : watched.completeExceptionally(failure);
               });
         });
     return watched;
   }
 
   private synchronized void note(
-      @Nullable Predicate<Throwable> neverLeft,
-      @Nullable Object answer,
-      @Nullable Throwable cause) {
-    int status = answer instanceof Http.Response response ? response.status() : 0;
+      boolean isChange, int status, @Nullable Throwable cause, boolean neverLeft) {
     boolean notSent = cause instanceof NotSentException;
     overload |= notSent || cause instanceof TimeoutException || status == 429 || status == 503;
-    if (neverLeft != null) {
-      unsent += cause != null && neverLeft.test(cause) ? 1 : 0;
+    if (isChange) {
+      unsent += neverLeft ? 1 : 0;
       answered += cause instanceof Refusal || (cause == null && status < 500) ? 1 : 0;
     }
   }

@@ -10,8 +10,6 @@ import dev.skald.core.state.Rows;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.HexFormat;
-import java.util.List;
-import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +38,6 @@ public record Call(
     implements Row {
   /** The most bytes in an action's result. */
   public static final int MAX_RESULT = 64 << 10;
-
-  private static final int MOST_TITLE_CHARS = 2000;
 
   /** Stored by position: add only at the end. */
   public enum Purpose {
@@ -188,20 +184,8 @@ public record Call(
 
   /** The action's name and, unless they are the call's own, the keys that its service has seen. */
   String title() {
-    String title = purpose == Purpose.UNDO ? "undo of " + action : action;
-    List<String> keys = history.requests().stream().map(SavedRequest::key).toList();
-    if (keys.isEmpty() || keys.equals(List.of(idempotencyKey()))) {
-      return title;
-    }
-    StringJoiner shown = new StringJoiner(", ", title + " (sent under ", ")");
-    int count = 0;
-    for (; count < keys.size() && shown.length() < MOST_TITLE_CHARS; count++) {
-      shown.add(keys.get(count));
-    }
-    if (count < keys.size()) {
-      shown.add("and " + (keys.size() - count) + " more");
-    }
-    return shown.toString();
+    String first = purpose == Purpose.UNDO ? "undo of " + action : action;
+    return first + history.trail().describe(idempotencyKey());
   }
 
   Call waiting(AskedWaits.Wait wait) {

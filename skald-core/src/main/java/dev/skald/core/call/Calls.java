@@ -103,7 +103,7 @@ public final class Calls implements CallIntake {
     this.context = context;
     ages = new KeyAges(context);
 
-    outcomes = new Outcomes(context, ages);
+    outcomes = new Outcomes(context, ages, this);
     resolutions = new Resolutions(context, ages, outcomes);
     openedAt = nextDeadlineCheck = ranAt = context.loop.millis();
     context.rows.forEachKey(Table.SERVICE, key -> service(key.from(1).string()));
@@ -135,7 +135,7 @@ public final class Calls implements CallIntake {
     ServiceQueue calls = service(service).calls;
     for (CallQueue queue : DROPPABLE) {
       Key row = calls.find(queue, ticket, key);
-      if (row != null && !calls.get(row).history().inDoubt()) {
+      if (row != null && calls.get(row).history().mayBeDropped()) {
         Call call = calls.get(row);
         calls.remove(row);
         outcomes.forget(call, Outcomes.isListed(queue, call));
@@ -236,7 +236,7 @@ public final class Calls implements CallIntake {
     }
     if (from.holdsOnlyUntried()
         && call.purpose() == Call.Purpose.STEP
-        && !call.history().inDoubt()) {
+        && call.history().mayBeDropped()) {
       long margin = throttle.marginMillis(choice);
       if (margin > 0 && listener.deadline(call) - context.passed() < margin) {
         calls.take(choice.row()); // Its saga will drop it.
@@ -420,6 +420,10 @@ public final class Calls implements CallIntake {
   public static void partsNeeded(Rows rows, Key row, Consumer<String> needed) {
     Call call = rows.require(row, Call::read);
     needed.accept(Parts.action(ServiceQueue.serviceOf(row), call.action()));
+    Successor successor = call.history().trail().successor();
+    if (successor != null) {
+      needed.accept(Parts.action(ServiceQueue.serviceOf(row), successor.action()));
+    }
     if (call.replyTo() != null) {
       needed.accept(Parts.handler(call.replyTo().object().type(), call.replyTo().handler()));
     }
@@ -472,6 +476,7 @@ public final class Calls implements CallIntake {
       Call stored = context.rows.get(flight.row, Call::read);
       History history = flight.call().history();
       if (stored == null
+          || stored.history().trail().handOvers() != history.trail().handOvers()
           || stored.history().attempts() != history.attempts()
           || stored.history().failures() != history.failures()) {
         flight.orphan();

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 sealed interface Ending {
   record Applied(byte[] result) implements Ending {}
 
+  /** The action has passed the call on. */
+  record HandedOver(Successor successor) implements Ending {}
+
   /**
    * The action threw a refusal.
    *

@@ -2,10 +2,9 @@ package dev.skald.core.call;
 
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
-import java.util.List;
 
 /**
- * What has been tried of a {@link Call}.
+ * What has been tried of the action that a {@link Call} has reached.
  *
  * @param firstAt a time that had passed when it was marked as possibly made, or 0 if no attempt can
  *     have reached the service
@@ -14,7 +13,7 @@ import java.util.List;
  * @param attemptsGranted how many attempts an operator has allowed, whatever the action's policy
  * @param newKeys how often an operator has had it repeated under a new key
  * @param lastFailure why the last attempt failed, or empty
- * @param requests what may have been sent under its present key
+ * @param trail what may have been sent under its present key, and the hand-overs before that
  * @param leftOpen whether an attempt may have gone on unseen though the counts don't show it. The
  *     call stores it, from format 3.
  */
@@ -25,16 +24,19 @@ public record History(
     int attemptsGranted,
     int newKeys,
     String lastFailure,
-    List<SavedRequest> requests,
+    Trail trail,
     boolean leftOpen) {
-  static final History NONE = new History(0, 0, 0, 0, 0, "", List.of(), false);
+  /** Where formats 2 and 3 have a count of requests, which is never so high. */
+  private static final int TRAIL_TAG = 1001;
+
+  static final History NONE = new History(0, 0, 0, 0, 0, "", Trail.NONE, false);
 
   static History read(Input in, byte[] actionBody) {
     long firstAt = in.varlong();
     int failures = in.varint();
     if (in.remaining() == 0) { // Format 1 ends here.
       return new History(
-          firstAt, failures, firstAt == 0 ? 0 : failures + 1, 0, 0, "", List.of(), false);
+          firstAt, failures, firstAt == 0 ? 0 : failures + 1, 0, 0, "", Trail.NONE, false);
     }
     return new History(
         firstAt,
@@ -43,24 +45,30 @@ public record History(
         in.varint(),
         in.varint(),
         in.string(),
-        in.list(item -> SavedRequest.read(item, actionBody)),
+        readTrail(in, actionBody),
         false);
   }
 
   void writeTo(Output out, byte[] actionBody) {
     out.varint(firstAt).varint(failures).varint(attempts).varint(attemptsGranted).varint(newKeys);
-    out.string(lastFailure).varint(requests.size());
-    for (SavedRequest request : requests) {
-      request.writeTo(out, actionBody);
+    trail.writeTo(out.string(lastFailure).varint(TRAIL_TAG), actionBody);
+  }
+
+  private static Trail readTrail(Input in, byte[] actionBody) {
+    if (in.duplicate().varint() != TRAIL_TAG) {
+      return OldRequests.read(in, actionBody);
     }
+    in.varint();
+    return Trail.read(in, actionBody);
   }
 
   int weight() {
-    int weight = lastFailure.length();
-    for (SavedRequest request : requests) {
-      weight += request.weight();
-    }
-    return weight;
+    return lastFailure.length() + trail.weight();
+  }
+
+  /** Whether nothing of the call can have been applied, so that its saga may simply drop it. */
+  boolean mayBeDropped() {
+    return !inDoubt() && trail.successor() == null;
   }
 
   /** Whether an attempt may have been applied. */
@@ -71,54 +79,52 @@ public record History(
   /** With one more attempt begun. {@code date} is that of the first that may have been made. */
   History begun(long date) {
     return new History(
-        date, failures, attempts + 1, attemptsGranted, newKeys, lastFailure, requests, leftOpen);
+        date, failures, attempts + 1, attemptsGranted, newKeys, lastFailure, trail, leftOpen);
   }
 
   /** Takes back the count of an attempt of which nothing could run. */
   History notBegun() {
     return new History(
-        firstAt, failures, attempts - 1, attemptsGranted, newKeys, lastFailure, requests, leftOpen);
+        firstAt, failures, attempts - 1, attemptsGranted, newKeys, lastFailure, trail, leftOpen);
   }
 
   History withLeftOpen() {
     return new History(
-        firstAt, failures, attempts, attemptsGranted, newKeys, lastFailure, requests, true);
+        firstAt, failures, attempts, attemptsGranted, newKeys, lastFailure, trail, true);
   }
 
   History dated(long date) {
     return new History(
-        date, failures, attempts, attemptsGranted, newKeys, lastFailure, requests, leftOpen);
+        date, failures, attempts, attemptsGranted, newKeys, lastFailure, trail, leftOpen);
   }
 
-  History sending(List<SavedRequest> saved) {
+  History with(Trail changed) {
     return new History(
-        firstAt, failures, attempts, attemptsGranted, newKeys, lastFailure, saved, leftOpen);
+        firstAt, failures, attempts, attemptsGranted, newKeys, lastFailure, changed, leftOpen);
   }
 
   History failed(String reason) {
     return new History(
-        firstAt, failures + 1, attempts, attemptsGranted, newKeys, reason, requests, leftOpen);
+        firstAt, failures + 1, attempts, attemptsGranted, newKeys, reason, trail, leftOpen);
   }
 
   /** It is now known that no attempt was applied. */
   History neverApplied() {
     return new History(
-        0, failures, attempts, attemptsGranted, newKeys, lastFailure, List.of(), false);
+        0, failures, attempts, attemptsGranted, newKeys, lastFailure, trail.unapplied(), false);
   }
 
   History grantedOneMore() {
     return new History(
-        firstAt, failures, attempts, attempts + 1, newKeys, lastFailure, requests, leftOpen);
+        firstAt, failures, attempts, attempts + 1, newKeys, lastFailure, trail, leftOpen);
   }
 
-  /** With room for one more attempt than {@code limit}, or than was granted before. */
-  History grantedBeyond(int limit) {
-    int granted = Math.max(limit, attemptsGranted) + 1;
-    return new History(
-        firstAt, failures, attempts, granted, newKeys, lastFailure, requests, leftOpen);
+  /** The next action has a key of its own, so nothing has been tried under it. */
+  History handedTo(Successor next) {
+    return new History(0, 0, 0, 0, newKeys, "", trail.handedTo(next), false);
   }
 
   History underNewKey() {
-    return new History(0, 0, 0, 0, newKeys + 1, "", List.of(), false);
+    return new History(0, 0, 0, 0, newKeys + 1, "", trail.unapplied(), false);
   }
 }

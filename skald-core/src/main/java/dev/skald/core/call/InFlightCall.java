@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.api.Action;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
+import dev.skald.api.KeyPolicy;
 import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
 import dev.skald.api.RetryLater;
@@ -81,7 +82,7 @@ final class InFlightCall {
   private @Nullable Action<Object, Object> action;
 
   /** The request of an {@link HttpAction}. */
-  private Http.@Nullable Request request;
+  private Requests.@Nullable Asked request;
 
   /** On the loop's clock, when the service may forget the key. Nothing may leave after that. */
   private final long keyEndsAt;
@@ -90,6 +91,9 @@ final class InFlightCall {
   private long launchedAt;
   private boolean ended;
   private boolean orphaned;
+
+  /** Whether it has added this node to the call's {@link Trail#runners}. */
+  private boolean isRunner;
 
   private final OpenWork open = new OpenWork();
 
@@ -128,10 +132,11 @@ final class InFlightCall {
     keyEndsAt = markedAt + keyMillisLeft;
     this.bodies = bodies;
     share = bodies.open();
-    requests = new Requests(marked, marked.history().requests(), env.build());
-    attempt = new AttemptHandle(this, requests);
     ServiceModel model = env.catalog().service(throttle.service());
     policy = model == null ? Retry.DEFAULT : model.service().retry();
+    KeyPolicy keys = model == null ? KeyPolicy.DEFAULT : model.service().keys();
+    requests = new Requests(code.key(), keys, marked.history().trail().requests(), earlierInDoubt);
+    attempt = new AttemptHandle(this, requests, marked);
   }
 
   /** The call as its row has it now. */
@@ -166,11 +171,22 @@ final class InFlightCall {
       noteLeftOpen(); // An uncounted attempt's failure could pass for the end of this one.
     }
     if (request != null) {
-      charge(request);
+      charge(request.request());
       share.complete();
+    } else {
+      isRunner = true;
+      note(trail().runBy(env.node()));
     }
     savedAtMark = requests.saved();
-    call = call.with(call.history().sending(requests.noted(savedAtMark)));
+    note(trail().sending(savedAtMark));
+  }
+
+  private Trail trail() {
+    return call.history().trail();
+  }
+
+  private void note(Trail trail) {
+    call = call.with(call.history().with(trail));
   }
 
   /**
@@ -178,7 +194,7 @@ final class InFlightCall {
    * wait, which would fail an attempt that has already had its effect.
    */
   private byte[] input() {
-    return UserCode.inputOf(call.purpose() + " " + call.action(), call.body(), call.result());
+    return UserCode.inputOf(call.purpose() + " " + code.name(), code.body(), call.result());
   }
 
   private void takeBackCount() {
@@ -206,11 +222,9 @@ final class InFlightCall {
     Action<Object, Object> decoded = code.decode();
     policy = requireNonNull(decoded.retry(policy));
     action = decoded;
-    if (decoded instanceof HttpAction<Object, Object> http && call.purpose() != Call.Purpose.UNDO) {
+    if (decoded instanceof HttpAction<Object, Object> http && !code.undoes()) {
       try {
-        request =
-            requests.repeatable(
-                http.request(code.service().instance(), attempt), Requests.Place.ONLY);
+        request = attempt.sole(http.request(code.service().instance(), attempt));
       } catch (RetryLater later) {
         error = later;
       }
@@ -273,7 +287,7 @@ final class InFlightCall {
   /** An action that has been slow to return its stage is begun off the loop. */
   private CompletionStage<?> beginWhereFit() throws Refusal, Failure {
     Address owner = call.owner();
-    CodeName name = new CodeName(throttle.service(), call.action());
+    CodeName name = new CodeName(throttle.service(), code.name());
     SlowCode slowCode = env.slowCode();
     if (request != null || !slowCode.isSlow(name, owner)) {
       return home.context.user.run(owner, name, input(), this::begin);
@@ -309,7 +323,8 @@ final class InFlightCall {
     try {
       if (request != null) {
         HttpAction<Object, Object> http = (HttpAction<Object, Object>) requireNonNull(action);
-        return attempt.change(http(request, timeout(), sendBy()), http::read);
+        return attempt.change(
+            http(request.request(), timeout(), sendBy()), request.fate(), http::read);
       }
       return code.run(requireNonNull(action), attempt);
     } catch (RetryLater later) {
@@ -320,11 +335,6 @@ final class InFlightCall {
   /** Sends a request that changes nothing, at once. Any thread may call it. */
   CompletionStage<Http.Response> fetch(Http.Request outgoing) {
     return http(outgoing, timeLeft(), deadline);
-  }
-
-  /** Runs {@code task} on the loop after a delay. Any thread may call it. */
-  void schedule(long millis, Runnable task) {
-    loop.execute(() -> loop.schedule(millis, task));
   }
 
   <T> CompletionStage<T> block(Callable<T> work) {
@@ -405,7 +415,7 @@ final class InFlightCall {
       sent.complete(sender.get());
       return;
     }
-    call = call.with(call.history().sending(requests.noted(saved)));
+    note(trail().sending(saved));
     home.context.rows.put(row, call);
     unsaved.add(() -> saveAndSend(outgoing, sent));
     home.context.afterCommit(
@@ -467,28 +477,19 @@ final class InFlightCall {
   }
 
   Ending ending() {
-    Throwable cause = Ending.unwrap(error);
-    String objection = requests.objection();
-    if (objection != null && requests.beganToCheckKey()) {
-      // Nothing has gone wrong so far, so the call is not listed, and loses none of its attempts.
-      cause = new RetryLater(objection, Duration.ZERO);
-      if (policy.maxAttempts() > 0) {
-        call = call.with(call.history().grantedBeyond(policy.maxAttempts()));
-      }
-    } else if (objection != null) {
-      cause = new Failure(ResultCode.FAILED, objection);
+    if (isRunner && !open.anyThread()) {
+      isRunner = false;
+      note(trail().finishedBy(env.node()));
     }
+    Throwable objection = requests.objection();
+    Throwable cause = objection != null ? objection : Ending.unwrap(error);
     if (cause == null) {
       try {
-        return new Ending.Applied(
-            home.context.user.runFirmly(call.owner(), input(), () -> code.encodeResult(value)));
+        return home.context.user.runFirmly(call.owner(), input(), this::success);
       } catch (Failure failure) {
         cause = failure;
       }
     }
-    // A request that was asked for but not saved in the row has not left.
-    int stored = call.history().requests().size();
-    call = call.with(call.history().sending(requests.noted(requests.saved().subList(0, stored))));
     if (hasOpenWork()) {
       noteLeftOpen();
     }
@@ -500,16 +501,27 @@ final class InFlightCall {
     return Ending.failed(cause, attempt.metOverload(), !earlierInDoubt && attempt.sentNothing());
   }
 
+  private Ending success() throws Failure {
+    Action<?, ?> next = attempt.next();
+    if (next == null) {
+      return new Ending.Applied(code.encodeResult(value));
+    }
+    if (value != null) {
+      throw new Failure(ResultCode.FAILED, AttemptHandle.NOTHING_FOLLOWS);
+    }
+    return new Ending.HandedOver(code.encodeSuccessor(next));
+  }
+
   /** Any thread may call it. */
   boolean timeIsUp() {
     return loop.millis() >= deadline - DEADLINE_GRACE_MILLIS;
   }
 
-  long timeLeft() {
+  private long timeLeft() {
     return Math.max(1, deadline - DEADLINE_GRACE_MILLIS - loop.millis());
   }
 
-  long timeout() {
+  private long timeout() {
     return policy.timeout().toMillis();
   }
 }

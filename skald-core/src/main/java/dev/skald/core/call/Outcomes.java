@@ -25,9 +25,11 @@ final class Outcomes {
 
   private final Context context;
   private final KeyAges ages;
+  private final CallIntake intake;
   private final AskedWaits askedWaits;
 
-  Outcomes(Context context, KeyAges ages) {
+  Outcomes(Context context, KeyAges ages, CallIntake intake) {
+    this.intake = intake;
     this.context = context;
     this.ages = ages;
     askedWaits = new AskedWaits(context);
@@ -41,6 +43,7 @@ final class Outcomes {
     boolean listed = isListed(flight.queue, call);
     switch (ending) {
       case Ending.Applied applied -> applied(calls, call, listed, applied.result(), listener);
+      case Ending.HandedOver handed -> handOver(calls, call, listed, handed.successor(), listener);
       case Ending.Refused refused when refused.conclusive() && call.mayBeRefused() ->
           refused(calls, call, listed, refused.reason(), listener);
       case Ending.Refused refused -> {
@@ -75,6 +78,20 @@ final class Outcomes {
         failed(flight, call.with(history), restMillis, failed.waitMillis(), stalled, listener);
       }
     }
+  }
+
+  /** Queues the successor as a new call. Its first attempt can be marked in the same batch. */
+  private void handOver(
+      ServiceQueue calls, Call call, boolean listed, Successor next, Calls.Listener listener) {
+    forget(call, listed);
+    if (listed) {
+      listener.stalled(call, "");
+    }
+    long firstAt = call.history().firstAt();
+    // The cluster that was backed up may have gone on to the successor too.
+    boolean restored = call.unsureAt() != 0 || context.restoration().covers(firstAt);
+    Call successor = call.with(call.history().handedTo(next)).doubtedSince(restored ? firstAt : 0);
+    intake.add(calls.name, successor, context.now());
   }
 
   /** Format 1 kept the calls that were listed among the other retries. */
@@ -204,7 +221,7 @@ final class Outcomes {
   }
 
   private static void offerDrop(Call call, long due, Calls.Listener listener) {
-    if (call.purpose() == Call.Purpose.STEP && !call.history().inDoubt()) {
+    if (call.purpose() == Call.Purpose.STEP && call.history().mayBeDropped()) {
       listener.unsent(call, due);
     }
   }

@@ -1,153 +1,71 @@
 package dev.skald.core.call;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.skald.api.Http;
-import dev.skald.core.call.SavedRequest.Notes;
-import dev.skald.core.call.SavedRequest.Position;
+import dev.skald.api.KeyPolicy;
+import dev.skald.api.RetryLater;
 import dev.skald.core.context.Failure;
-import dev.skald.core.json.Json;
-import dev.skald.core.wire.Bytes;
-import java.net.URI;
+import dev.skald.core.request.ResultCode;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one attempt's HTTP requests safe to repeat. Each has an idempotency key, and a key is only
- * ever sent with the method, path and body that it first had. A new key is sent only once the
- * attempt has asked again for every saved request, or {@linkplain #whyNotLeftOut may leave it out}.
+ * Holds one attempt to the rules by which an action's requests are safe to repeat. The saved
+ * requests are a list that only grows, and two different requests are never taken for one.
+ *
+ * <ol>
+ *   <li>A saved key is sent again only with the same method, path and body, in the same header, and
+ *       to the same host. An {@code HttpAction}'s saved request takes the place of a new one.
+ *   <li>A new key is sent only after this attempt has asked for every saved one.
+ *   <li>No new key is sent after a request has failed.
+ *   <li>The call is handed over only once this attempt has settled every saved request.
+ * </ol>
+ *
  * An action may call from any thread.
  */
 final class Requests {
-  private static final String KEY = "Idempotency-Key";
-  private static final String CONTENT_TYPE = "Content-Type";
-  private static final String TRACEPARENT = "traceparent";
-
-  /** A body that would take a call's saved requests past this size is saved as a digest. */
+  /** A body that would take an action's saved requests past this size is saved as a digest. */
   private static final int MOST_SAVED_BYTES = 1 << 20;
 
   private static final int MOST_REQUESTS = 1000;
   private static final int MOST_HEAD_CHARS = 4096;
 
-  private static final String OWN_KEYS =
-      "An action that makes several requests must give each its own Idempotency-Key header,"
-          + " such as attempt.idempotencyKey() + \"-receipt\"";
+  private static final String SAVE_THE_DECISION =
+      "Ask for the same requests in every attempt and build, each under a fixed key. To choose"
+          + " them by a look-up, look up in one action and pass on what it found with"
+          + " attempt.then(next)";
 
-  /** The stored reason of an attempt's failure is how the next one knows which key it asked for. */
-  private static final String UNCONFIRMED =
-      "A saved request was left out, so a new Idempotency-Key is sent only once two attempts in a"
-          + " row have asked for it. If it changes at every attempt, resolve the call. The key, after its hash: ";
+  /** A request that may leave once it has been saved. */
+  record Asked(Http.Request request, Fate fate) {}
 
-  /** What is known of where a request comes among those of its action. */
-  enum Place {
-    /** It is an {@code HttpAction}'s, which makes no other. */
-    ONLY,
-    /** The action asked for it before it could have learnt anything. */
-    FIRST,
-    /** The action may have skipped another for what it had learnt. */
-    LATER
-  }
-
-  /**
-   * A changing request as the action asked for it.
-   *
-   * @param unkeyed whether it has no key of its own
-   * @param afterAnswer whether the action had heard what became of an earlier one
-   * @param beforeLatest whether it had yet to ask for the latest saved request
-   */
-  record Asked(
-      Http.Request request,
-      SavedRequest fresh,
-      boolean unkeyed,
-      Place place,
-      boolean afterAnswer,
-      boolean beforeLatest) {}
-
-  private final String callKey;
-  private final int number;
-  private final String trace;
-
-  private final long build;
-  private final String lastFailure;
-
-  /** The requests that this attempt has been given, before any was replaced, by key. */
-  private final Map<String, SavedRequest> given = new HashMap<>(2);
-
-  /** The keys of the requests that this attempt has finished. */
-  private final Set<String> finished = new HashSet<>(0);
-
-  /** Where this attempt's requests were seen to come, by key. */
-  private final Map<String, Position> positions = new HashMap<>(2);
-
-  /** That of the stage which the action has returned. */
-  private ChainedStage.@Nullable Link outcome;
-
+  private final String actionKey;
+  private final KeyPolicy keys;
+  private final boolean earlierInDoubt;
+  private final Map<String, Fate> fates = new LinkedHashMap<>(2);
+  private final List<Fate> work = new ArrayList<>(0);
   private List<SavedRequest> saved;
 
-  /** Why a request was not sent. No later one is, and the attempt fails even if it is caught. */
-  private @Nullable String objection;
+  /** Whether the action's key has been given to a request that had none. */
+  private boolean keyLent;
 
-  /** Whether the action has asked for two requests under the call's own key. */
-  private boolean keyShared;
+  /** Why something was not let through. Nothing later is, and the attempt fails even if caught. */
+  private @Nullable Exception objection;
 
-  /** Whether the action has had a way to learn what earlier attempts have done. */
-  private boolean lookedUp;
-
-  private boolean answered;
-
-  /** Whether it has been given the new key at which the attempt before was stopped. */
-  private boolean keyConfirmed;
-
-  /** Whether the action has made one request and returned its stage, so that none follows it. */
-  private boolean single;
-
-  /** Whether the request is an {@code HttpAction}'s. */
-  private boolean declarative;
-
-  Requests(Call call, List<SavedRequest> saved, long build) {
-    this.build = build;
-    number = call.history().attempts();
-    callKey = call.idempotencyKey();
-    trace = call.trace();
-    lastFailure = call.history().lastFailure();
+  /**
+   * @param earlierInDoubt whether an earlier attempt at the action may have been applied
+   */
+  Requests(String actionKey, KeyPolicy keys, List<SavedRequest> saved, boolean earlierInDoubt) {
+    this.actionKey = actionKey;
+    this.keys = keys;
     this.saved = saved;
+    this.earlierInDoubt = earlierInDoubt;
   }
 
-  String callKey() {
-    return callKey;
-  }
-
-  /** The attempt's number, for the action. */
-  int number() {
-    return number;
-  }
-
-  synchronized void lookedUp() {
-    lookedUp = true;
-  }
-
-  /** The action is about to hear what became of a request, and may choose its next by that. */
-  synchronized void answered() {
-    answered = true;
-  }
-
-  synchronized void returned(ChainedStage.@Nullable Link stage) {
-    outcome = stage;
-  }
-
-  synchronized void returnedItsOnlyRequest() {
-    single = true;
-  }
-
-  /** The request has had a 2xx answer, and the action has accepted that. */
-  synchronized void finished(Asked asked) {
-    finished.add(asked.fresh.key());
+  String actionKey() {
+    return actionKey;
   }
 
   /** What must be durable before the requests so far leave. It is a new list after any change. */
@@ -155,306 +73,167 @@ final class Requests {
     return saved;
   }
 
-  /** Why the attempt, which has ended, settles nothing whatever the action gave, or null. */
-  synchronized @Nullable String objection() {
-    if (objection != null) {
-      return objection;
-    }
-    List<SavedRequest> leftOut =
-        saved.stream().filter(each -> !given.containsKey(each.key())).toList();
-    for (SavedRequest sent : leftOut.isEmpty() ? List.<SavedRequest>of() : saved) {
-      SavedRequest asked = given.get(sent.key());
-      if (asked == null || sent.sameAs(asked)) {
-        continue;
-      }
-      for (SavedRequest old : leftOut) {
-        if (sent.sameTarget(asked) ? old.sameAs(asked) : old.sameTarget(asked)) {
-          return "The request under %s was repeated, but that key may have been meant for the one that was saved under %s. Give each request the same key in every attempt and build, or resolve the call"
-              .formatted(sent.key(), old.key());
-        }
-      }
-    }
-    Set<String> mistaken = mistaken();
-    return mistaken.isEmpty()
-        ? null
-        : "The request under %s was repeated, but the action has asked for a different one under that key, and left out what came after it. Give each request its own Idempotency-Key, the same in every attempt and build, or resolve the call"
-            .formatted(mistaken.iterator().next());
+  /** The failure with which the attempt ends, whatever its action gave, or null. */
+  synchronized @Nullable Exception objection() {
+    return objection;
   }
 
-  /** Whether the attempt's objection is only that it is the first to ask for some new key. */
-  synchronized boolean beganToCheckKey() {
-    return objection != null
-        && objection.startsWith(UNCONFIRMED)
-        && !lastFailure.startsWith(UNCONFIRMED);
+  /** What {@link #ask} would send. {@code sole} says that it is an {@code HttpAction}'s request. */
+  Http.Request preview(Http.Request request, boolean sole) {
+    SavedRequest fresh = SavedRequest.of(request, keys, actionKey, sole);
+    return match(request, fresh).rebuild(request, fresh);
   }
 
-  /**
-   * The keys of saved requests that were sent in place of different ones, which may be what came
-   * after them: the action now ends there, or has left out another build's later request to the
-   * same address.
-   */
-  private Set<String> mistaken() {
-    ChainedStage.Awaited awaited = outcome == null ? null : outcome.awaited();
-    if (awaited != null) {
-      positions.putIfAbsent(awaited.key(), awaited.position());
-    }
-    Set<String> keys = new HashSet<>(0);
-    Set<String> targetsLeftOut = new HashSet<>(0);
-    Set<String> ourTargetsLeftOut = new HashSet<>(0);
-    for (SavedRequest sent : saved.reversed()) {
-      SavedRequest asked = given.get(sent.key());
-      if (asked == null) {
-        (isOurs(sent) ? ourTargetsLeftOut : targetsLeftOut).add(sent.target());
-      } else if (!sent.sameAs(asked)) {
-        boolean endsHere = declarative || positions.get(sent.key()) == Position.LAST;
-        // What came after it is known, and went to other addresses.
-        boolean itself =
-            isOurs(sent)
-                && !isBare(sent)
-                && sent.sameTarget(asked)
-                && !ourTargetsLeftOut.isEmpty()
-                && !ourTargetsLeftOut.contains(asked.target());
-        if ((endsHere && sent.notes().position() == Position.FOLLOWED && !itself)
-            || targetsLeftOut.contains(asked.target())) {
-          keys.add(sent.key());
-        }
-      }
-    }
-    return keys;
-  }
-
-  /** {@code requests}, with what this attempt has shown of them. */
-  synchronized List<SavedRequest> noted(List<SavedRequest> requests) {
-    Set<String> mistaken = mistaken();
-    return requests.stream()
-        .map(each -> mistaken.contains(each.key()) ? each : each.with(notesOf(each)))
-        .toList();
-  }
-
-  private Notes notesOf(SavedRequest request) {
-    Notes old = request.notes();
-    if (isBare(request) && keyShared) {
-      return Notes.SHARED;
-    }
-    SavedRequest again = given.get(request.key());
-    if (again == null || old.keyShared() || !(again.sameTarget(request) || isOurs(request))) {
-      return old;
-    }
-    if (declarative || (single && isBare(request))) {
-      return Notes.NONE;
-    }
-    String key = request.key();
-    boolean placed = old.position() != Position.UNKNOWN || !request.sameAs(again);
-    return new Notes(
-        false,
-        build,
-        old.finished() || finished.contains(key),
-        placed ? old.position() : positions.getOrDefault(key, Position.UNKNOWN));
-  }
-
-  private boolean isOurs(SavedRequest request) {
-    return request.notes().build() == build;
-  }
-
-  static boolean changesNothing(Http.Request request) {
-    return request.method().equals("GET") || request.method().equals("HEAD");
-  }
-
-  Http.Request traced(Http.Request request) {
-    return trace.isEmpty() || header(request, TRACEPARENT) != null
-        ? request
-        : request.header(TRACEPARENT, trace);
-  }
-
-  /** The request to send in place of {@code request}. */
-  Http.Request repeatable(Http.Request request, Place place) {
-    return changesNothing(request) ? traced(request) : repeatable(ask(request, place));
-  }
-
-  Http.Request repeatable(Asked asked) {
-    return traced(rebuild(asked.request, match(asked)));
-  }
-
-  Asked ask(Http.Request request, Place place) {
-    String ownKey = header(request, KEY);
-    SavedRequest fresh = describe(request, ownKey == null ? callKey : ownKey);
+  /** Lets a changing request through, or throws IllegalStateException. */
+  Asked ask(Http.Request request, boolean sole) {
+    SavedRequest fresh = SavedRequest.of(request, keys, actionKey, sole);
+    SavedRequest sent;
+    Fate fate;
     synchronized (this) {
-      return new Asked(request, fresh, ownKey == null, place, answered, !hasAskedForLatest());
+      sent = match(request, fresh);
+      if (find(sent.key()) == null) {
+        requireRoomForNewKey();
+        save(fresh);
+      }
+      fate = fates.computeIfAbsent(sent.key(), unused -> new Fate(earlierInDoubt));
+      fate.begun();
     }
-  }
-
-  /** Whether it has a new key, and may be sent only after a saved request has been asked for. */
-  synchronized boolean isEarly(Asked asked) {
-    return objection == null
-        && find(saved, asked.fresh.key()) == null
-        && whyNotNew(asked, lookedUp) != null;
+    return new Asked(sent.rebuild(request, fresh), fate);
   }
 
   /**
-   * Whether an early request would be sent if the attempt before had been stopped at its key. False
-   * if that was stopped at any key, or chains that take turns to be first would stop every attempt.
+   * Notes blocking work, which Skald can't save, but which must also be settled for a hand-over.
    */
-  synchronized boolean lacksOnlyConfirmation(Asked asked) {
-    return !lastFailure.startsWith(UNCONFIRMED)
-        && unconfirmed(asked.fresh).equals(whyNotNew(asked, lookedUp));
+  synchronized Fate beginWork() {
+    Fate fate = new Fate(earlierInDoubt);
+    fate.begun();
+    work.removeIf(Fate::settled);
+    work.add(fate);
+    return fate;
   }
 
-  private synchronized SavedRequest match(Asked asked) {
-    SavedRequest fresh = asked.fresh;
-    Place place = asked.place;
-    declarative |= place == Place.ONLY;
-    SavedRequest earlier = find(saved, fresh.key());
-    if (earlier == null
-        && place == Place.ONLY
-        && saved.size() == 1
-        && saved.getFirst().sameTarget(fresh)
-        && (saved.getFirst().notes().position() != Position.FOLLOWED
-            || saved.getFirst().sameAs(fresh))) {
-      earlier = saved.getFirst();
+  /** The saved request that {@code fresh} repeats, or itself. */
+  private synchronized SavedRequest match(Http.Request request, SavedRequest fresh) {
+    requireNoObjection();
+    if (!fresh.sole() && Outgoing.header(request, keys.header()) == null) {
+      if (keyLent || fates.containsKey(actionKey)) {
+        throw mistake(
+            "An action that makes several requests must give each its own %s header, such as attempt.idempotencyKey() + \"-receipt\""
+                .formatted(keys.header()));
+      }
+      keyLent = true;
     }
-    SavedRequest sibling = given.get(fresh.key());
-    if (sibling != null
-        && (asked.unkeyed
-            || !(sibling.sameAs(fresh) || (earlier != null && earlier.sameAs(fresh))))) {
-      keyShared |= isBare(fresh);
-      objection = OWN_KEYS;
-    } else if (objection == null && earlier == null) {
-      objection = whyNotNew(asked, lookedUp || asked.afterAnswer);
-    } else if (objection == null && earlier != null) {
-      objection = whyNotRepeat(fresh, earlier, place);
-    }
-    if (objection != null) {
-      throw new IllegalStateException(objection);
-    }
+    boolean replaced = saved.size() == 1 && replaces(saved.getFirst(), fresh);
+    SavedRequest earlier = replaced ? saved.getFirst() : find(fresh.key());
     if (earlier == null) {
-      save(fresh);
-      keyConfirmed |= !lastFailure.isEmpty() && unconfirmed(fresh).equals(lastFailure);
+      return fresh;
     }
-    if (sibling == null) {
-      given.put(fresh.key(), fresh);
+    requireSameDestination(earlier, fresh);
+    if (earlier.digested() && !earlier.sameBody(fresh)) {
+      throw mistake(
+          "A request's body differs from the first attempt's, which was too large to save. Build the same one in every attempt. Its key is "
+              + earlier.key());
     }
-    return earlier == null ? fresh : earlier.digested() ? earlier.with(fresh.body()) : earlier;
+    if (!replaced && !(earlier.sameTarget(fresh) && earlier.sameBody(fresh))) {
+      throw mistake(
+          "A request's %s differs from that of the one saved under its key. Give each request a key of its own, and build it only from the action's fields: pass anything that varies to a successor with attempt.then(next), or use an HttpAction. The key is %s"
+              .formatted(earlier.sameTarget(fresh) ? "body" : "method or path", earlier.key()));
+    }
+    return earlier;
   }
 
-  /**
-   * Why a request with a new key may be a saved one all the same, or null.
-   *
-   * @param informed whether the action can have learnt that a saved request is not needed
-   */
-  private @Nullable String whyNotNew(Asked asked, boolean informed) {
-    SavedRequest fresh = asked.fresh;
-    boolean anyLeftOut = false;
-    boolean sameTargetLeftOut = false;
-    SavedRequest unfinished = null;
-    for (SavedRequest old : saved) {
-      SavedRequest again = given.get(old.key());
-      if (again != null) {
-        // A key that has moved to another path may have left its request to the new key.
-        if (!old.sameTarget(again) && (!isOurs(old) || old.sameTarget(fresh) || wasLast(old))) {
-          return newKey(old.key(), "whose key it has used for another method or path");
-        } else if (!old.digested() && old.sameAs(fresh) && !old.sameAs(again)) {
-          return newKey(old.key(), "whose key it has used for another body");
-        }
-        continue;
+  /** Format 2 did not tell a sole request from the first of several, so its path must agree. */
+  private static boolean replaces(SavedRequest earlier, SavedRequest fresh) {
+    return fresh.sole()
+        && earlier.sole()
+        && (!earlier.host().isEmpty() || earlier.sameTarget(fresh));
+  }
+
+  private void requireSameDestination(SavedRequest earlier, SavedRequest fresh) {
+    if (!earlier.keyHeader().equalsIgnoreCase(fresh.keyHeader())) {
+      throw mistake(
+          "A request in doubt had its key in %s, so the service may not know it in %s. Look it up there, and resolve the call"
+              .formatted(earlier.keyHeader(), fresh.keyHeader()));
+    }
+    if (!keys.sharedByHosts()
+        && !earlier.host().isEmpty()
+        && !earlier.host().equals(fresh.host())) {
+      throw mistake(
+          "A request in doubt is not sent to another host, which may not know its key. Go back to the first, resolve the call, or declare in the service's KeyPolicy that its hosts share keys. It went to %s, and would now go to %s"
+              .formatted(earlier.host(), fresh.host()));
+    }
+  }
+
+  private void requireRoomForNewKey() {
+    for (Fate fate : fates.values()) {
+      if (fate.failure() != null) {
+        throw after(
+            fate,
+            "A request is not sent after another has failed. Let the failure end the action, hand over with attempt.then(next), or make one call for each request");
       }
-      String why = whyNotLeftOut(old, fresh, informed);
-      if (why != null) {
-        return newKey(old.key(), why);
+    }
+    requireAllAsked("A request with a new key could be applied twice");
+  }
+
+  /** Lets the action hand over, or throws IllegalStateException. */
+  synchronized void requireAllSettled() {
+    requireNoObjection();
+    for (Fate fate : fates.values()) {
+      if (!fate.settled()) {
+        throw after(
+            fate,
+            "An action can't hand over while a request may have been applied. Its reader must first accept a 2xx answer, or throw a Refusal: Refusal.keyChecked after an attempt in doubt");
       }
-      anyLeftOut = true;
-      sameTargetLeftOut |= old.sameTarget(fresh);
-      unfinished = old.notes().finished() ? unfinished : old;
     }
-    if (sameTargetLeftOut && unfinished != null) {
-      return newKey(unfinished.key(), "which is still in doubt");
+    for (Fate fate : work) {
+      if (!fate.settled()) {
+        throw after(
+            fate,
+            "An action can't hand over while its blocking work may have had an effect. That must first return, or throw a Refusal: Refusal.keyChecked after an attempt in doubt");
+      }
     }
-    // Until the action is past the saved requests, this may be one of them under a random key.
-    if (!anyLeftOut || keyConfirmed || (!asked.beforeLatest && hasAskedForLatest())) {
-      return null;
-    }
-    String unconfirmed = unconfirmed(fresh);
-    return unconfirmed.equals(lastFailure) ? null : unconfirmed;
+    requireAllAsked("The action can't hand over");
   }
 
-  private static String unconfirmed(SavedRequest fresh) {
-    byte[] key = fresh.key().getBytes(UTF_8);
-    return Failure.shorten(
-        UNCONFIRMED + Long.toHexString(Bytes.hash(key, 0, key.length)) + " " + fresh.key());
-  }
-
-  private boolean hasAskedForLatest() {
-    return saved.isEmpty() || given.containsKey(saved.getLast().key());
-  }
-
-  /**
-   * An action may look up what is done, and leave that out. Only the code that gave a request its
-   * key can be taken to mean another request by another key.
-   */
-  private @Nullable String whyNotLeftOut(SavedRequest old, SavedRequest fresh, boolean informed) {
-    if (!informed) {
-      return "and has looked nothing up";
-    } else if (!isOurs(old)) {
-      return "which another build may have sent";
+  private void requireAllAsked(String otherwise) {
+    for (SavedRequest request : saved) {
+      if (!fates.containsKey(request.key())) {
+        throw mistake(
+            "%s, since this attempt has not asked for a saved request. %s. The saved key is %s"
+                .formatted(otherwise, SAVE_THE_DECISION, request.key()));
+      }
     }
-    return old.sameAs(fresh) ? "which has the same method, path and body" : null;
   }
 
-  private static String newKey(String savedKey, String why) {
-    return "A request has a new Idempotency-Key, and could be applied twice, since this attempt has not asked for the saved one under %s, %s. Ask for the same requests in every attempt and build, each under the same key, or resolve the call"
-        .formatted(savedKey, why);
-  }
-
-  /** Why a request may not be the one that was saved under its key, or null. */
-  private @Nullable String whyNotRepeat(SavedRequest fresh, SavedRequest earlier, Place place) {
-    if (earlier.sameAs(fresh)) {
-      return null;
-    } else if (earlier.digested()) {
-      return "The request differs from the first attempt's, which was too large to save";
-    } else if (earlier.notes().keyShared()) {
-      return OWN_KEYS;
+  private void requireNoObjection() {
+    if (objection != null) {
+      throw new IllegalStateException(objection.getMessage());
     }
-    if (earlier.sameTarget(fresh) || mayMove(earlier, place)) {
-      return null;
-    }
-    return isBare(fresh) && place == Place.LATER
-        ? "An earlier attempt used the call's key for another method or path. Give a request whose"
-            + " address varies, or that is one of several, its own Idempotency-Key header, such as"
-            + " attempt.idempotencyKey() + \"-upload\""
-        : "Another build may have used the key %s for another method or path, and so for another request. Go back to that build, or resolve the call"
-            .formatted(earlier.key());
   }
 
-  /** Whether its key still names that request, though it comes with another method or path. */
-  private boolean mayMove(SavedRequest earlier, Place place) {
-    // Its answer would have ended the call, so nothing is skipped if it does so now.
-    if (wasLast(earlier) && (isOurs(earlier) || (saved.size() == 1 && isBare(earlier)))) {
-      return true;
-    }
-    // The call's own key names no request in particular, so only its place can.
-    if (isBare(earlier) && place == Place.LATER) {
-      return false;
-    }
-    // Another build may have given a key to another request, unless the action makes just one.
-    boolean wasAlone = saved.size() == 1 && earlier.notes().build() == 0;
-    return isOurs(earlier) || (wasAlone && (isBare(earlier) || place == Place.ONLY));
+  /** Objects to something that only a change to the action, or an operator, can mend. */
+  synchronized IllegalStateException mistake(String reason) {
+    objection = objection != null ? objection : new Failure(ResultCode.FAILED, reason);
+    return new IllegalStateException(reason);
   }
 
-  /** One that was answered did not end its call after all. */
-  private static boolean wasLast(SavedRequest request) {
-    return request.notes().position() == Position.LAST && !request.notes().finished();
-  }
-
-  private boolean isBare(SavedRequest request) {
-    return request.key().equals(callKey);
+  /** Objects to something that the next attempt may not ask for, if its request fares better. */
+  private IllegalStateException after(Fate fate, String rule) {
+    Throwable failure = fate.failure();
+    String reason = rule + (failure == null ? "" : ". It failed with " + Failure.describe(failure));
+    objection =
+        new RetryLater(reason, failure instanceof RetryLater later ? later.delay() : Duration.ZERO);
+    return new IllegalStateException(reason);
   }
 
   private void save(SavedRequest request) {
     if (saved.size() == MOST_REQUESTS) {
-      throw new IllegalStateException("An action may make up to " + MOST_REQUESTS + " requests");
+      throw mistake("An action may make up to " + MOST_REQUESTS + " requests");
     }
     if (request.weight() - request.body().length > MOST_HEAD_CHARS) {
-      throw new IllegalArgumentException(
-          "A request's path, key and content type may have " + MOST_HEAD_CHARS + " characters");
+      throw mistake(
+          "A request's host, path, key and content type may have %d characters"
+              .formatted(MOST_HEAD_CHARS));
     }
     long bytes = request.weight();
     for (SavedRequest each : saved) {
@@ -466,55 +245,10 @@ final class Requests {
     saved = more;
   }
 
-  private static SavedRequest describe(Http.Request request, String key) {
-    Object body = request.body();
-    String type = header(request, CONTENT_TYPE);
-    boolean json = body != null && !(body instanceof byte[]);
-    String path = request.uri().getRawPath();
-    if (path == null || request.uri().getRawAuthority() == null) {
-      throw new IllegalArgumentException("A URI must start with http://HOST or https://HOST");
-    }
-    return new SavedRequest(
-        key,
-        request.method(),
-        path,
-        type != null ? type : json ? "application/json" : "",
-        body instanceof byte[] raw ? raw.clone() : json ? Json.write(body) : Bytes.EMPTY,
-        false,
-        Notes.NONE);
-  }
-
-  /** Takes the host, query and other headers from {@code request}, and the rest from {@code as}. */
-  private static Http.Request rebuild(Http.Request request, SavedRequest as) {
-    Map<String, String> headers = new LinkedHashMap<>(request.headers());
-    headers
-        .keySet()
-        .removeIf(name -> name.equalsIgnoreCase(KEY) || name.equalsIgnoreCase(CONTENT_TYPE));
-    headers.put(KEY, as.key());
-    if (!as.contentType().isEmpty()) {
-      headers.put(CONTENT_TYPE, as.contentType());
-    }
-    URI uri = request.uri();
-    if (!as.path().equals(uri.getRawPath())) {
-      String query = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
-      uri = URI.create(uri.getScheme() + "://" + uri.getRawAuthority() + as.path() + query);
-    }
-    return new Http.Request(as.method(), uri, headers, as.body());
-  }
-
-  private static @Nullable SavedRequest find(List<SavedRequest> requests, String key) {
-    for (SavedRequest request : requests) {
+  private @Nullable SavedRequest find(String key) {
+    for (SavedRequest request : saved) {
       if (request.key().equals(key)) {
         return request;
-      }
-    }
-    return null;
-  }
-
-  private static @Nullable String header(Http.Request request, String name) {
-    for (Map.Entry<String, String> header : request.headers().entrySet()) {
-      if (header.getKey().equalsIgnoreCase(name)) {
-        return header.getValue();
       }
     }
     return null;

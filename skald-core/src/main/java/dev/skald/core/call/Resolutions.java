@@ -3,7 +3,6 @@ package dev.skald.core.call;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.skald.api.Action;
 import dev.skald.api.Retry;
 import dev.skald.core.backup.Restoration;
 import dev.skald.core.context.Context;
@@ -51,6 +50,11 @@ final class Resolutions {
 
   private static final Codec<Finding> FINDING = Codec.of(Finding.class);
   private static final Response DONE = Response.ok(new JsonObject().toBytes());
+
+  private static final Response HANDED_OVER =
+      Response.problem(
+          ResultCode.CONFLICT,
+          "nothing was recorded, since an attempt was under way and the call has gone on to its next action");
 
   private static final String STILL_OPEN =
       "nothing was recorded, since a request of an attempt that has ended may still be sent: wait for the action's time-out, look the key up again, and then resolve it. If its blocking code never returns, restart the node that runs it, which has led its shard";
@@ -165,10 +169,9 @@ final class Resolutions {
     ServiceModel model = context.env.catalog().service(service);
     Retry usual = model == null ? Retry.DEFAULT : model.service().retry();
     try {
-      Codec<Object> codec = new ActionCode(context.env.catalog(), service, call).model().codec();
+      ActionCode code = new ActionCode(context.env.catalog(), service, call);
       return context.user.runFirmly(
-          new Address("service", service),
-          () -> requireNonNull(((Action<?, ?>) codec.fromStore(call.body())).retry(usual)));
+          new Address("service", service), () -> requireNonNull(code.decode().retry(usual)));
     } catch (Failure unreadable) {
       return usual;
     }
@@ -179,6 +182,10 @@ final class Resolutions {
     List<Waiter> waiters = waiting.isEmpty() ? null : waiting.remove(flight.row);
     outcomes.ended(flight, ending, waiters == null ? 0 : REST_MILLIS, listener);
     if (waiters == null) {
+      return;
+    }
+    if (ending instanceof Ending.HandedOver) {
+      waiters.forEach(waiter -> waiter.answer.accept(HANDED_OVER));
       return;
     }
     Call call = flight.call();

@@ -1,133 +1,160 @@
 package dev.skald.core.call;
 
+import static dev.skald.core.call.Outgoing.CONTENT_TYPE;
+import static dev.skald.core.call.Outgoing.JSON;
+
+import dev.skald.api.Http;
+import dev.skald.api.KeyPolicy;
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.Json;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import dev.skald.core.wire.Sha256;
+import java.net.URI;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
 
 /**
  * The part of an HTTP request that must be the same whenever its idempotency key is sent.
  *
+ * @param keyHeader the header that carries the key
+ * @param host with any port, or empty if a format before 4 saved it
  * @param contentType the body's, or empty
  * @param body the body or, if {@code digested}, its SHA-256
+ * @param sole whether it is known to be its action's only request, as an {@code HttpAction}'s is
  */
 public record SavedRequest(
     String key,
+    String keyHeader,
+    String host,
     String method,
     String path,
     String contentType,
     byte[] body,
     boolean digested,
-    Notes notes) {
-  /**
-   * What attempts have shown of a request. They are stored from format 3.
-   *
-   * @param keyShared whether the action has been seen to ask for another request under its key
-   * @param build the last that asked for it, or 0 if that is unknown, or if it is an {@code
-   *     HttpAction}'s or is all that its action does under the call's key
-   * @param finished whether it has had a 2xx answer that the action accepted
-   * @param position its place in the attempt that asked for it as it is saved
-   */
-  public record Notes(boolean keyShared, long build, boolean finished, Position position) {
-    static final Notes NONE = new Notes(false, 0, false, Position.UNKNOWN);
-    static final Notes SHARED = new Notes(true, 0, false, Position.UNKNOWN);
-  }
-
-  /** What an action would do with a request's answer. */
-  public enum Position {
-    UNKNOWN,
-    /** It would end with it. */
-    LAST,
-    /** It would go on to another stage. */
-    FOLLOWED
-  }
-
+    boolean sole) {
+  // Rows hold these flags in place of what is usual.
   private static final int DIGESTED = 1;
-  private static final int KEY_SHARED = 2;
-  private static final int HAS_BUILD = 4;
-  private static final int FINISHED = 8;
-  private static final int LAST = 16;
-  private static final int FOLLOWED = 32;
+  private static final int SOLE = 2;
+  private static final int BODY_IS_ACTION = 4;
+  private static final int USUAL_HEADER = 8;
+  private static final int POST_OF_JSON = 16;
+  private static final String USUAL_KEY_HEADER = "Idempotency-Key";
+
+  /** Describes {@code request}, which is given {@code callKey} if it has no key of its own. */
+  static SavedRequest of(Http.Request request, KeyPolicy keys, String callKey, boolean sole) {
+    URI uri = request.uri();
+    String authority = uri.getRawAuthority();
+    if (uri.getRawPath() == null || authority == null) {
+      throw new IllegalArgumentException("A URI must start with http://HOST or https://HOST");
+    }
+    String ownKey = Outgoing.header(request, keys.header());
+    return new SavedRequest(
+        ownKey == null ? callKey : ownKey,
+        keys.header(),
+        authority.substring(authority.lastIndexOf('@') + 1).toLowerCase(Locale.ROOT),
+        request.method(),
+        uri.getRawPath(),
+        Outgoing.contentType(request),
+        Outgoing.body(request),
+        false,
+        sole);
+  }
 
   /** Most bodies are the action itself, which the call's row holds already. */
   static SavedRequest read(Input in, byte[] actionBody) {
-    String key = in.string();
-    String method = in.string();
-    String path = in.string();
-    String contentType = in.string();
-    byte[] body = in.bool() ? actionBody : in.bytes();
     int flags = in.u8();
-    long build = (flags & HAS_BUILD) != 0 ? in.i64() : 0;
-    Position position =
-        (flags & LAST) != 0
-            ? Position.LAST
-            : (flags & FOLLOWED) != 0 ? Position.FOLLOWED : Position.UNKNOWN;
-    Notes notes = new Notes((flags & KEY_SHARED) != 0, build, (flags & FINISHED) != 0, position);
-    return new SavedRequest(key, method, path, contentType, body, (flags & DIGESTED) != 0, notes);
+    boolean postOfJson = (flags & POST_OF_JSON) != 0;
+    return new SavedRequest(
+        in.string(),
+        (flags & USUAL_HEADER) != 0 ? USUAL_KEY_HEADER : in.string(),
+        in.string(),
+        postOfJson ? "POST" : in.string(),
+        in.string(),
+        postOfJson ? JSON : in.string(),
+        (flags & BODY_IS_ACTION) != 0 ? actionBody : in.bytes(),
+        (flags & DIGESTED) != 0,
+        (flags & SOLE) != 0);
   }
 
   void writeTo(Output out, byte[] actionBody) {
+    boolean usualHeader = keyHeader.equals(USUAL_KEY_HEADER);
+    boolean postOfJson = method.equals("POST") && contentType.equals(JSON);
     boolean isAction = Arrays.equals(body, actionBody);
-    out.string(key).string(method).string(path).string(contentType).bool(isAction);
-    if (!isAction) {
-      out.bytes(body);
-    }
     out.u8(
         (digested ? DIGESTED : 0)
-            | (notes.keyShared ? KEY_SHARED : 0)
-            | (notes.build != 0 ? HAS_BUILD : 0)
-            | (notes.finished ? FINISHED : 0)
-            | (notes.position == Position.LAST ? LAST : 0)
-            | (notes.position == Position.FOLLOWED ? FOLLOWED : 0));
-    if (notes.build != 0) {
-      out.i64(notes.build);
+            | (sole ? SOLE : 0)
+            | (isAction ? BODY_IS_ACTION : 0)
+            | (usualHeader ? USUAL_HEADER : 0)
+            | (postOfJson ? POST_OF_JSON : 0));
+    out.string(key);
+    if (!usualHeader) {
+      out.string(keyHeader);
+    }
+    out.string(host);
+    if (!postOfJson) {
+      out.string(method);
+    }
+    out.string(path);
+    if (!postOfJson) {
+      out.string(contentType);
+    }
+    if (!isAction) {
+      out.bytes(body);
     }
   }
 
   int weight() {
-    return key.length() + method.length() + path.length() + contentType.length() + body.length;
-  }
-
-  String target() {
-    return method + " " + path;
+    int head = key.length() + host.length() + method.length() + path.length();
+    return head + contentType.length() + body.length;
   }
 
   /** Whether both have the same method and path. */
-  boolean sameTarget(SavedRequest other) {
-    return method.equals(other.method) && path.equals(other.path);
+  boolean sameTarget(SavedRequest fresh) {
+    return method.equals(fresh.method) && path.equals(fresh.path);
   }
 
-  boolean sameAs(SavedRequest other) {
-    return sameTarget(other) && Arrays.equals(digested ? other.digest().body : other.body, body);
-  }
-
-  /** This request with the body of which it has the digest. */
-  SavedRequest with(byte[] whole) {
-    return new SavedRequest(key, method, path, contentType, whole, false, notes);
-  }
-
-  SavedRequest with(Notes changed) {
-    return changed.equals(notes)
-        ? this
-        : new SavedRequest(key, method, path, contentType, body, digested, changed);
+  /** Whether both have the same body. JSON gives no meaning to the order of an object's members. */
+  boolean sameBody(SavedRequest fresh) {
+    if (Arrays.equals(body, digested ? Sha256.of(fresh.body) : fresh.body)) {
+      return true;
+    }
+    try {
+      return !digested
+          && contentType.contains("json")
+          && Json.tree(body).equals(Json.tree(fresh.body));
+    } catch (BadJsonException notJson) {
+      return false;
+    }
   }
 
   /** This request with only the digest of its body. */
   SavedRequest digest() {
-    try {
-      return digested
-          ? this
-          : new SavedRequest(
-              key,
-              method,
-              path,
-              contentType,
-              MessageDigest.getInstance("SHA-256").digest(body),
-              true,
-              notes);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("Every JVM has SHA-256", e);
+    byte[] digest = Sha256.of(body);
+    return new SavedRequest(key, keyHeader, host, method, path, contentType, digest, true, sole);
+  }
+
+  /**
+   * This request as it is sent, with the host, query and other headers of {@code request}.
+   *
+   * @param fresh describes {@code request}, and has the body if this has only its digest
+   */
+  Http.Request rebuild(Http.Request request, SavedRequest fresh) {
+    Map<String, String> headers = new LinkedHashMap<>(request.headers());
+    headers
+        .keySet()
+        .removeIf(name -> name.equalsIgnoreCase(keyHeader) || name.equalsIgnoreCase(CONTENT_TYPE));
+    headers.put(keyHeader, key);
+    if (!contentType.isEmpty()) {
+      headers.put(CONTENT_TYPE, contentType);
     }
+    URI uri = request.uri();
+    if (!path.equals(uri.getRawPath())) {
+      String query = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
+      uri = URI.create(uri.getScheme() + "://" + uri.getRawAuthority() + path + query);
+    }
+    return new Http.Request(method, uri, headers, digested ? fresh.body : body);
   }
 }

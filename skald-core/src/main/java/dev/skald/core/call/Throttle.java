@@ -218,7 +218,9 @@ final class Throttle {
           break;
         }
         long left = millisLeft.applyAsLong(call);
-        if (left > 0 || !call.history().inDoubt() || Outcomes.isListed(CallQueue.RETRIES, call)) {
+        if (left > 0
+            || call.history().mayBeDropped()
+            || Outcomes.isListed(CallQueue.RETRIES, call)) {
           least = left > 0 ? Math.min(least, left) : least;
           break;
         }

@@ -1,0 +1,65 @@
+package dev.skald.core.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.api.Http;
+import dev.skald.core.json.Json;
+import dev.skald.core.wire.Bytes;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a request that an action has built into what its service is sent. */
+final class Outgoing {
+  static final String CONTENT_TYPE = "Content-Type";
+  static final String JSON = "application/json";
+  private static final String TRACEPARENT = "traceparent";
+
+  private Outgoing() {}
+
+  static boolean changesNothing(Http.Request request) {
+    return request.method().equals("GET") || request.method().equals("HEAD");
+  }
+
+  /** Bytes go as they are, as does text whose type is given. Anything else is written as JSON. */
+  static byte[] body(Http.Request request) {
+    return switch (request.body()) {
+      case null -> Bytes.EMPTY;
+      case byte[] raw -> raw.clone();
+      case String text when header(request, CONTENT_TYPE) != null -> text.getBytes(UTF_8);
+      case Object value -> Json.writeForService(value);
+    };
+  }
+
+  /** That of the {@link #body}, or empty. */
+  static String contentType(Http.Request request) {
+    String given = header(request, CONTENT_TYPE);
+    Object body = request.body();
+    return given != null ? given : body == null || body instanceof byte[] ? "" : JSON;
+  }
+
+  /** The request with its {@link #body} as bytes. */
+  static Http.Request encoded(Http.Request request) {
+    if (request.body() == null || request.body() instanceof byte[]) {
+      return request;
+    }
+    Http.Request typed =
+        header(request, CONTENT_TYPE) != null ? request : request.header(CONTENT_TYPE, JSON);
+    return new Http.Request(request.method(), request.uri(), typed.headers(), body(request));
+  }
+
+  /** The request as part of a trace, if {@code traceparent} is not empty and it has no other. */
+  static Http.Request traced(Http.Request request, String traceparent) {
+    return traceparent.isEmpty() || header(request, TRACEPARENT) != null
+        ? request
+        : request.header(TRACEPARENT, traceparent);
+  }
+
+  static @Nullable String header(Http.Request request, String name) {
+    for (Map.Entry<String, String> header : request.headers().entrySet()) {
+      if (header.getKey().equalsIgnoreCase(name)) {
+        return header.getValue();
+      }
+    }
+    return null;
+  }
+}
