@@ -211,7 +211,7 @@ class MovingTest {
               stalledGenerations.add(shard(stage).generation());
             }
 
-            stage.others(lost).forEach(node -> node.host().assumeLost(victim));
+            stage.cluster.assumeLost(lost, stage.others(lost));
 
             stage.time.runFor(3000);
             assertThat(stage.cluster.ask(gateway, call).status())

@@ -35,7 +35,7 @@ class StaleReplicasTest {
         1,
         stage -> {
           Node a = loseTheOnlyCopy(stage, false);
-          stage.others(a).forEach(node -> node.host().assumeLost(a.index()));
+          stage.cluster.assumeLost(a, stage.others(a));
           assertThat(stage.marks("t")).isEqualTo(Stage.upTo(3));
           stage.append("t", 4, 5);
           assertThat(stage.marks("t")).isEqualTo(Stage.upTo(5));

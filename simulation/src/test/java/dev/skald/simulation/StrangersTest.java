@@ -2,7 +2,6 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.json.Json;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -15,13 +14,11 @@ import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.storage.SimStorage;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that calls on one which has never heard of it may be of another history. */
 class StrangersTest {
@@ -37,6 +34,7 @@ class StrangersTest {
           grow(stage, operator, added);
           stage.cluster.nodes().forEach(Node::crash);
           founders.forEach(node -> node.disk().restore(copy.get(node.index())));
+          stage.cluster.setKnownNodes(3);
           founders.forEach(Node::start);
           stage.await(() -> founders.stream().allMatch(Node::saysWhole));
           var shards = founders.getFirst().host().clusterMap().topology();
@@ -59,33 +57,6 @@ class StrangersTest {
   }
 
   @Test
-  @ExpectedToFail("An empty disk believes any node, and then introduces it to the others")
-  void norIfAFounderStartsWithAnEmptyDisk() {
-    assertTheCopyKeepsItsWrites(
-        (stage, added) -> {
-          stage.cluster.nodes().forEach(Node::crash);
-          stage.cluster.node(0).disk().wipe();
-          added.forEach(Node::start);
-          stage.cluster.node(0).start();
-          stage.time.runFor(5000);
-          stage.cluster.nodes().forEach(Node::start);
-        });
-  }
-
-  @Test
-  @ExpectedToFail("A node is known by its number, which both histories have given out")
-  void norIfANewNodeIsGivenTheNumberOfOne() {
-    assertTheCopyKeepsItsWrites(
-        (stage, added) -> {
-          byte[] body = Json.write(Map.of("peer", "n3:2", "http", "http://n3:1", "machine", "n3"));
-          stage.client.askOk(Request.cluster("add", "n3", body));
-          added.forEach(Node::start);
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      "A node that has long had no directory can't tell another history from its own future")
   void norIfTheCopysDirectoryIsDownForLong() {
     assertTheCopyKeepsItsWrites(
         (stage, added) -> {
@@ -110,6 +81,7 @@ class StrangersTest {
           tapes.forEach(tape -> stage.append(tape, 11, 20));
           stage.cluster.nodes().forEach(Node::crash);
           founders.forEach(node -> node.disk().restore(copy.get(node.index())));
+          stage.cluster.setKnownNodes(3);
           founders.forEach(Node::start);
           stage.await(() -> founders.stream().allMatch(Node::saysWhole));
           tapes.forEach(tape -> stage.append(tape, 1, 2));
@@ -145,35 +117,17 @@ class StrangersTest {
   void aNodeThatWasDownWhileAllThatItKnewWereReplacedRejoins() {
     play(
         (stage, operator) -> {
-          Node absent = stage.cluster.node(0);
-          absent.crash();
-          grow(stage, operator, 3);
-          for (Node founder : List.of(stage.cluster.node(1), stage.cluster.node(2))) {
-            operator.tell("remove", founder);
-            stage.time.runFor(60_000);
-            assertThat(founder.removed()).isTrue();
-            founder.crash();
-          }
+          Node absent = replaceAllThatItKnows(stage, operator);
 
           absent.start();
 
-          assertThat(stage.time.runUntil(absent::healthy, 45_000)).isTrue();
+          assertThat(stage.time.runUntil(absent::healthy, 10_000)).isTrue();
           assertThat(absent.host().clusterMap().nodes()).hasSize(6);
         });
   }
 
   @Test
-  void anOldDiskRejoinsItsOnlyLivePeerThoughThatWasAddedSince() {
-    assertAnOldDiskRejoinsWithin(45_000);
-  }
-
-  @Test
-  @ExpectedToFail("It first waits 30 s for a node that it knows, in case the peer is a leftover")
-  void itDoesSoAtOnce() {
-    assertAnOldDiskRejoinsWithin(10_000);
-  }
-
-  private static void assertAnOldDiskRejoinsWithin(long millis) {
+  void anOldDiskAtOnceRejoinsItsOnlyLivePeerThoughThatWasAddedSince() {
     play(
         (stage, operator) -> {
           Node old = stage.cluster.node(2);
@@ -193,13 +147,59 @@ class StrangersTest {
           old.start();
           stage.time.runFor(1000);
           // A real connection begins with this greeting. The simulated network has no connections.
-          byte[] greeting = stage.cluster.node(3).host().clusterMap().introducing(3).toFrame();
+          byte[] greeting = stage.cluster.node(3).host().greeting();
           old.host().worker(0).receive(3, greeting);
 
-          assertThat(stage.time.runUntil(old::saysHealthy, millis)).isTrue();
+          assertThat(stage.time.runUntil(old::saysHealthy, 10_000)).isTrue();
           assertThat(old.host().clusterMap().nodes()).hasSize(4);
           stage.cluster.node(1).start();
         });
+  }
+
+  @Test
+  void aNodeWhoseMapAndConfigurationAreBothOutdatedWaitsUntilTheConfigurationIsNot() {
+    play(
+        (stage, operator) -> {
+          Node absent = replaceAllThatItKnows(stage, operator);
+          stage.cluster.setKnownNodes(3);
+
+          absent.start();
+          assertThat(stage.time.runUntil(absent::saysHealthy, 90_000)).isFalse();
+          assertThat(stage.trace).anyMatch(line -> line.contains("set knownNodes = "));
+
+          absent.crash();
+          stage.cluster.setKnownNodes(6);
+          absent.start();
+          assertThat(stage.time.runUntil(absent::healthy, 10_000)).isTrue();
+        });
+  }
+
+  @Test
+  void anEmptyDiskNeedsNoSuchConfiguration() {
+    play(
+        (stage, operator) -> {
+          Node absent = replaceAllThatItKnows(stage, operator);
+          stage.cluster.setKnownNodes(3);
+          absent.disk().wipe();
+
+          absent.start();
+
+          assertThat(stage.time.runUntil(absent::healthy, 10_000)).isTrue();
+        });
+  }
+
+  /** Gives a founder that was down meanwhile. */
+  private static Node replaceAllThatItKnows(Stage stage, Reshaper operator) {
+    Node absent = stage.cluster.node(0);
+    absent.crash();
+    grow(stage, operator, 3);
+    for (Node founder : List.of(stage.cluster.node(1), stage.cluster.node(2))) {
+      operator.tell("remove", founder);
+      stage.time.runFor(60_000);
+      assertThat(founder.removed()).isTrue();
+      founder.crash();
+    }
+    return absent;
   }
 
   private static void grow(Stage stage, Reshaper operator, int added) {

@@ -18,10 +18,12 @@ import dev.skald.cli.local.UpgradeCommand;
 import dev.skald.cli.ops.Ops;
 import dev.skald.cli.ops.StandardOutput;
 import dev.skald.cli.project.NewCommand;
+import dev.skald.node.config.LocalPath;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -58,9 +60,18 @@ public final class Main {
     Ops.COMMANDS.forEach(root::addSubcommand);
     more.forEach(root::addSubcommand);
     return root.setOut(new StandardOutput())
+        .registerConverter(Path.class, Main::localPath)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(Main::badUsage)
         .setExecutionExceptionHandler(Main::failed);
+  }
+
+  private static Path localPath(String text) {
+    try {
+      return LocalPath.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
   }
 
   private static int badUsage(CommandLine.ParameterException e, String[] args) {

@@ -114,7 +114,8 @@ final class Founding {
     // A node that has heard of a term, or of more nodes, belongs to a cluster that has run.
     boolean untouched =
         shards.stream().allMatch(shard -> shard.term() == 0 && shard.applied() == 0)
-            && node.host.clusterMap().nodes().size() == config.founders();
+            && node.host.clusterMap().nodes().size() == config.founders()
+            && config.knownNodes() == config.founders();
     return untouched ? file.state() : new State("", file.state().ticket());
   }
 

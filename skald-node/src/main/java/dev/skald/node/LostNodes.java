@@ -2,39 +2,59 @@ package dev.skald.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.NodeSpec;
-import dev.skald.core.wire.Bytes;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
 import dev.skald.node.http.Answer;
 import dev.skald.node.loop.OffLoop;
 import dev.skald.node.peer.PeerQueries;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes on an operator's word that a node will never return. That can lose data, so every node is
- * first asked whether it hears that one: the node that takes the request may only be cut off from
- * it.
+ * Passes on an operator's word that a node will never return, which begins a new {@link History}.
+ * That can lose data, so every node is first asked whether it hears that one: the node that takes
+ * the request may only be cut off from it.
  */
 final class LostNodes {
   private static final Logger LOG = LoggerFactory.getLogger(LostNodes.class);
 
-  // Questions between nodes. The last two go on with the node's number.
+  // Questions between nodes. The second goes on with a node's number, and the third with a history.
   private static final String ALIVE = "alive";
   private static final String HEARS = "hears ";
   private static final String LOST = "lost ";
 
-  /** A release that does not know a question gives an empty answer. */
-  private static final byte[] YES = {1};
+  /** A node has to sync a file before it answers {@link #LOST}. */
+  private static final int SAVE_MILLIS = 2 * PeerQueries.TIMEOUT_MILLIS;
 
   /** A question is dropped while a connection is being made, so one silence shows little. */
   private static final int TRIES = 2;
 
   record Outcome(String lost, List<String> told, List<String> unreachable) {}
+
+  /** Whether a node hears the one in question, and its own history. */
+  private record Testimony(boolean hears, History history) {
+    static Testimony read(Input in) {
+      return new Testimony(in.bool(), History.read(in));
+    }
+
+    byte[] toBytes() {
+      return history.writeTo(new Output(16).bool(hears)).toBytes();
+    }
+  }
 
   private final Node node;
   private final IntFunction<String> names;
@@ -49,13 +69,16 @@ final class LostNodes {
   }
 
   CompletableFuture<byte[]> answer(String question) {
-    int subject = Integer.parseInt(question.substring(question.indexOf(' ') + 1));
+    String subject = question.substring(question.indexOf(' ') + 1);
     if (question.startsWith(HEARS)) {
-      return hears(subject, TRIES).thenApply(heard -> heard ? YES : Bytes.EMPTY);
+      return hears(Integer.parseInt(subject), TRIES)
+          .thenApply(heard -> new Testimony(heard, node.host.clusterMap().history()).toBytes());
     }
-    LOG.warn("An operator has declared that {} will never return", names.apply(subject));
-    node.host.assumeLost(subject);
-    return completedFuture(Bytes.EMPTY);
+    History next = History.read(new Input(HexFormat.of().parseHex(subject)));
+    LOG.warn(
+        "An operator has declared that {} will never return",
+        names.apply(next.givenUp().getLast()));
+    return node.host.assumeLost(next).thenApply(taken -> new Output(1).bool(taken).toBytes());
   }
 
   private CompletableFuture<Boolean> hears(int subject, int tries) {
@@ -80,19 +103,27 @@ final class LostNodes {
             .map(NodeSpec::id)
             .filter(id -> id != lost || id == node.config.node())
             .toList();
-    List<Optional<byte[]>> heard =
-        askEach(others, HEARS + lost, (TRIES + 1) * PeerQueries.TIMEOUT_MILLIS);
-    for (int i = 0; i < others.size(); i++) {
-      if (heard.get(i).filter(answer -> answer.length > 0).isPresent()) {
-        return Answer.problem(
-            409,
-            "%s still answers %s, so it is not lost"
-                .formatted(names.apply(lost), names.apply(others.get(i))));
-      }
+    SortedMap<Integer, Testimony> witnesses =
+        askEach(others, HEARS + lost, (TRIES + 1) * PeerQueries.TIMEOUT_MILLIS, Testimony::read);
+    History latest =
+        witnesses.values().stream()
+            .map(Testimony::history)
+            .max(Comparator.comparingInt(History::depth))
+            .orElse(History.FIRST);
+    String objection = objection(lost, others, witnesses, latest);
+    if (objection != null) {
+      return Answer.problem(409, objection);
     }
-    List<Integer> witnesses = thoseThatAnswered(others, heard);
-    List<Integer> told =
-        thoseThatAnswered(witnesses, askEach(witnesses, LOST + lost, PeerQueries.TIMEOUT_MILLIS));
+    // One node goes first, so that two commands at once can't begin two histories.
+    History next = latest.without(lost);
+    List<Integer> told = new ArrayList<>(tell(List.of(witnesses.firstKey()), next));
+    if (told.isEmpty()) {
+      return Answer.problem(
+          503,
+          "%s has not confirmed it. It may be taking another node to be lost, or can't write to its disk"
+              .formatted(names.apply(witnesses.firstKey())));
+    }
+    told.addAll(tell(witnesses.keySet().stream().skip(1).toList(), next));
     return Answer.json(
         new Outcome(
             names.apply(lost),
@@ -100,16 +131,43 @@ final class LostNodes {
             others.stream().filter(id -> !told.contains(id)).map(names::apply).toList()));
   }
 
-  private List<Optional<byte[]>> askEach(List<Integer> nodes, String question, int millis) {
-    var asked = nodes.stream().map(id -> node.peerQueries.ask(id, question, millis)).toList();
-    return asked.stream().map(CompletableFuture::join).toList();
+  private @Nullable String objection(
+      int lost, List<Integer> others, Map<Integer, Testimony> witnesses, History latest) {
+    for (Map.Entry<Integer, Testimony> witness : witnesses.entrySet()) {
+      String name = names.apply(witness.getKey());
+      if (witness.getValue().hears()) {
+        return "%s still answers %s, so it is not lost".formatted(names.apply(lost), name);
+      } else if (!latest.continues(witness.getValue().history())) {
+        return "%s is of an unrelated history. See: skald status".formatted(name);
+      }
+    }
+    // A few nodes that are cut off could otherwise give up the rest, which may be serving.
+    Topology topology = node.host.clusterMap().topology();
+    List<Integer> holders = others.stream().filter(id -> !topology.shardsOn(id).isEmpty()).toList();
+    List<String> silent =
+        holders.stream().filter(id -> !witnesses.containsKey(id)).map(names::apply).toList();
+    return 2 * silent.size() < holders.size()
+        ? null
+        : "Most of the other nodes with replicas must answer, and these do not: "
+            + String.join(", ", silent);
   }
 
-  private static List<Integer> thoseThatAnswered(
-      List<Integer> nodes, List<Optional<byte[]>> answers) {
-    return IntStream.range(0, nodes.size())
-        .filter(i -> answers.get(i).isPresent())
-        .mapToObj(nodes::get)
-        .toList();
+  /** Gives those that have taken it. */
+  private List<Integer> tell(List<Integer> nodes, History next) {
+    String question = LOST + HexFormat.of().formatHex(next.writeTo(new Output(16)).toBytes());
+    Map<Integer, Boolean> taken = askEach(nodes, question, SAVE_MILLIS, Input::bool);
+    return nodes.stream().filter(id -> taken.getOrDefault(id, false)).toList();
+  }
+
+  /** Gives the answers that come in time, by node. */
+  private <T> SortedMap<Integer, T> askEach(
+      List<Integer> nodes, String question, int millis, Function<Input, T> reader) {
+    var asked = nodes.stream().map(id -> node.peerQueries.ask(id, question, millis)).toList();
+    SortedMap<Integer, T> answers = new TreeMap<>();
+    for (int i = 0; i < nodes.size(); i++) {
+      int id = nodes.get(i);
+      asked.get(i).join().ifPresent(answer -> answers.put(id, reader.apply(new Input(answer))));
+    }
+    return answers;
   }
 }

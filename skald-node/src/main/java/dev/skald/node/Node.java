@@ -135,6 +135,7 @@ final class Node {
             CodeDigest.of(app),
             clusterMap,
             config.node(),
+            config.knownNodes(),
             config.settings(),
             config.growth(),
             storage,
@@ -370,7 +371,7 @@ final class Node {
 
     @Override
     public List<byte[]> greeting() {
-      return List.of(host.clusterMap().introducing(config.node()).toFrame());
+      return List.of(host.greeting());
     }
 
     @Override

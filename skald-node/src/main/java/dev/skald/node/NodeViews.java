@@ -70,6 +70,9 @@ final class NodeViews implements Views {
     if (!node.guard.clients().readable()) {
       return "This node can't read its file of client tokens";
     }
+    if (!node.host.unrelatedPeers().isEmpty()) {
+      return "This node's history is unrelated to that of a peer. See: skald status";
+    }
     return node.founding.waiting()
         ? node.founding.advice()
         : "This node is catching up, cut off, slow or stopping, or can't write to its disk";
@@ -115,6 +118,8 @@ final class NodeViews implements Views {
           var latency = node.metrics.requests().latency();
           ObjectNode view = heading(self, true).put("healthy", healthy()).put("steady", steady());
           view.put("cluster", node.config.cluster());
+          view.put("history", clusterMap.history().toString());
+          view.putPOJO("unrelated", node.host.unrelatedPeers().stream().map(this::name).toList());
           view.put("slow", node.host.health().slow()).put("safeToStop", safeToStop());
           Runtime runtime = Runtime.getRuntime();
           Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);

@@ -42,7 +42,7 @@ public final class Skald implements AutoCloseable {
 
   private final Deque<Runnable> cleanUp = new ArrayDeque<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
-  private final Node node;
+  private volatile Node node;
 
   private Skald(NodeConfig config, App app) {
     try {
@@ -50,6 +50,26 @@ public final class Skald implements AutoCloseable {
     } catch (RuntimeException | Error e) {
       close();
       throw e;
+    }
+    renewOnceSetAside();
+  }
+
+  /** A node that was assumed lost begins again in the same process, as if its disk were empty. */
+  private void renewOnceSetAside() {
+    Thread.Builder thread = Thread.ofPlatform().name("skald-renew").daemon(false);
+    var unused = node.host.setAside().thenRunAsync(this::renew, thread::start);
+  }
+
+  private synchronized void renew() {
+    if (closed.isDone()) {
+      return;
+    }
+    try {
+      stopNode();
+      node = new Node(node.config, node.app, cleanUp);
+      renewOnceSetAside();
+    } catch (RuntimeException | Error e) {
+      Node.halt(e);
     }
   }
 
@@ -153,10 +173,14 @@ public final class Skald implements AutoCloseable {
   /** Hands leadership over, lets open requests finish briefly, and stops. */
   @Override
   public synchronized void close() {
+    stopNode();
+    closed.complete(null);
+  }
+
+  private void stopNode() {
     while (!cleanUp.isEmpty()) {
       cleanUp.pop().run();
     }
-    closed.complete(null);
   }
 
   private static void warnOfLargeHeap(Memory memory) {

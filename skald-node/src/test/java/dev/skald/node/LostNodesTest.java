@@ -36,9 +36,8 @@ class LostNodesTest {
     // The first and the last dial each other at a port where nobody listens.
     misdial(ClusterSetup.configFile(dir, 0), base + 31, base + 2);
     misdial(ClusterSetup.configFile(dir, 2), base + 11, base + 2);
-    App app = App.named("counting").object("counter", new SkaldTest.Counter(0));
     for (int i = 0; i < 3; i++) {
-      nodes.add(Skald.start(NodeConfig.load(ClusterSetup.configFile(dir, i)), app));
+      start(dir, i);
     }
     eventually(
         () ->
@@ -49,6 +48,39 @@ class LostNodesTest {
 
     assertThat(answer.body()).contains("n3 still answers n2");
     assertThat(answer.statusCode()).isEqualTo(409);
+  }
+
+  @Test
+  void aNodeThatReturnsSetsItsDataAsideAndRejoinsInTheSameProcess(@TempDir Path dir)
+      throws Exception {
+    ClusterSetup.onLoopback(3, TestLoops.freePorts())
+        .shards(1)
+        .set("loops", "1")
+        .set("memory", "768MiB")
+        .write(dir);
+    Skald first = start(dir, 0);
+    HttpResponse<String> alone = send(first, "POST", "/v1/admin/assume-lost/n3");
+    assertThat(alone.body()).contains("must answer, and these do not: n2");
+    assertThat(alone.statusCode()).isEqualTo(409);
+
+    Skald second = start(dir, 1);
+    eventually(
+        () ->
+            assertThat(send(second, "POST", "/v1/admin/assume-lost/n3").body())
+                .contains("\"told\":[\"n1\",\"n2\"]"));
+    eventually(() -> assertThat(first.healthy()).isTrue());
+    Skald returned = start(dir, 2);
+
+    eventually(() -> assertThat(returned.healthy()).isTrue());
+    assertThat(dir.resolve("n3/data/set-aside-1/log")).isNotEmptyDirectory();
+    assertThat(send(returned, "GET", "/v1/admin/node").body()).contains("(gave up n3");
+    assertThat(dir.resolve("n1/data/set-aside-1")).doesNotExist();
+  }
+
+  private Skald start(Path dir, int node) {
+    App app = App.named("counting").object("counter", new SkaldTest.Counter(0));
+    nodes.add(Skald.start(NodeConfig.load(ClusterSetup.configFile(dir, node)), app));
+    return nodes.getLast();
   }
 
   private static void misdial(Path config, int port, int wrong) throws Exception {

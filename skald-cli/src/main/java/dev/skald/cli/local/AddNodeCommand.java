@@ -76,8 +76,10 @@ public final class AddNodeCommand extends FolderCommand {
         cluster = before.plus(added.getLast());
         say("%-9s%s".formatted(added.getLast().name() + " ", added.getLast().http()));
       }
+      NodeSetup.introduce(cluster.nodes().stream().map(node -> Path.of(node.config())).toList());
       if (cluster.separateHosts()) {
         say("Copy each new folder and lib to its machine, and start the node there.");
+        say("Copy the other nodes' node.toml to their machines too. They need no restart.");
       } else if (!noStart) {
         local.start(added, timeoutOption.timeout());
       }

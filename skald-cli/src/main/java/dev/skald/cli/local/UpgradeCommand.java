@@ -5,6 +5,7 @@ import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.UpgradeCheck;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
+import dev.skald.node.setup.NodeSetup;
 import dev.skald.node.storage.Folders;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
@@ -59,6 +60,7 @@ public final class UpgradeCommand extends FolderCommand {
         removeUnlessNamed(Path.of(before.dir()), installed);
         throw failure;
       }
+      NodeSetup.introduce(before.nodes().stream().map(node -> Path.of(node.config())).toList());
       say("Installed. From now on the nodes' class path is " + installed);
     }
   }

@@ -62,7 +62,18 @@ final class StatusCommand extends ClusterCommand {
         ifReachable("REPLICAS", node -> node.path("shards").size()),
         ifReachable("UP", node -> Text.duration(node.at("/stats/uptimeMillis").asLong())),
         ifReachable("HEAP", node -> (node.at("/stats/heapBytes").asLong() >> 20) + " MiB"));
+    showHistories(nodes, screen);
     showReplicas(replicas, screen);
+  }
+
+  /** Only while they differ, which lasts only if they are unrelated. */
+  private static void showHistories(List<JsonNode> nodes, Screen screen) {
+    List<JsonNode> reachable = nodes.stream().filter(StatusCommand::reachable).toList();
+    if (reachable.stream().map(node -> node.path("history")).distinct().count() > 1) {
+      screen.line("");
+      screen.line("Nodes of different histories ignore each other. See docs/histories.md.");
+      screen.table(reachable, Column.field("NODE", "name"), Column.field("HISTORY", "history"));
+    }
   }
 
   private void showReplicas(List<JsonNode> replicas, Screen screen) {

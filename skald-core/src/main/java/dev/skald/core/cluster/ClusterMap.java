@@ -19,6 +19,7 @@ public final class ClusterMap {
   private final Queue<ShardSpec> unsaved = new ConcurrentLinkedQueue<>();
   private volatile Topology topology;
   private volatile NavigableMap<Integer, NodeSpec> nodes = Collections.emptyNavigableMap();
+  private volatile History history = History.FIRST;
   private volatile Agreement agreement = Agreement.INITIAL;
   private volatile boolean needsConfirming;
   private volatile @Nullable Moment confirmedAt;
@@ -31,6 +32,16 @@ public final class ClusterMap {
 
   public Topology topology() {
     return topology;
+  }
+
+  /** The history that this node's data belongs to. */
+  public History history() {
+    return history;
+  }
+
+  /** Takes in the history that the node's disk now has. */
+  public void enter(History saved) {
+    history = saved;
   }
 
   public boolean isRemoved(int node) {

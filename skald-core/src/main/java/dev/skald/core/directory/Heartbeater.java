@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,10 +65,10 @@ public final class Heartbeater {
   private int unanswered;
   private int firstHeartbeats = MOST_FIRST_HEARTBEATS;
   private volatile boolean vouched;
-  private final AtomicLong answers = new AtomicLong();
+  private volatile boolean answered;
 
   /** Counted in heartbeats, so that a pause of this process adds nothing. */
-  private final AtomicLong unansweredMillis = new AtomicLong();
+  private long unansweredMillis;
 
   private boolean polling;
   private int extraReports;
@@ -101,14 +100,9 @@ public final class Heartbeater {
     return vouched;
   }
 
-  /** How often the directory has answered this run of the process. Any thread. */
-  public long answers() {
-    return answers.get();
-  }
-
-  /** About how long this node has been calling the directory in vain. Any thread. */
-  public long unansweredMillis() {
-    return unansweredMillis.get();
+  /** Whether the directory has answered this run of the process. Any thread. */
+  public boolean answered() {
+    return answered;
   }
 
   /** One of this node's replicas has heard from its peer on {@code node}. Any thread. */
@@ -119,7 +113,7 @@ public final class Heartbeater {
   private void tick() {
     long interval = firstHeartbeats == 0 ? HEARTBEAT_MILLIS : firstHeartbeatMillis();
     loop.schedule(interval, this::tick);
-    unansweredMillis.addAndGet(interval);
+    unansweredMillis += interval;
     firstHeartbeats = Math.max(0, firstHeartbeats - 1);
     if (unanswered++ == 0) {
       directory.begin(Directory.SHARD, loop.millis());
@@ -141,7 +135,7 @@ public final class Heartbeater {
       if (!all.isEmpty()) {
         heartbeat(all.get(loop.random().nextInt(all.size())).id());
       }
-      if (unansweredMillis.get() > LEADERLESS_MILLIS) {
+      if (unansweredMillis > LEADERLESS_MILLIS) {
         holders().forEach(this::heartbeat); // They can confirm the agreement without a leader.
       }
     }
@@ -213,8 +207,8 @@ public final class Heartbeater {
     if (heartbeatReply.leader() == node) {
       env.leaders().answered(Directory.SHARD, node);
       unanswered = 0;
-      unansweredMillis.set(0);
-      answers.incrementAndGet();
+      unansweredMillis = 0;
+      answered = true;
       stamp = heartbeatReply.stamp();
       stampArrivedAt = loop.millis();
       manifestWanted = heartbeatReply.builds().wantsManifest();

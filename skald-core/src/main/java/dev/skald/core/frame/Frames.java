@@ -1,5 +1,6 @@
 package dev.skald.core.frame;
 
+import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 
@@ -48,7 +49,9 @@ public final class Frames {
     /** A leader asks for permits to call a service that has limits. */
     PERMIT_REQUEST,
     /** The answer. */
-    PERMIT;
+    PERMIT,
+    /** The sender's history and address, which a node of any history takes. */
+    GREETING;
 
     /** Whether it goes from one shard to another's leader, and begins with its source. */
     public boolean isRedirected() {
@@ -59,7 +62,7 @@ public final class Frames {
     public boolean relayed() {
       return switch (this) {
         case REPLICATION, ADD_LEARNER, SPLIT_NOTICE, RELAY, PROBE -> false;
-        case MOVE_POLL, MOVE_STATUS, CLAIM -> false;
+        case MOVE_POLL, MOVE_STATUS, CLAIM, GREETING -> false;
         default -> true;
       };
     }
@@ -80,9 +83,14 @@ public final class Frames {
 
     /** Whether the target is a loop, rather than a shard. */
     public boolean forLoop() {
-      return this == RESPONSE || this == RELAY || this == PROBE;
+      return this == RESPONSE || this == RELAY || this == PROBE || this == GREETING;
     }
   }
+
+  /** A first byte that is no kind. The id of the sender's history follows, and then the frame. */
+  private static final int STAMP = 0x80;
+
+  private static final int STAMP_BYTES = 1 + Long.BYTES;
 
   private static final Kind[] KINDS = Kind.values();
 
@@ -97,6 +105,27 @@ public final class Frames {
     return start(Kind.REDIRECT, source, 8).i32(shard).varint(leader + 1L).toBytes();
   }
 
+  /** Names the sender's history. That of a cluster's first, 0, is left out and costs nothing. */
+  public static byte[] stamped(long history, byte[] frame) {
+    return history == 0
+        ? frame
+        : new Output(STAMP_BYTES + frame.length).u8(STAMP).i64(history).raw(frame).finish();
+  }
+
+  /** The id of the history of a frame's sender. */
+  public static long stampOf(byte[] frame) {
+    return isStamped(frame) ? Bytes.getLong(frame, 1) : 0;
+  }
+
+  /** Reads a frame as it has arrived, from its kind on. */
+  public static Input open(byte[] frame) {
+    return new Input(frame, isStamped(frame) ? STAMP_BYTES : 0, frame.length);
+  }
+
+  private static boolean isStamped(byte[] frame) {
+    return frame.length >= STAMP_BYTES && frame[0] == (byte) STAMP;
+  }
+
   /** Reads the kind, and leaves {@code frame} at the target. */
   public static Kind kind(Input frame) {
     return frame.oneOf(KINDS);
@@ -107,7 +136,7 @@ public final class Frames {
    * and a relay frame may hold one.
    */
   public static boolean mayRepeat(byte[] frame) {
-    Kind kind = kind(new Input(frame));
+    Kind kind = kind(open(frame));
     return kind != Kind.REQUEST && kind != Kind.RELAY;
   }
 }

@@ -2,6 +2,7 @@ package dev.skald.core.host;
 
 import dev.skald.api.App;
 import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.History;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.FatalWork;
 import dev.skald.core.context.RejoinPacer;
@@ -41,6 +42,7 @@ public final class Host {
   private final Environment env;
   private final Heartbeater heartbeater;
   private final NodeHealth health;
+  private final HistoryGate gate;
   private final List<Worker> workers = new ArrayList<>();
 
   /** How many of the loops, from the first, hold shards. Any others only serve clients. */
@@ -52,6 +54,7 @@ public final class Host {
   /**
    * Throws IllegalArgumentException if the application is not well formed.
    *
+   * @param knownNodes how many nodes the configuration says that the cluster has had
    * @param build see {@link Environment#build}
    */
   public Host(
@@ -59,6 +62,7 @@ public final class Host {
       long build,
       ClusterMap clusterMap,
       int node,
+      int knownNodes,
       Settings settings,
       Growth growth,
       Storage storage,
@@ -85,6 +89,7 @@ public final class Host {
             storage,
             loops.getFirst(),
             () -> onEachLoop(worker -> worker.shards().followMap()));
+    gate = new HistoryGate(node, clusterMap, storage, loops.getFirst());
     detector = new FailureDetector(node, clusterMap, env.leaders());
     List<RoutedLoop> routedLoops = new ArrayList<>();
     for (int i = 0; i < loops.size(); i++) {
@@ -94,7 +99,10 @@ public final class Host {
     }
     heartbeater = new Heartbeater(env, routedLoops.getFirst(), new HeartbeatersOwner());
     health = new NodeHealth(node, clusterMap, loops, map.found(), heartbeater::vouched);
-    Strangers strangers = new Strangers(clusterMap, heartbeater, map.found());
+    // An empty disk has nothing to lose, and its configuration may name no node that is left.
+    Strangers strangers =
+        new Strangers(
+            clusterMap, map.found() ? knownNodes : Integer.MAX_VALUE, heartbeater::answered);
     for (int i = 0; i < loops.size(); i++) {
       int loop = i;
       RoutedLoop routed = routedLoops.get(i);
@@ -102,7 +110,8 @@ public final class Host {
           new ShardRunner(
               env, routed, storage, slot -> loopOf(slot) == loop, map::saved, this::deliver);
       workers.add(
-          new Worker(env, routed, i, routed.router(), shards, health, heartbeater, strangers));
+          new Worker(
+              env, routed, i, routed.router(), shards, health, heartbeater, strangers, gate));
     }
   }
 
@@ -121,7 +130,7 @@ public final class Host {
 
   /** The loop whose worker takes this frame. Throws MalformedException if it has no header. */
   public int workerFor(byte[] frame) {
-    Input in = new Input(frame);
+    Input in = Frames.open(frame);
     boolean forLoop = Frames.kind(in).forLoop();
     int target = in.i32();
     return forLoop
@@ -163,9 +172,36 @@ public final class Host {
     onEachLoop(worker -> worker.suspect(node, requestsLost));
   }
 
-  /** An operator's word that {@code node} will never return. */
-  public void assumeLost(int node) {
-    onEachLoop(worker -> worker.shards().assumeLost(node));
+  /**
+   * An operator's word that the node which {@code next} gives up will never return. Shards stop
+   * waiting for it once that history is on this disk. Gives false, and changes nothing, if this
+   * node's history is unrelated.
+   */
+  public CompletableFuture<Boolean> assumeLost(History next) {
+    return CompletableFuture.supplyAsync(() -> gate.follow(next), workers.getFirst()::execute)
+        .thenCompose(saved -> saved)
+        .thenApply(
+            related -> {
+              if (related) {
+                onEachLoop(worker -> worker.shards().assumeLost(next.givenUp().getLast()));
+              }
+              return related;
+            });
+  }
+
+  /** Done once this node has learned that it was given up. It must then be started afresh. */
+  public CompletableFuture<Void> setAside() {
+    return gate.setAside();
+  }
+
+  /** The peers that it ignores because their history is unrelated to its own. */
+  public List<Integer> unrelatedPeers() {
+    return gate.unrelated();
+  }
+
+  /** What each new connection carries first. */
+  public byte[] greeting() {
+    return gate.greeting();
   }
 
   /**
@@ -242,7 +278,12 @@ public final class Host {
 
     @Override
     public void deliver(int origin, byte[] frame) {
-      workers.get(loop).receive(origin, frame);
+      workers.get(loop).receiveRelayed(origin, frame);
+    }
+
+    @Override
+    public byte[] stamped(byte[] frame) {
+      return gate.stamped(frame);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.skald.core.host;
 
+import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
@@ -43,6 +44,7 @@ public final class Worker {
   private final Heartbeater heartbeater;
 
   private final Strangers strangers;
+  private final HistoryGate gate;
 
   private @Nullable Gateway gateway;
 
@@ -56,7 +58,9 @@ public final class Worker {
       ShardRunner shards,
       NodeHealth health,
       Heartbeater heartbeater,
-      Strangers strangers) {
+      Strangers strangers,
+      HistoryGate gate) {
+    this.gate = gate;
     this.strangers = strangers;
     this.heartbeater = heartbeater;
     this.env = env;
@@ -78,42 +82,62 @@ public final class Worker {
 
   /** Takes a frame. It runs none of the application's code. */
   public void receive(int node, byte[] frame) {
+    take(node, frame, node == env.node() || gate.admits(Frames.stampOf(frame)));
+  }
+
+  /** Takes a frame that was inside a relay frame, whose history has been checked. */
+  void receiveRelayed(int origin, byte[] frame) {
+    take(origin, frame, true);
+  }
+
+  private void take(int node, byte[] frame, boolean ofThisHistory) {
     try {
-      Input in = new Input(frame);
+      Input in = Frames.open(frame);
       Frames.Kind kind = Frames.kind(in);
       int target = in.i32();
       if (!strangers.admits(node)) {
-        if (kind == Frames.Kind.MAP_UPDATE) {
-          strangers.note(node, MapUpdate.read(in));
-        }
         strangers.turnedAway(node, loop.millis());
-        return;
-      }
-      if (node != env.node()) {
-        strangers.heardFromPeer();
-      }
-      shards.heard(node);
-      router.received(node, kind);
-      switch (kind) {
-        case RESPONSE -> gateway().receive(node, in);
-        case RELAY -> router.receiveRelayed(node, in);
-        case PROBE -> router.receiveProbe(node, Liveness.DIRECT, in);
-        case HEARTBEAT, HEARTBEAT_REPLY -> forDirectory(node, kind, in);
-        case MAP_UPDATE -> hear(node, MapUpdate.read(in));
-        case ADD_LEARNER -> {
-          MapUpdate update = MapUpdate.read(in);
-          if (hear(node, update)) {
-            update.shards().forEach(shards::addLearner);
-          }
-        }
-        default -> {
-          if (shards.receive(node, kind, target, in) && kind == Frames.Kind.REPLICATION) {
-            heartbeater.heard(node);
-          }
-        }
+      } else if (kind == Frames.Kind.GREETING) {
+        greeted(node, in);
+      } else if (ofThisHistory) {
+        dispatch(node, kind, target, in);
+      } else {
+        gate.tell(node, loop);
       }
     } catch (MalformedException malformed) {
       LOG.error("Dropped a frame from node {}: {}", node + 1, malformed.getMessage());
+    }
+  }
+
+  private void greeted(int node, Input frame) {
+    if (index != 0) {
+      throw new MalformedException("a greeting is not for that loop");
+    }
+    History theirs = History.read(frame);
+    MapUpdate introduction = MapUpdate.read(frame);
+    gate.greeted(node, theirs, () -> hear(node, introduction));
+  }
+
+  private void dispatch(int node, Frames.Kind kind, int target, Input in) {
+    shards.heard(node);
+    router.received(node, kind);
+    switch (kind) {
+      case RESPONSE -> gateway().receive(node, in);
+      case RELAY -> router.receiveRelayed(node, in);
+      case PROBE -> router.receiveProbe(node, Liveness.DIRECT, in);
+      case HEARTBEAT, HEARTBEAT_REPLY -> forDirectory(node, kind, in);
+      case MAP_UPDATE -> hear(node, MapUpdate.read(in));
+      case ADD_LEARNER -> {
+        MapUpdate update = MapUpdate.read(in);
+        if (hear(node, update)) {
+          update.shards().forEach(shards::addLearner);
+        }
+      }
+      default -> {
+        if (shards.receive(node, kind, target, in) && kind == Frames.Kind.REPLICATION) {
+          heartbeater.heard(node);
+        }
+      }
     }
   }
 

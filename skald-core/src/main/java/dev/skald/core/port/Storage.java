@@ -31,4 +31,16 @@ public interface Storage {
 
   /** Replaces the node's copy of the map atomically and durably, trying until it can. */
   void saveMap(byte[] map, Loop loop, Runnable done);
+
+  /** What {@link #saveHistory} or {@link #setAside} last saved, or null if there is nothing. */
+  byte @Nullable [] loadHistory();
+
+  /** As {@link #saveMap}, for the name of the history that the disk's data belongs to. */
+  void saveHistory(byte[] history, Loop loop, Runnable done);
+
+  /**
+   * Durably arranges that the disk has nothing but {@code history} when it is next opened. Its
+   * logs, stores and map are kept out of the way.
+   */
+  void setAside(byte[] history, Loop loop, Runnable done);
 }

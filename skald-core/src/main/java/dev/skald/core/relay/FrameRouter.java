@@ -29,6 +29,9 @@ public final class FrameRouter {
 
     /** Takes a frame that is for this loop. */
     void deliver(int origin, byte[] frame);
+
+    /** The frame as it leaves for another node. */
+    byte[] stamped(byte[] frame);
   }
 
   /** A relay may have a relay of its own. */
@@ -104,7 +107,7 @@ public final class FrameRouter {
       replicatedAt.computeIfAbsent(node, any -> new long[1])[0] = ticks;
     }
     if (!kind.relayed() || frame.length > LARGEST_RELAYED) {
-      loop.send(node, frame);
+      loop.send(node, owner.stamped(frame));
     } else {
       sendBy(liveness.relayTo(node), node, frame);
     }
@@ -120,9 +123,9 @@ public final class FrameRouter {
 
   private void write(int node, byte[] frame) {
     if (replicatedAt.containsKey(node)) {
-      loop.send(node, frame);
+      loop.send(node, owner.stamped(frame));
     } else if (writerFor(node) == index) {
-      batcher.add(node, frame);
+      batcher.add(node, owner.stamped(frame));
     } else {
       forLoops.get(writerFor(node)).add(new Outgoing(node, frame));
     }

@@ -9,11 +9,11 @@ import dev.skald.core.wire.Output;
  *
  * @param out whether {@code node} is left out, or else taken back
  */
-record Exclusion(int shard, int generation, int node, boolean out) {
+public record Exclusion(int shard, int generation, int node, boolean out) {
   /** Starts the entry. No entry of the owner's may start with it. */
   private static final byte MARK = (byte) 0x83;
 
-  static boolean isIn(byte[] payload) {
+  public static boolean isIn(byte[] payload) {
     return payload.length > 0 && payload[0] == MARK;
   }
 

@@ -70,7 +70,8 @@ final class ConfigReader {
     if (root.has("version") && root.number("version", 1, 1000) != VERSION) {
       throw root.wrong("version", "must be " + VERSION + " for this release");
     }
-    Stream<String> fixed = Stream.of("version", "cluster", "node", "founders", "shards");
+    Stream<String> fixed =
+        Stream.of("version", "cluster", "node", "founders", "knownNodes", "shards");
     Stream<String> tables = Stream.of("peer", "http", "nodes", "app");
     root.allowing(
         Stream.of(fixed, SETTINGS.stream(), tables).flatMap(keys -> keys).toArray(String[]::new));
@@ -92,6 +93,7 @@ final class ConfigReader {
         node,
         nodes,
         founders,
+        Math.max(nodes.size(), root.has("knownNodes") ? root.number("knownNodes", 1, 10_000) : 0),
         shards,
         path(root, "data", "data"),
         root.has("loops")
@@ -218,7 +220,7 @@ final class ConfigReader {
   }
 
   private Path path(ConfigTable table, String key, String fallback) {
-    Path path = table.has(key) ? table.parsed(key, Path::of) : Path.of(fallback);
+    Path path = table.has(key) ? table.parsed(key, LocalPath::parse) : Path.of(fallback);
     return EnvironmentVariables.owns(path) ? path : file.resolveSibling(path).normalize();
   }
 

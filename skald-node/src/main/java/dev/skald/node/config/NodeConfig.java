@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node this node's place in {@code nodes}
  * @param founders how many of {@code nodes} the cluster began with, in {@code shards} shards
+ * @param knownNodes how many nodes the cluster has had, at the least
  * @param retainedLog the bytes of log kept for replicas that lag
  * @param eraseWithin how soon deleted data must have left the disk
  * @param directReads whether the stores bypass the page cache
@@ -33,6 +34,7 @@ public record NodeConfig(
     int node,
     List<Member> nodes,
     int founders,
+    int knownNodes,
     int shards,
     Path data,
     int loops,
@@ -196,6 +198,7 @@ public record NodeConfig(
         node,
         List.of(new Member(self.name(), self.peer(), url, self.machine(), self.zone())),
         founders,
+        knownNodes,
         shards,
         data,
         loops,

@@ -86,13 +86,17 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     bytes.readBytes(frame, filled, count);
     filled += count;
     if (filled == length) {
-      if (!port.transport.removed(sender) || frame[0] == Frames.Kind.HEARTBEAT.ordinal()) {
+      if (!port.transport.removed(sender) || isHeartbeat(frame)) {
         port.received(sender, frame);
       }
       frame = null;
       filled = 0;
       length = 0;
     }
+  }
+
+  private static boolean isHeartbeat(byte[] frame) {
+    return Frames.open(frame).u8() == Frames.Kind.HEARTBEAT.ordinal();
   }
 
   @Override

@@ -50,7 +50,7 @@ public final class ClusterSetup {
       """;
 
   private static final Set<String> NOT_INHERITED =
-      Set.of("version", "cluster", "node", "shards", "founders", "data");
+      Set.of("version", "cluster", "node", "shards", "founders", "knownNodes", "data");
   private static final String UNFINISHED = "skald-unfinished";
   private static final int SHARDS_A_NODE = 3;
 

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -28,8 +30,13 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * that is in it. Its disk starts empty. Mistakes throw {@link ConfigException}.
  */
 public final class NodeSetup {
+  private static final String KNOWN_NODES = "knownNodes";
+  private static final Pattern KNOWN_NODES_LINE =
+      Pattern.compile("(?m)^[ \\t]*" + KNOWN_NODES + "[ \\t]*=.*$");
+
   /** What belongs to one node alone. */
-  private static final Set<String> OWN = Set.of("data", "peer", "http", "nodes", "app");
+  private static final Set<String> OWN =
+      Set.of("data", "peer", "http", "nodes", "app", KNOWN_NODES);
 
   private final Path root;
   private final Path modelFolder;
@@ -93,6 +100,32 @@ public final class NodeSetup {
       Secrets.write(file, text); // Last, so that a folder with this file is whole.
     }
     return new ClusterSetup.Node(added.name(), URI.create(added.http()), file, config.data());
+  }
+
+  /**
+   * Has each of these nodes' files count all the nodes that any of them does, so that a node knows
+   * the later ones even with an old disk. All else in them stays as it is.
+   */
+  public static void introduce(List<Path> files) throws IOException {
+    Map<Path, Integer> known = new TreeMap<>();
+    for (Path file : files) {
+      try {
+        known.put(file, NodeConfig.load(file).knownNodes());
+      } catch (ConfigException lost) {
+        // A node whose file is lost or wrong must not stop the command that replaces it.
+      }
+    }
+    int count = known.values().stream().reduce(0, Math::max);
+    String line = KNOWN_NODES + " = " + count;
+    for (Path file : known.keySet()) {
+      if (known.getOrDefault(file, count) < count) {
+        String text = TextFiles.read(file);
+        Matcher old = KNOWN_NODES_LINE.matcher(text);
+        String changed = old.find() ? old.replaceFirst(line) : line + "\n" + text;
+        NodeConfig.parse(changed, file);
+        Secrets.write(file, changed);
+      }
+    }
   }
 
   private void copyUnlessShared(Path tokens, Path to) throws IOException {

@@ -14,10 +14,12 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /** The layout of a data folder, whose it is, and the lock that keeps a second process out. */
 final class DataFolder implements AutoCloseable {
   private static final String IDENTITY = "identity.properties";
+  private static final String HISTORY = "history";
   private static final String LOG = "log";
   private static final String STORES = "stores";
   private static final String LOCK = "lock";
@@ -92,6 +94,21 @@ final class DataFolder implements AutoCloseable {
     return root.resolve("map");
   }
 
+  /** Names the history of the data, unless that is the cluster's first. */
+  Path history() {
+    return root.resolve(HISTORY);
+  }
+
+  /** Asks for the data to be {@link SetAside}, and then takes the place of {@link #history}. */
+  Path nextHistory() {
+    return root.resolve(HISTORY + ".next");
+  }
+
+  /** All that the node knows of its shards. */
+  List<Path> replicaData() {
+    return List.of(log(), stores(), map(), history(), erasure(), runningWork());
+  }
+
   /** When the {@link Eraser} last made a pass. */
   Path erasure() {
     return root.resolve("erasure");
@@ -112,6 +129,11 @@ final class DataFolder implements AutoCloseable {
     return root.resolve("scratch");
   }
 
+  /** What it takes to read the shards in the folder at {@code path}. */
+  static List<Path> essentialsIn(Path path) {
+    return Stream.of(IDENTITY, HISTORY, LOG, STORES).map(path::resolve).toList();
+  }
+
   boolean isEmpty() throws IOException {
     return !Folders.exists(root.resolve(IDENTITY)) && isEmpty(log()) && isEmpty(stores());
   }
@@ -121,7 +143,7 @@ final class DataFolder implements AutoCloseable {
     if (!isEmpty()) {
       throw refusal("already holds a node's data. Choose another");
     }
-    for (Path own : List.of(map(), erasure(), reserve(), runningWork())) {
+    for (Path own : List.of(map(), history(), nextHistory(), erasure(), reserve(), runningWork())) {
       if (Folders.exists(own)) {
         throw inTheWay(own);
       }
@@ -158,6 +180,7 @@ final class DataFolder implements AutoCloseable {
     } else if (checkIdentity(clusterId, node) < Format.oldestWritten()) {
       writeIdentity(clusterId, node); // Keeps older releases out, before anything new is written.
     }
+    SetAside.ifDue(this);
     for (Path folder : List.of(log(), stores(), scratch())) {
       Folders.createPrivate(folder);
       Folders.sync(folder); // The last process may have died between a rename and its sync.

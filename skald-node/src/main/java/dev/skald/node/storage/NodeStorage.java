@@ -33,7 +33,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
   private final RocksSettings settings;
   private final boolean onlyCopy;
   private final Map<Integer, RocksStore> stores = new ConcurrentHashMap<>();
-  private final MapFile map;
+  private final WholeFiles files;
   final Reserve reserve;
   final Scrubber scrubber;
   final Eraser eraser;
@@ -51,7 +51,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
       throw new DamagedException("it has stores, but its log is gone", null);
     }
     threads = new StorageThreads(fatal);
-    map = new MapFile(folder, threads);
+    files = new WholeFiles(folder, threads);
     reserve = new Reserve(folder.reserve());
     log =
         new WriteAheadLog(
@@ -176,7 +176,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
 
   @Override
   public byte @Nullable [] loadMap() {
-    return map.load();
+    return files.load(folder.map());
   }
 
   @Override
@@ -185,7 +185,22 @@ public final class NodeStorage implements Storage, AutoCloseable {
   }
 
   void saveMap(byte[] bytes, Runnable done) {
-    map.save(bytes, done);
+    files.save(folder.map(), bytes, done);
+  }
+
+  @Override
+  public byte @Nullable [] loadHistory() {
+    return files.load(folder.history());
+  }
+
+  @Override
+  public void saveHistory(byte[] history, Loop loop, Runnable done) {
+    files.save(folder.history(), history, () -> loop.execute(done));
+  }
+
+  @Override
+  public void setAside(byte[] history, Loop loop, Runnable done) {
+    files.save(folder.nextHistory(), history, () -> loop.execute(done));
   }
 
   /** Call it after the loops have stopped. Work that was not reported done may be dropped. */

@@ -2,6 +2,7 @@ package dev.skald.testkit.cluster;
 
 import dev.skald.api.App;
 import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
@@ -10,6 +11,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.shard.ShardStatus;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ public final class Cluster {
   private final List<Node> nodes = new ArrayList<>();
   private final IdentityHashMap<App, Integer> builds = new IdentityHashMap<>();
   private Topology topology;
+  private int knownNodes;
   private Consumer<ShardSpec> onChange = shard -> {};
 
   /**
@@ -56,6 +59,7 @@ public final class Cluster {
     this.layout = layout;
     topology = founding = Topology.even(layout.nodes(), layout.shards());
     founders = IntStream.range(0, layout.nodes()).mapToObj(this::describe).toList();
+    knownNodes = layout.nodes();
     random = new SplittableRandom(seed);
     trace = new Trace(time, reader);
     network = new Network(this, random.split());
@@ -123,9 +127,34 @@ public final class Cluster {
         index, name, name + ":2", "http://" + name + ":1", name, zone, NodeSpec.State.ACTIVE, 0);
   }
 
+  /** How many nodes every configuration names, as {@code skald add-node} keeps it. */
+  int knownNodes() {
+    return knownNodes;
+  }
+
+  /** Changes that from each node's next start, as when configurations are outdated or put back. */
+  public void setKnownNodes(int count) {
+    knownNodes = count;
+  }
+
+  /** Tells {@code told} that {@code lost} will never return, as {@code skald assume-lost} does. */
+  public void assumeLost(Node lost, List<Node> told) {
+    History next =
+        told.stream()
+            .map(node -> node.host().clusterMap().history())
+            .max(Comparator.comparingInt(History::depth))
+            .orElseThrow()
+            .without(lost.index());
+    trace.note(() -> lost + " is assumed lost");
+    for (Node node : told) {
+      var unused = node.host().assumeLost(next);
+    }
+  }
+
   /** Starts the next node, which the directory must already list, on an empty disk. */
   void addNode() {
     nodes.add(new Node(this, nodes.size(), random.split()));
+    knownNodes = nodes.size();
     nodes.getLast().start();
   }
 

@@ -2,7 +2,6 @@ package dev.skald.testkit.cluster;
 
 import dev.skald.core.frame.Frames;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -142,7 +141,7 @@ public final class Network {
   }
 
   void send(int from, int to, byte[] bytes) {
-    Frame frame = new Frame(from, to, Frames.kind(new Input(bytes)), bytes);
+    Frame frame = new Frame(from, to, Frames.kind(Frames.open(bytes)), bytes);
     cluster.trace().mix(from * 64L + to, bytes);
     if (bytes.length > Frames.MAX_BYTES) {
       cluster.fail(new IllegalStateException("A frame has " + bytes.length + " bytes"));

@@ -162,6 +162,7 @@ public final class Node {
             cluster.numberOf(app),
             cluster.newClusterMap(),
             index,
+            cluster.knownNodes(),
             settings != null ? settings : layout.settings(),
             layout.growth(),
             storage,
@@ -170,6 +171,17 @@ public final class Node {
             Observer.NONE);
     for (int i = 0; i < loops.size(); i++) {
       loops.get(i).start(host.worker(i));
+    }
+    Host started = host;
+    var unused = host.setAside().thenRun(() -> cluster.time().afterMillis(1, () -> renew(started)));
+  }
+
+  /** A real node does this within its process. */
+  private void renew(Host givenUp) {
+    if (givenUp.equals(host)) {
+      note("sets its data aside");
+      crash();
+      start();
     }
   }
 

@@ -33,6 +33,11 @@ public final class SimStorage {
     private final Map<Integer, StoreContents> stores = new TreeMap<>();
 
     private byte @Nullable [] map;
+    private byte @Nullable [] history;
+
+    /** The history with which it is to start again from nothing, if it is. */
+    private byte @Nullable [] nextHistory;
+
     private long[] runningWork = new long[Storage.RUNNING_WORK_LONGS];
 
     private Image(MemoryDisk log) {
@@ -43,6 +48,8 @@ public final class SimStorage {
       Image copy = new Image(log.copy());
       stores.forEach((shard, contents) -> copy.stores.put(shard, contents.copy()));
       copy.map = map;
+      copy.history = history;
+      copy.nextHistory = nextHistory;
       copy.runningWork = runningWork.clone();
       return copy;
     }
@@ -92,6 +99,12 @@ public final class SimStorage {
   /** Recovers the disk for a new process. With the only copy, damage throws DamagedException. */
   public Storage start(boolean onlyCopy) {
     crash();
+    if (disk.nextHistory != null) {
+      Image empty = new Image(new MemoryDisk());
+      empty.history = disk.nextHistory;
+      empty.log.full = disk.log.full;
+      disk = empty;
+    }
     SimProcess started = new SimProcess(scheduler, random, () -> slowdown);
     process = started;
     boolean full = disk.log.full;
@@ -309,13 +322,32 @@ public final class SimStorage {
 
     @Override
     public void saveMap(byte[] map, Loop loop, Runnable done) {
+      save(() -> disk.map = map, loop, done);
+    }
+
+    @Override
+    public byte @Nullable [] loadHistory() {
+      return disk.history;
+    }
+
+    @Override
+    public void saveHistory(byte[] history, Loop loop, Runnable done) {
+      save(() -> disk.history = history, loop, done);
+    }
+
+    @Override
+    public void setAside(byte[] history, Loop loop, Runnable done) {
+      save(() -> disk.nextHistory = history, loop, done);
+    }
+
+    private void save(Runnable write, Loop loop, Runnable done) {
       owner.after(
           2000,
           () -> {
             if (disk.log.full) {
-              owner.later(100, () -> saveMap(map, loop, done));
+              owner.later(100, () -> save(write, loop, done));
             } else {
-              disk.map = map;
+              write.run();
               owner.after(300, () -> loop.execute(done));
             }
           });

@@ -8,24 +8,25 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The file with a node's copy of the map. It has its own thread, since a move waits for it. */
-final class MapFile {
-  private static final Logger LOG = LoggerFactory.getLogger(MapFile.class);
+/**
+ * Reads and replaces a node's small files, such as its map. It has its own thread, since a move
+ * waits for it.
+ */
+final class WholeFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(WholeFiles.class);
   private static final long RETRY_MILLIS = 500;
 
   private final DataFolder folder;
-  private final Path path;
   private final StorageThreads threads;
   private final Executor writer;
 
-  MapFile(DataFolder folder, StorageThreads threads) {
+  WholeFiles(DataFolder folder, StorageThreads threads) {
     this.folder = folder;
-    path = folder.map();
     this.threads = threads;
     writer = threads.pool("map", 1);
   }
 
-  byte @Nullable [] load() {
+  byte @Nullable [] load(Path path) {
     try {
       return folder.has(path) ? Files.readAllBytes(path) : null;
     } catch (IOException e) {
@@ -37,10 +38,10 @@ final class MapFile {
     }
   }
 
-  void save(byte[] bytes, Runnable done) {
+  void save(Path path, byte[] bytes, Runnable done) {
     writer.execute(
         () -> {
-          for (boolean first = true; !write(bytes, first); first = false) {
+          for (boolean first = true; !write(path, bytes, first); first = false) {
             if (!threads.pause(RETRY_MILLIS)) {
               return;
             }
@@ -49,7 +50,7 @@ final class MapFile {
         });
   }
 
-  private boolean write(byte[] bytes, boolean report) {
+  private static boolean write(Path path, byte[] bytes, boolean report) {
     Path draft = path.resolveSibling(path.getFileName() + ".new");
     try {
       Files.write(draft, bytes);
@@ -58,7 +59,7 @@ final class MapFile {
       return true;
     } catch (IOException e) {
       if (report) {
-        LOG.error("{} can't be written, so moves wait: {}", path, e.toString());
+        LOG.error("{} can't be written, and is tried again: {}", path, e.toString());
       }
       return false;
     }
