@@ -21,9 +21,9 @@ final class RetryCommand extends ClusterCommand {
     return send(cluster, owner.type(), owner.key()).join();
   }
 
-  /** The key keeps a copy from granting a call another attempt. */
+  /** The key keeps a proxy's copy from granting a call another attempt. */
   static CompletableFuture<JsonNode> send(Transport cluster, String type, String key) {
-    return cluster.send(
+    return cluster.sendOnce(
         HttpCall.of("POST", "v1", "admin", "retry", type, key)
             .withIdempotencyKey(UUID.randomUUID().toString())
             .withHold(Duration.ofMillis(Request.OPERATOR_WAIT_MILLIS)));

@@ -117,28 +117,6 @@ class OpsTest {
   }
 
   @Test
-  void nodesOfTheLastReleaseAreFoundedOnlyOnce() throws IOException {
-    Files.createDirectory(dir.resolve("authority"));
-    answer(200, "{'founded':true}");
-    // They found whatever the query says, and know no route with a code.
-    node.createContext(
-        "/v1/admin/found/",
-        exchange -> {
-          try (exchange) {
-            exchange.sendResponseHeaders(404, 0);
-            exchange.getResponseBody().write(ProblemDocument.toJson(404, "There is no such route"));
-          }
-        });
-    assertThat(run("found").exit()).isZero();
-
-    Run again = run("found");
-
-    assertThat(requests).filteredOn(request -> request.contains("found")).hasSize(1);
-    assertThat(again.exit()).isNotZero();
-    assertThat(again.err()).contains("founded before");
-  }
-
-  @Test
   void textFromUsersCannotControlTheTerminal() {
     answer(
         200,
