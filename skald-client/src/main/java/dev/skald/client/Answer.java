@@ -10,8 +10,15 @@ import tools.jackson.databind.node.JsonNodeFactory;
  * What came of one attempt.
  *
  * @param unknown whether the attempt may have had an effect that this answer doesn't report
+ * @param typeHash that of a handler's result, or empty
  */
-record Answer(int status, JsonNode body, boolean unknown, Duration retryAfter, Source source) {
+record Answer(
+    int status,
+    JsonNode body,
+    boolean unknown,
+    Duration retryAfter,
+    Source source,
+    String typeHash) {
   static final Answer QUEUED_TOO_LONG = local(429, "The request timed out behind others", false);
 
   /** The statuses that say something about an object or a saga, which only Skald can know. */
@@ -28,17 +35,17 @@ record Answer(int status, JsonNode body, boolean unknown, Duration retryAfter, S
   /** What {@code sender} answered. {@code body} is a missing node if it was not JSON. */
   static Answer of(String sender, int status, JsonNode body, Duration retryAfter) {
     if (status / 100 == 2 ? !body.isMissingNode() : ProblemDocument.describes(body, status)) {
-      return new Answer(status, body, status > 500, retryAfter, Source.SKALD);
+      return new Answer(status, body, status > 500, retryAfter, Source.SKALD, "");
     }
     boolean turnedAway = status / 100 == 3 || status / 100 == 4;
     String detail = sender + " answered " + status + ", but not as a Skald node does";
     return new Answer(
-        turnedAway ? status : 502, problem(detail), true, retryAfter, Source.STRANGER);
+        turnedAway ? status : 502, problem(detail), true, retryAfter, Source.STRANGER, "");
   }
 
   /** An answer that the client gives itself. */
   static Answer local(int status, String detail, boolean unknown) {
-    return new Answer(status, problem(detail), unknown, Duration.ZERO, Source.CLIENT);
+    return new Answer(status, problem(detail), unknown, Duration.ZERO, Source.CLIENT, "");
   }
 
   private static JsonNode problem(String detail) {
@@ -46,7 +53,11 @@ record Answer(int status, JsonNode body, boolean unknown, Duration retryAfter, S
   }
 
   Answer withUnknown(boolean mayHaveRun) {
-    return new Answer(status, body, mayHaveRun, retryAfter, source);
+    return new Answer(status, body, mayHaveRun, retryAfter, source, typeHash);
+  }
+
+  Answer withTypeHash(String hash) {
+    return new Answer(status, body, unknown, retryAfter, source, hash);
   }
 
   boolean succeeded() {

@@ -6,7 +6,7 @@ import dev.skald.api.Event;
 import dev.skald.api.Message;
 import dev.skald.api.Query;
 import dev.skald.api.Saga;
-import dev.skald.core.json.AnswerJson;
+import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;
@@ -34,6 +34,7 @@ public final class AsyncClient {
   private static final Pattern FRESH_KEY = Pattern.compile("[\\w-]{20}\\.[0-9a-z]{1,13}");
 
   private final Catalog catalog;
+  private final AnswerTypes types;
   private final Transport transport;
   private final Budget budget;
   private final Batcher batcher;
@@ -44,6 +45,7 @@ public final class AsyncClient {
 
   AsyncClient(App app, ClientOptions options) {
     catalog = new Catalog(app);
+    types = catalog.answerTypes();
     transport = new Transport(options);
     budget = new Budget(options);
     batcher = new Batcher(transport, budget);
@@ -78,7 +80,9 @@ public final class AsyncClient {
   public <S> CompletableFuture<S> state(Class<S> type, String key) {
     return requests
         .send(HttpCall.object("GET", catalog.objectOf(type).name(), key))
-        .thenApply(answer -> AnswerJson.<S>value(field(answer, "state"), type));
+        .thenApply(
+            answer ->
+                types.<S>read(field(answer, "state"), answer.path("typeHash").asString(""), type));
   }
 
   public CompletableFuture<JournalPage> journal(
@@ -97,12 +101,13 @@ public final class AsyncClient {
   }
 
   public <I> CompletableFuture<SagaStatus> run(Saga<I, ?> saga, String id, I input, Duration wait) {
-    SagaRun run = new SagaRun(transport, requests, budget, saga.name(), id, body(input), wait);
+    SagaRun run =
+        new SagaRun(transport, requests, budget, types, saga.name(), id, body(input), wait);
     return doubts.write(List.of("start", saga.name(), id), run::begin);
   }
 
   public CompletableFuture<SagaStatus> await(Saga<?, ?> saga, String id, Duration wait) {
-    return new SagaRun(transport, requests, budget, saga.name(), id, null, wait).begin();
+    return new SagaRun(transport, requests, budget, types, saga.name(), id, null, wait).begin();
   }
 
   public CompletableFuture<Optional<SagaStatus>> inspect(Saga<?, ?> saga, String id) {
@@ -162,11 +167,12 @@ public final class AsyncClient {
                 idempotencyKey,
                 fresh,
                 transport.deadline()))
-        .thenApply(result -> type == null ? null : AnswerJson.<R>value(result, type));
+        .thenApply(
+            result -> type == null ? null : types.<R>read(result.body(), result.typeHash(), type));
   }
 
   private CompletableFuture<SagaStatus> status(HttpCall call) {
-    return requests.send(call).thenApply(answer -> SagaStatus.read(answer, call.writes()));
+    return requests.send(call).thenApply(answer -> SagaStatus.read(answer, call.writes(), types));
   }
 
   private CompletableFuture<JournalPage> page(HttpCall call, String cursor, int limit) {

@@ -71,7 +71,9 @@ final class Batch {
     List<Answer> answers = new ArrayList<>(calls.size());
     for (JsonNode entry : whole.body()) {
       int status = entry.path("status").asInt(502);
-      Answer own = Answer.of("The node", status, entry.path("body"), whole.retryAfter());
+      Answer own =
+          Answer.of("The node", status, entry.path("body"), whole.retryAfter())
+              .withTypeHash(entry.path("typeHash").asString(""));
       answers.add(whole.unknown() ? own.withUnknown(true) : own);
     }
     return answers;

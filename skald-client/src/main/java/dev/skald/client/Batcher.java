@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Gathers calls into batches. It never waits for a batch to fill: calls go at once while their node
@@ -37,7 +36,7 @@ final class Batcher {
   }
 
   /** Queues a call, first waiting for room if there is none. */
-  CompletableFuture<JsonNode> submit(Call call) {
+  CompletableFuture<Answer> submit(Call call) {
     budget.take(call.size());
     change(
         settled -> {

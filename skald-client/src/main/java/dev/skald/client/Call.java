@@ -7,7 +7,6 @@ import dev.skald.core.model.Address;
 import java.io.ByteArrayOutputStream;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.core.io.JsonStringEncoder;
-import tools.jackson.databind.JsonNode;
 
 /** One message for one object, from when it is queued until it is settled. */
 final class Call {
@@ -23,7 +22,7 @@ final class Call {
   final boolean provesOrder;
 
   final long deadline;
-  final CompletableFuture<JsonNode> result = new CompletableFuture<>();
+  final CompletableFuture<Answer> result = new CompletableFuture<>();
 
   /** Its entry in a batch, without the closing brace. */
   private final byte[] entry;
@@ -113,7 +112,7 @@ final class Call {
   /** Runs the caller's continuations, so it must be called with no lock held. */
   void complete() {
     if (last.succeeded()) {
-      result.complete(last.body());
+      result.complete(last);
     } else if (last.says(422)) {
       result.completeExceptionally(new Refusal(last.detail()));
     } else if (idempotencyKey.isEmpty()) {

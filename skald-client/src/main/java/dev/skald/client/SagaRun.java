@@ -1,5 +1,6 @@
 package dev.skald.client;
 
+import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.model.Address;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ final class SagaRun implements SagaStream.Receiver {
   private final Transport transport;
   private final Requests requests;
   private final Budget budget;
+  private final AnswerTypes types;
   private final String type;
   private final String id;
   private final int hash;
@@ -38,6 +40,7 @@ final class SagaRun implements SagaStream.Receiver {
       Transport transport,
       Requests requests,
       Budget budget,
+      AnswerTypes types,
       String type,
       String id,
       byte @Nullable [] input,
@@ -49,6 +52,7 @@ final class SagaRun implements SagaStream.Receiver {
     this.transport = transport;
     this.requests = requests;
     this.budget = budget;
+    this.types = types;
     this.type = type;
     this.id = id;
     this.input = input;
@@ -121,7 +125,7 @@ final class SagaRun implements SagaStream.Receiver {
   private void acknowledged(Answer answer) {
     SagaStatus status;
     try {
-      status = SagaStatus.read(answer.body(), starts);
+      status = SagaStatus.read(answer.body(), starts, types);
     } catch (SkaldException notAStatus) {
       fail(notAStatus);
       return;

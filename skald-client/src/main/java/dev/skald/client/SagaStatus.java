@@ -1,6 +1,6 @@
 package dev.skald.client;
 
-import dev.skald.core.json.AnswerJson;
+import dev.skald.core.json.AnswerTypes;
 import java.util.Locale;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
@@ -15,6 +15,7 @@ import tools.jackson.databind.JsonNode;
  * @param awaiting the signal that it waits for, if its plan publishes results
  * @param publishedJson those results; {@link #published} reads one
  * @param purged whether an operator has removed its result and its reason
+ * @param types what it needs to read the results
  */
 public record SagaStatus(
     Phase phase,
@@ -24,7 +25,8 @@ public record SagaStatus(
     JsonNode resultJson,
     Optional<String> awaiting,
     JsonNode publishedJson,
-    boolean purged) {
+    boolean purged,
+    Types types) {
 
   /** The last two are final, and mean that every effect or undo is visible. */
   public enum Phase {
@@ -34,8 +36,38 @@ public record SagaStatus(
     COMPENSATED
   }
 
+  /** The hashes of the results' types as the node sent them, and the client's own types. */
+  public static final class Types {
+    private final AnswerTypes own;
+    private final String ofResult;
+    private final JsonNode ofPublished;
+
+    private Types(AnswerTypes own, JsonNode status) {
+      this.own = own;
+      ofResult = status.path("typeHash").asString("");
+      ofPublished = status.path("typeHashes");
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Types types
+          && ofResult.equals(types.ofResult)
+          && ofPublished.equals(types.ofPublished);
+    }
+
+    @Override
+    public int hashCode() {
+      return ofResult.hashCode();
+    }
+
+    @Override
+    public String toString() {
+      return ofResult + ofPublished;
+    }
+  }
+
   /** Throws SkaldException if it is none, which leaves the outcome of a {@code write} unknown. */
-  static SagaStatus read(JsonNode json, boolean write) {
+  static SagaStatus read(JsonNode json, boolean write, AnswerTypes own) {
     Phase phase;
     try {
       phase = Phase.valueOf(json.path("status").stringValue("").toUpperCase(Locale.ROOT));
@@ -50,7 +82,8 @@ public record SagaStatus(
         json.path("result"),
         text(json.path("awaiting")),
         json.path("results"),
-        json.path("purged").asBoolean(false));
+        json.path("purged").asBoolean(false),
+        new Types(own, json));
   }
 
   public boolean ended() {
@@ -66,12 +99,13 @@ public record SagaStatus(
     if (purged) {
       throw new IllegalStateException("The saga completed, but its result has been purged");
     }
-    return AnswerJson.value(resultJson, type);
+    return types.own.readValue(resultJson, types.ofResult, type);
   }
 
   /** A result that the plan of a running saga publishes, once it is known. */
   public <R> Optional<R> published(String name, Class<R> type) {
-    return publishedJson.optional(name).map(value -> AnswerJson.<R>value(value, type));
+    String hash = types.ofPublished.path(name).asString("");
+    return publishedJson.optional(name).map(value -> types.own.readValue(value, hash, type));
   }
 
   private static Optional<String> text(JsonNode json) {

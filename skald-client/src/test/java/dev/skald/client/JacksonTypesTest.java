@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
@@ -279,7 +278,7 @@ class JacksonTypesTest {
   void whatPlainJacksonReadsIsRead(Object value) {
     JsonNode answer = requireNonNull(AnswerJson.tree(Json.write(value)));
     Object plain = Json.mapper().treeToValue(answer, value.getClass());
-    Object read = AnswerJson.value(answer, value.getClass());
+    Object read = OtherBuildsTest.read(value, value.getClass());
 
     assertThat(plain).usingRecursiveComparison().isEqualTo(value);
     assertThat(read).usingRecursiveComparison().isEqualTo(value);
@@ -468,11 +467,22 @@ class JacksonTypesTest {
     assertThat(slip.note()).isNull();
   }
 
+  @JsonSerialize(using = OldSlipWriter.class)
+  record OldSlip(long euros, String note) {}
+
+  static final class OldSlipWriter extends ValueSerializer<OldSlip> {
+    @Override
+    public void serialize(OldSlip slip, JsonGenerator out, SerializationContext context) {
+      out.writeStartObject().writeNumberProperty("euros", slip.euros());
+      out.writeStringProperty("display", "$" + slip.euros()).writeEndObject();
+    }
+  }
+
   @Test
-  @ExpectedToFail("An own serializer may add and omit any field, so the two show no rename")
   void aRenameIsNoticedInARecordWithItsOwnSerializer() {
-    assertThatThrownBy(() -> read("{'euros':5,'display':'$5'}", Slip.class))
-        .hasMessageContainingAll("cents", "euros");
+    assertThat(OtherBuildsTest.read(new Slip(500, ""), Slip.class).cents()).isEqualTo(500);
+    assertThatThrownBy(() -> OtherBuildsTest.read(new OldSlip(5, ""), Slip.class))
+        .hasMessageContainingAll("can't read", "Slip");
   }
 
   private static <T> T read(String json, Class<T> type) {

@@ -66,8 +66,8 @@ public final class RequestBody {
   }
 
   /** What to store, for {@link #repeats}. */
-  public long fingerprint() {
-    return BodyDigest.exact(handler, json);
+  public RequestDigest digest() {
+    return RequestDigest.ofEarlierRelease(BodyDigest.exact(handler, json), meaning);
   }
 
   /** Takes what it has been read as, before a handler can change that. */
@@ -75,11 +75,6 @@ public final class RequestBody {
     meaning =
         context.user.runFirmly(
             owner, code(), UserCode.inputOf("digest", json), () -> ValueDigest.of(handler, value));
-  }
-
-  /** What else to store for {@link #repeats}, from format 3 and once it has been read, or 0. */
-  public long meaning() {
-    return meaning;
   }
 
   private CodeName code() {
@@ -113,12 +108,12 @@ public final class RequestBody {
    * value, as when a set is written in another order or a field has been added since. The first
    * body shows that best, since it can be migrated. Once it is no longer kept, its hash must do.
    *
-   * @param firstMeaning the first request's {@link #meaning}
    * @param codec null if this build has none for it
    */
-  public boolean repeats(
-      long fingerprint, long firstMeaning, @Nullable Codec<Object> codec, FirstBody first)
+  public boolean repeats(RequestDigest taken, @Nullable Codec<Object> codec, FirstBody first)
       throws Failure {
+    long fingerprint = taken.text();
+    long firstMeaning = taken.value();
     if (fingerprint == weak || fingerprint == BodyDigest.exact(handler, json)) {
       return true;
     }

@@ -10,6 +10,7 @@ import dev.skald.api.Reply;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.RequestBody;
+import dev.skald.core.context.RequestDigest;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
@@ -40,27 +41,34 @@ final class ClientCalls {
   private static final Response NO_RESULT = Response.ok(new JsonObject().toBytes());
 
   /**
-   * @param entry the end of the object's journal just after the call. It is stored from format 3.
-   * @param meaning see {@link RequestBody#meaning}
+   * A call's answer, under its key.
+   *
+   * @param entry the end of the object's journal just after the call. Formats 1 and 2 lack it.
    */
-  private record Remembered(
-      long expiresAt, long fingerprint, Response response, Head entry, long meaning)
+  private record Remembered(long expiresAt, RequestDigest digest, Response response, Head entry)
       implements Row {
+    /** Stands where formats 1 to 3 have the response's status. */
+    private static final int HAS_DIGEST = 0;
+
     static Remembered read(Input in) {
+      long expiresAt = in.i64();
+      long text = in.i64();
+      if (in.duplicate().u8() == HAS_DIGEST) {
+        in.skip(1);
+        RequestDigest digest = RequestDigest.readAfter(text, in);
+        return new Remembered(expiresAt, digest, Response.read(in), Head.read(in));
+      }
+      Response response = Response.read(in);
+      Head entry = in.remaining() > 0 ? Head.read(in) : Head.NONE;
+      long meaning = in.remaining() > 0 ? in.i64() : 0;
       return new Remembered(
-          in.i64(),
-          in.i64(),
-          Response.read(in),
-          in.remaining() > 0 ? Head.read(in) : Head.NONE,
-          in.remaining() > 0 ? in.i64() : 0);
+          expiresAt, RequestDigest.ofEarlierRelease(text, meaning), response, entry);
     }
 
     @Override
     public void writeTo(Output out) {
-      response.writeTo(out.i64(expiresAt).i64(fingerprint));
-      if (entry.number() > 0 || meaning != 0) {
-        entry.writeTo(out).i64(meaning);
-      }
+      response.writeTo(digest.writeAfterText(out.i64(expiresAt).i64(digest.text()).u8(HAS_DIGEST)));
+      entry.writeTo(out);
     }
   }
 
@@ -84,11 +92,7 @@ final class ClientCalls {
     Remembered earlier = recall(key);
     if (earlier != null) {
       context.requireUnexpired(earlier.expiresAt());
-      if (!body.repeats(
-          earlier.fingerprint(),
-          earlier.meaning(),
-          codecOf(request),
-          () -> firstBody(request, earlier))) {
+      if (!body.repeats(earlier.digest(), codecOf(request), () -> firstBody(request, earlier))) {
         throw new Failure(
             ResultCode.CONFLICT, "that idempotency key was used for another call to this object");
       }
@@ -97,8 +101,7 @@ final class ClientCalls {
     Response response = run(address, request, key, body);
     body.spendNonce(key);
     Head entry = journalOf(address);
-    context.rows.put(
-        key, new Remembered(context.expiry(), body.fingerprint(), response, entry, body.meaning()));
+    context.rows.put(key, new Remembered(context.expiry(), body.digest(), response, entry));
     return response;
   }
 
@@ -187,7 +190,12 @@ final class ClientCalls {
                 done.result()),
             request.trace());
       }
-      return done.result().length == 0 ? NO_RESULT : Response.ok(done.result());
+      return done.result().length == 0
+          ? NO_RESULT
+          : new Response(
+              ResultCode.OK,
+              done.result(),
+              context.catalog.answerTypes().hashOf(handler.resultCodec().type()));
     } catch (Refusal refusal) {
       if (!query) {
         turns.record(

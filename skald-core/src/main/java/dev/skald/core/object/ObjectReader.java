@@ -6,6 +6,7 @@ import dev.skald.core.context.Scan;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.ChangeFeed;
 import dev.skald.core.journal.Journal;
+import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
 import dev.skald.core.model.Address;
@@ -38,6 +39,8 @@ public final class ObjectReader {
     ObjectModel model = model(address.type());
     ObjectRow object = ObjectRow.load(context.rows, address);
     JsonObject answer = new JsonObject().json("state", state(model, object));
+    answer.text(
+        "typeHash", AnswerTypes.text(context.catalog.answerTypes().hashOf(model.stateType())));
     return Response.ok(
         (object.state.length > 0 ? answer : answer.json("written", Json.write(false))).toBytes());
   }

@@ -4,8 +4,19 @@ import dev.skald.core.json.ProblemDocument;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 
-/** The answer to a request. Its body is JSON: a problem document unless it succeeded. */
-public record Response(ResultCode code, byte[] body) {
+/**
+ * The answer to a request. Its body is JSON: a problem document unless it succeeded.
+ *
+ * @param typeHash for a handler's result, that of its type, by which the Java client checks it
+ */
+public record Response(ResultCode code, byte[] body, long typeHash) {
+  /** Added to the status if a hash follows it. */
+  private static final int HAS_TYPE_HASH = 1 << 10;
+
+  public Response(ResultCode code, byte[] body) {
+    this(code, body, 0);
+  }
+
   public static Response ok(byte[] body) {
     return new Response(ResultCode.OK, body);
   }
@@ -15,11 +26,19 @@ public record Response(ResultCode code, byte[] body) {
   }
 
   public static Response read(Input in) {
-    return new Response(ResultCode.ofHttpStatus(in.varint()), in.bytes());
+    int status = in.varint();
+    return new Response(
+        ResultCode.ofHttpStatus(status & ~HAS_TYPE_HASH),
+        in.bytes(),
+        (status & HAS_TYPE_HASH) == 0 ? 0 : in.i64());
   }
 
   public void writeTo(Output out) {
-    out.varint(status()).bytes(body);
+    if (typeHash == 0) {
+      out.varint(status()).bytes(body);
+    } else {
+      out.varint(status() | HAS_TYPE_HASH).bytes(body).i64(typeHash);
+    }
   }
 
   /** The HTTP status, for whoever shows the answer. The core decides by {@link #code}. */

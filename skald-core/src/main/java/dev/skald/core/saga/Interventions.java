@@ -256,8 +256,7 @@ final class Interventions {
       throw new Failure(ResultCode.CONFLICT, "the saga has gone on without that signal");
     }
     byte[] stored = value.of(plan, step);
-    machine.signal(
-        saga, new SagaRow.Signal(step, name, body.fingerprint(), body.meaning()), stored, sender);
+    machine.signal(saga, new SagaRow.Signal(step, name, body.digest()), stored, sender);
   }
 
   /** The newest stands in for an ended saga's own, if that is not known or has been retired. */

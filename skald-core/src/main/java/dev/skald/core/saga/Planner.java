@@ -396,6 +396,7 @@ final class Planner {
   private byte[] resultOf(SagaRow saga, SagaModel model) throws Failure {
     Result<?> result = model.saga().result();
     Object value = result == null ? null : NoResult.hidden(new Done(saga, model).value(result));
+    saga.resultHash = value == null ? 0 : catalog.answerTypes().hashOfValue(value);
     return value == null ? Bytes.EMPTY : checkSize("the saga's result", encodeResult(saga, value));
   }
 

@@ -5,6 +5,7 @@ import dev.skald.api.Result;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
+import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.JsonObject;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * steps' stored results at each read, so a saga pays nothing for them until it is asked.
  */
 final class PublishedResults {
+  private record Shown(byte[] json, long typeHash) {}
+
+  private static final Shown NOTHING = new Shown(Bytes.EMPTY, 0);
   private static final int MAX_BYTES = 64 << 10;
   private static final byte[] NULL = Json.write(null);
 
@@ -40,16 +44,20 @@ final class PublishedResults {
       return status;
     }
     JsonObject results = new JsonObject();
+    JsonObject hashes = new JsonObject();
     for (Plan.Published published : plan.saga().published()) {
       int step = stepOf(published.result());
       if (saga.hasPassed(step, plan.step(step).stage())) {
-        results.json(published.name(), valueOf(saga, plan, published));
+        Shown shown = valueOf(saga, plan, published);
+        results.json(published.name(), shown.json());
+        hashes.text(published.name(), AnswerTypes.text(shown.typeHash()));
       }
     }
     int awaited = saga.awaitedStep();
     return status
         .text("awaiting", awaited < 0 ? "" : plan.step(awaited).name())
-        .json("results", results.toBytes());
+        .json("results", results.toBytes())
+        .json("typeHashes", hashes.size() > 1 ? hashes.toBytes() : Bytes.EMPTY);
   }
 
   private @Nullable SagaModel publishingPlan(SagaRow saga) {
@@ -66,21 +74,24 @@ final class PublishedResults {
   }
 
   /** One that fails is left out, and the failure is logged, since the status must still be read. */
-  private byte[] valueOf(SagaRow saga, SagaModel plan, Plan.Published published) {
+  private Shown valueOf(SagaRow saga, SagaModel plan, Plan.Published published) {
     try {
       return context.user.runFirmly(
           saga.address,
           UserCode.inputOf("publish " + published.name()),
           () -> {
-            byte[] json = Json.writeAnswer(planner.progress(saga, plan).get(published.result()));
+            Object value = planner.progress(saga, plan).get(published.result());
+            byte[] json = Json.writeAnswer(value);
             if (json.length > MAX_BYTES) {
               throw new IllegalStateException(
                   "The published result " + published.name() + " has over " + MAX_BYTES + " bytes");
             }
-            return Arrays.equals(json, NULL) ? Bytes.EMPTY : json;
+            return Arrays.equals(json, NULL)
+                ? NOTHING
+                : new Shown(json, context.catalog.answerTypes().hashOfValue(value));
           });
     } catch (Failure logged) {
-      return Bytes.EMPTY;
+      return NOTHING;
     }
   }
 }

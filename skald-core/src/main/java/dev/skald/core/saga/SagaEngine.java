@@ -18,6 +18,7 @@ import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.journal.Redactor;
+import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
 import dev.skald.core.model.Address;
@@ -112,8 +113,7 @@ public final class SagaEngine {
 
   private SagaRow draft(Address address, SagaModel.Terms terms, RequestBody body) {
     SagaRow saga = store.draft(address, terms, body.forNonce());
-    saga.fingerprint = body.fingerprint();
-    saga.meaning = body.meaning();
+    saga.digest = body.digest();
     return saga;
   }
 
@@ -184,6 +184,7 @@ public final class SagaEngine {
 
   private JsonObject describe(SagaRow saga, JsonObject json) {
     json.text("status", saga.status.label).json("result", Migrations.untagged(saga.result));
+    json.text("typeHash", AnswerTypes.text(saga.result.length == 0 ? 0 : saga.resultHash));
     if (saga.purged) {
       json.json("purged", Json.write(true));
     }

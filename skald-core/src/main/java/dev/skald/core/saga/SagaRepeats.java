@@ -2,6 +2,7 @@ package dev.skald.core.saga;
 
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.RequestBody;
+import dev.skald.core.context.RequestDigest;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.json.Codec;
@@ -19,8 +20,7 @@ record SagaRepeats(SagaStore store, Journal journal) {
   boolean ofStart(RequestBody body, SagaRow saga, List<SagaModel> plans) throws Failure {
     return repeats(
         body,
-        saga.fingerprint,
-        saga.meaning,
+        saga.digest,
         plans.stream().map(SagaModel::input).toList(),
         () ->
             saga.ended()
@@ -38,8 +38,7 @@ record SagaRepeats(SagaStore store, Journal journal) {
       throws Failure {
     return repeats(
         body,
-        taken.fingerprint(),
-        taken.meaning(),
+        taken.digest(),
         plans.stream()
             .filter(plan -> plan.signalStep(taken.name()) >= 0)
             .map(plan -> plan.signalCodec(plan.signalStep(taken.name())))
@@ -66,18 +65,17 @@ record SagaRepeats(SagaStore store, Journal journal) {
   /** The first of {@code codecs} that can read the body judges it. */
   private static boolean repeats(
       RequestBody body,
-      long fingerprint,
-      long meaning,
+      RequestDigest digest,
       List<Codec<Object>> codecs,
       RequestBody.FirstBody first)
       throws Failure {
     try {
-      return body.repeats(fingerprint, meaning, codecs.isEmpty() ? null : codecs.getFirst(), first);
+      return body.repeats(digest, codecs.isEmpty() ? null : codecs.getFirst(), first);
     } catch (Failure unread) {
       if (unread.code() != ResultCode.INVALID || codecs.size() < 2) {
         throw unread;
       }
-      return repeats(body, fingerprint, meaning, codecs.subList(1, codecs.size()), first);
+      return repeats(body, digest, codecs.subList(1, codecs.size()), first);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.skald.core.saga;
 import dev.skald.core.backup.Nonces;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.StepKey;
+import dev.skald.core.context.RequestDigest;
 import dev.skald.core.journal.Head;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
@@ -10,6 +11,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,7 +37,10 @@ final class SagaRow implements Row {
     }
   }
 
-  record Signal(int step, String name, long fingerprint, long meaning) {}
+  record Signal(int step, String name, RequestDigest digest) {}
+
+  /** Added to the status in a row that has {@link RequestDigest}s, which format 4 brought. */
+  private static final int HAS_DIGESTS = 0x80;
 
   // What follows the fields of format 2 in a running saga's row.
   private static final int NAMES_CALLS = 1;
@@ -51,7 +56,7 @@ final class SagaRow implements Row {
   private static final int MANY_BRANCHES = 32;
 
   // Bounds on the encoding: of the saga's own numbers, of a branch's or a signal's, and of UTF-8.
-  private static final int NUMBER_BYTES = 188;
+  private static final int NUMBER_BYTES = 208;
   private static final int PART_NUMBER_BYTES = 32;
   private static final int MOST_BYTES_A_CHAR = 3;
 
@@ -59,11 +64,7 @@ final class SagaRow implements Row {
   final Key key;
   long expiresAt = Long.MAX_VALUE;
   Status status = Status.RUNNING;
-  long fingerprint;
-
-  /** The hash of its input's value, or 0. This and its signals' are stored from format 3. */
-  long meaning;
-
+  RequestDigest digest = RequestDigest.NONE;
   Head journal = Head.NONE;
 
   /** The step that made it undo, and why; or its result as JSON. Empty if there is none. */
@@ -71,6 +72,9 @@ final class SagaRow implements Row {
 
   String reason = "";
   byte[] result = Bytes.EMPTY;
+
+  /** The hash of its result's type, for the Java client. */
+  long resultHash;
 
   /** Whether it has ended, and its reason, result and journal have since been removed. */
   boolean purged;
@@ -253,16 +257,25 @@ final class SagaRow implements Row {
 
   SagaRow restore(Input in) {
     expiresAt = in.i64();
-    status = in.oneOf(STATUSES);
-    fingerprint = in.i64();
+    int tagged = in.u8();
+    boolean hasDigests = (tagged & HAS_DIGESTS) != 0;
+    status = statusOf(tagged & ~HAS_DIGESTS);
+    digest = readDigest(in, hasDigests);
     journal = Head.read(in);
     failedStep = in.string();
     reason = in.string();
     result = in.bytes();
+    resultHash = hasDigests && result.length > 0 && in.bool() ? in.i64() : 0;
     for (int left = in.count(); left > 0; left--) {
-      signals.add(new Signal(in.varint(), in.string(), in.i64(), 0));
+      signals.add(new Signal(in.varint(), in.string(), readDigest(in, hasDigests)));
     }
-    if (ended()) {
+    if (ended() && hasDigests) {
+      startedAt = in.varlong();
+      phaseAt = startedAt + in.varlong();
+      purged = in.bool();
+      endedVersion = in.varint();
+      return this;
+    } else if (ended()) {
       if (in.remaining() > 0) { // Format 1 kept no times.
         startedAt = in.varlong();
         phaseAt = startedAt + in.varlong();
@@ -303,34 +316,44 @@ final class SagaRow implements Row {
     return this;
   }
 
-  private void readMeanings(Input in) {
-    meaning = in.i64();
-    signals.replaceAll(read -> new Signal(read.step(), read.name(), read.fingerprint(), in.i64()));
+  private static Status statusOf(int ordinal) {
+    if (ordinal >= STATUSES.length) {
+      throw new MalformedException("no saga has the status " + ordinal);
+    }
+    return STATUSES[ordinal];
   }
 
-  private void writeMeanings(Output out) {
-    out.i64(meaning);
-    signals.forEach(signal -> out.i64(signal.meaning()));
+  private static RequestDigest readDigest(Input in, boolean hasDigests) {
+    return hasDigests ? RequestDigest.read(in) : RequestDigest.ofEarlierRelease(in.i64(), 0);
+  }
+
+  /** Format 3 stored the second half of each digest apart from the first. */
+  private void readMeanings(Input in) {
+    digest = RequestDigest.ofEarlierRelease(digest.text(), in.i64());
+    signals.replaceAll(
+        read ->
+            new Signal(
+                read.step(),
+                read.name(),
+                RequestDigest.ofEarlierRelease(read.digest().text(), in.i64())));
   }
 
   @Override
   public void writeTo(Output out) {
-    boolean meanings = meaning != 0 || signals.stream().anyMatch(signal -> signal.meaning() != 0);
-    journal.writeTo(out.i64(expiresAt).u8(status.ordinal()).i64(fingerprint));
-    out.string(failedStep).string(reason).bytes(result).varint(signals.size());
+    journal.writeTo(digest.writeTo(out.i64(expiresAt).u8(status.ordinal() | HAS_DIGESTS)));
+    out.string(failedStep).string(reason).bytes(result);
+    if (result.length > 0) {
+      out.bool(resultHash != 0);
+      if (resultHash != 0) {
+        out.i64(resultHash);
+      }
+    }
+    out.varint(signals.size());
     for (Signal signal : signals) {
-      out.varint(signal.step()).string(signal.name()).i64(signal.fingerprint());
+      signal.digest().writeTo(out.varint(signal.step()).string(signal.name()));
     }
     if (ended()) {
-      out.varint(startedAt).varint(phaseAt - startedAt);
-      if (meanings || endedVersion != 0) {
-        writeMeanings(out.bool(purged));
-      } else if (purged) {
-        out.bool(true);
-      }
-      if (endedVersion != 0) {
-        out.varint(endedVersion);
-      }
+      out.varint(startedAt).varint(phaseAt - startedAt).bool(purged).varint(endedVersion);
       return;
     }
     terms.writeTo(out.i64(nonce));
@@ -342,14 +365,10 @@ final class SagaRow implements Row {
     out.string(stall).varint(failures).varint(retryAt).bool(listed).bool(hasCallback).string(trace);
     int flags =
         (namesCalls ? NAMES_CALLS : 0)
-            | (meanings ? HAS_MEANINGS : 0)
             | (restartedAt != 0 ? DEADLINE_RESTARTED : 0)
             | (unsureAt != 0 ? UNSURE : 0);
     if (flags != 0 || deferred != null) {
       out.u8(flags);
-    }
-    if (meanings) {
-      writeMeanings(out);
     }
     if (restartedAt != 0) {
       out.varint(restartedAt);
@@ -380,7 +399,7 @@ final class SagaRow implements Row {
     int bytes = NUMBER_BYTES + result.length;
     for (Signal signal : signals) {
       chars += signal.name().length();
-      bytes += PART_NUMBER_BYTES;
+      bytes += PART_NUMBER_BYTES + RequestDigest.MAX_BYTES;
     }
     for (Branch branch : branches) {
       chars += branch.stall.length();

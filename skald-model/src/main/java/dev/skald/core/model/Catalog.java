@@ -13,6 +13,7 @@ import dev.skald.core.deploy.Agreement;
 import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.deploy.Schema;
+import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.UnreadableException;
 import dev.skald.core.wire.Format;
@@ -36,6 +37,7 @@ public final class Catalog {
   private final Map<Class<?>, ActionModel> actions = new HashMap<>();
   private final Map<Class<?>, Codec<Object>> valueCodecs = new ConcurrentHashMap<>();
   private final RecordVersions records;
+  private final AnswerTypes answerTypes = new AnswerTypes(this::migrationsOf);
   private final Manifest manifest;
   private final long digest;
 
@@ -99,6 +101,18 @@ public final class Catalog {
     return handler != null
         ? Parts.handler(handler.owner(), name)
         : action != null ? Parts.action(action.service(), name) : name;
+  }
+
+  private int migrationsOf(Class<?> record) {
+    return objects().stream()
+        .filter(object -> object.stateType() == record)
+        .mapToInt(ObjectModel::version)
+        .max()
+        .orElseGet(() -> records.of(record).count());
+  }
+
+  public AnswerTypes answerTypes() {
+    return answerTypes;
   }
 
   public Manifest manifest() {

@@ -97,12 +97,18 @@ final class Batch {
     return caller.may(Verb.CALL, call.address().type(), call.handler());
   }
 
+  private static byte[] typeHash(Answer response) {
+    String hash = response.headers().get(Answer.TYPE_HASH);
+    return hash == null ? Bytes.EMPTY : (",\"typeHash\":\"" + hash + '"').getBytes(US_ASCII);
+  }
+
   /** The gateway has bounded the answers, and it alone knows which a repeat could make up for. */
   private static Answer join(List<Answer> responses) {
     long size = 2;
     boolean refused = false;
     for (Answer response : responses) {
       size += STATUS.length + BODY.length + NULL.length + 5 + response.body().length;
+      size += typeHash(response).length;
       refused |= response.status() == 429;
     }
     ByteBuffer out = ByteBuffer.allocate((int) size).put((byte) '[');
@@ -114,7 +120,10 @@ final class Batch {
       for (int place = 100; place > 0; place /= 10) {
         out.put((byte) ('0' + response.status() / place % 10));
       }
-      out.put(BODY).put(response.body().length == 0 ? NULL : response.body()).put((byte) '}');
+      out.put(typeHash(response))
+          .put(BODY)
+          .put(response.body().length == 0 ? NULL : response.body())
+          .put((byte) '}');
     }
     byte[] body = new byte[out.put((byte) ']').position()];
     out.get(0, body);

@@ -1,5 +1,6 @@
 package dev.skald.node.http;
 
+import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.ProblemDocument;
 import dev.skald.core.request.Response;
@@ -8,8 +9,14 @@ import java.util.Map;
 
 /** An HTTP response. It is JSON, or from 400 up a problem document, unless a header says not. */
 public record Answer(int status, byte[] body, Map<String, String> headers) {
+  /** The header that has {@link Response#typeHash}. */
+  public static final String TYPE_HASH = "skald-type-hash";
+
   public static Answer of(Response response) {
     Answer answer = new Answer(response.status(), response.body(), Map.of());
+    if (response.typeHash() != 0) {
+      return answer.with(TYPE_HASH, AnswerTypes.text(response.typeHash()));
+    }
     return response.status() == 429 ? answer.retryAfterASecond() : answer;
   }
 
