@@ -34,9 +34,9 @@ final class Requests {
   private static final int MOST_HEAD_CHARS = 4096;
 
   private static final String SAVE_THE_DECISION =
-      "Ask for the same requests in every attempt and build, each under a fixed key. To choose"
-          + " them by a look-up, look up in one action and pass on what it found with"
-          + " attempt.then(next)";
+      "Ask for the same requests in every attempt and build, in one order and under fixed keys."
+          + " Otherwise look up in one action and pass on what it found with attempt.then(next), or"
+          + " make one call for each request";
 
   /** A request that may leave once it has been saved. */
   record Asked(Http.Request request, Fate fate) {}
