@@ -54,6 +54,9 @@ public final class ChangeFeed {
     long batch = starting ? open : cursor.batch();
     long time = starting ? context.passed() : cursor.time();
 
+    // A fast clock may have dated unmarked entries ahead, so they say nothing of later ones' age.
+    long firstTrulyDated = journal.provenance.firstMarkedBatch();
+
     List<Integer> retentions = retentionsInUse();
     List<JsonObject> entries = new ArrayList<>();
     long stop = Math.min(open, batch + BATCHES_EXAMINED);
@@ -63,7 +66,9 @@ public final class ChangeFeed {
         bytes += block.remaining();
         while (block.remaining() > 0) {
           StoredEntry stored = StoredEntry.read(block);
-          time = Math.max(time, Math.min(stored.time(), context.passed()));
+          if (batch >= firstTrulyDated) {
+            time = Math.max(time, Math.min(stored.time(), context.passed()));
+          }
           Address object = stored.object();
           if (object != null
               && object.hash() >= cursor.from()

@@ -50,8 +50,8 @@ final class Provenance {
     List<Leadership> all = new ArrayList<>(leaderships());
     if (all.size() == MOST_LEADERSHIPS) {
       // A mark that no cursor has, in place of the two oldest.
-      all.removeFirst();
-      all.set(0, new Leadership(0, newMark()));
+      long firstMarked = all.removeFirst().firstBatch;
+      all.set(0, new Leadership(firstMarked, newMark()));
     }
     all.add(new Leadership(context.rows.batch(), newMark()));
     context.rows.put(LEADERSHIPS, new Leaderships(all));
@@ -64,6 +64,11 @@ final class Provenance {
   private List<Leadership> leaderships() {
     Leaderships stored = context.rows.get(LEADERSHIPS, Leaderships::read);
     return stored == null ? List.of() : stored.all;
+  }
+
+  /** Earlier batches were written by a release that marked none. */
+  long firstMarkedBatch() {
+    return leaderships().getFirst().firstBatch;
   }
 
   /** Two histories that have the same mark for the batch before this one agree up to there. */

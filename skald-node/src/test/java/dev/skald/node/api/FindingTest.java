@@ -19,8 +19,10 @@ import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
 import dev.skald.core.port.Store;
 import dev.skald.core.request.Cursors;
+import dev.skald.core.request.FeedCursor;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Output;
 import dev.skald.node.http.Answer;
@@ -40,6 +42,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +52,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The routes that find and follow things, over a simulated cluster. */
@@ -355,13 +357,17 @@ class FindingTest {
   }
 
   @Test
-  @ExpectedToFail("A cursor takes its age from the entries that it has passed")
-  void orThoughTheLastReleaseDatedThemAhead() {
-    String cursor = firstCursors().getFirst();
+  void orThoughAReleaseThatMarkedNoBatchesDatedThemAhead() {
+    String marked = firstCursors().getFirst();
+    FeedCursor at = FeedCursor.decode(marked);
+    String cursor =
+        new FeedCursor(at.from(), at.to(), at.batch(), at.time(), at.retentionMillis(), at.history(), 0)
+            .encode();
     addOneByOne("early", 20);
     cluster.time().runFor(120_000); // They are checkpointed.
     List<JsonNode> dates =
-        succeed(finding::changes, "changes/till?cursor=" + cursor).findValues("time");
+        succeed(finding::changes, "changes/till?cursor=" + marked).findValues("time");
+    byte[] marks = Table.BACKUP.key().u8(17).toBytes();
     long ahead = Duration.ofMinutes(50).toMillis();
     for (Node node : cluster.nodes()) {
       node.crash();
@@ -371,6 +377,8 @@ class FindingTest {
               (key, block) -> {
                 if (key[0] == Store.JOURNAL_TABLE) {
                   misdate(block, dates, ahead);
+                } else if (Arrays.equals(key, marks)) {
+                  block[0] = 0; // The list is now empty.
                 }
               });
     }
