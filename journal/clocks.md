@@ -39,7 +39,8 @@ Handlers count delays from `turn.now()`, so taking the earlier clock could make 
 ## What remains
 
 A reading counts for up to 2.5 s after it was asked for, or until a newer one if it is the only one. A clock that has just been
-put right is "wrong" for that long. A [suspended machine](bugs/old-readings-after-a-sleep.md) is behind until the next frame from a peer.
+put right is "wrong" for that long. A [suspended machine](bugs/old-readings-after-a-sleep.md) is behind until the next frame from a peer, so
+[a turn that read the time waits for one](bugs/suspended-leader-commits-past-time.md).
 
 ## The age of a call's key
 

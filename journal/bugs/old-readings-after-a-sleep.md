@@ -1,6 +1,6 @@
 # A machine that had slept took old clock readings for fresh ones
 
-**Found** when [the clocks were designed](../clocks.md), and left. It is mended but for one case.
+**Found** when [the clocks were designed](../clocks.md), and left.
 
 **Cause.** Readings are aged by the monotonic clock, which stands still in a sleep. Two old readings then outvoted the leader's own wall clock, though that was right. If the wall clock had stood still too, as in a
 suspended virtual machine, it and one old reading outvoted a peer's new one for up to 2.5 s. Either way `turn.now()` was in the past.
@@ -10,8 +10,6 @@ suspended virtual machine, it and one old reading outvoted a peer's new one for 
 
 **Cost.** After a step forward of its own clock, a leader runs no turns until its next heartbeat is answered.
 
-**What remains.** If both clocks stood still, nothing on the machine shows it before a peer's frame arrives. A turn in that moment commits only if no other leader has been elected, so the suspension was short or
-the third replica is down. Only a round trip between each turn that reads the time and its proposal could close that, and we did not add one.
-`ShardClockTest.aLeaderThatWasSuspendedIsNotBehindBeforeItHearsFromAPeer` is still expected to fail.
+If both clocks stood still, nothing on the machine shows it before a peer's frame arrives. That case has [a note of its own](suspended-leader-commits-past-time.md).
 
 **Tests.** `ShardClockTest.aLeaderThatSleptTakesNoOldReadingForFresh` and `aLeaderThatWasSuspendedIsNotBehindOnceItHasHeardAnyPeer`.

@@ -101,6 +101,32 @@ class WrongClockTest {
         });
   }
 
+  /** With the third node down nobody replaces it, so what it proposes on waking commits. */
+  @ParameterizedTest
+  @ValueSource(longs = {3000, 120_000})
+  void aLeaderThatWasSuspendedCommitsNoTimeFromThePast(long span) {
+    Stage.play(
+        1,
+        stage -> {
+          Node leader = stage.leader(0);
+          stage.time.runFor(5000);
+          stage.others(leader).getFirst().crash();
+          stage.time.runFor(5000);
+          Network.Trap loss = stage.network.trap(frame -> frame.to() != frame.from());
+          leader.suspend(span);
+          long start = stage.time.trueMillis();
+          Request ring = readTheTime(stage);
+          leader.submit(List.of(ring), answers -> {});
+          stage.time.runFor(20);
+          loss.open();
+          stage.time.runFor(10_000);
+
+          assertThat(stage.cluster.ask(leader, ring).status()).isEqualTo(200);
+          assertThat(stage.client.state("alarm", "a", Alarm.class).armed().get("r").due() - 60_000)
+              .isBetween(start, stage.time.trueMillis() + 100);
+        });
+  }
+
   private static Request readTheTime(Stage stage) {
     return stage.client.call("alarm", "a", new Alarm.Repeat("r", 1, 60_000, 1, Flaw.NONE));
   }

@@ -16,6 +16,9 @@ final class PeerClock {
   /** When the readings behind the ceilings were asked for. */
   long askedAt = UNKNOWN;
 
+  /** When the latest round trip began, though an earlier one may have given tighter ceilings. */
+  long lastAskedAt = UNKNOWN;
+
   /** Whether our monotonic clock may have stood still since then. */
   boolean outdated;
 
@@ -43,6 +46,7 @@ final class PeerClock {
 
   /** Its latest readings were taken after {@code asked}. */
   void bound(long asked) {
+    lastAskedAt = Math.max(lastAskedAt, asked);
     long ahead = reading - asked;
     boolean steppedOn = reading - heardAt > mostAhead;
     if (outdated

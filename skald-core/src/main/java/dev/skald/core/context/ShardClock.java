@@ -115,7 +115,9 @@ public final class ShardClock {
     PeerClock peer = peers[index];
     long at = loop.millis();
     long own = own(at);
-    boolean wasAhead = freshReading(peer, at) != UNKNOWN && peer.floor(at) > own + DISPUTE_MILLIS;
+    // Half the margin, so that a peer whose error is right at it does not overtake over and over.
+    boolean wasAhead =
+        freshReading(peer, at) != UNKNOWN && peer.floor(at) > own + DISPUTE_MILLIS / 2;
     if (!wasAhead && reading > own + DISPUTE_MILLIS) {
       overtakenAt = at;
     }
@@ -235,10 +237,14 @@ public final class ShardClock {
       return new Estimate(passed, latest, false);
     }
     if (older.bounded() && older.askedAt >= at - CEILING_MILLIS) {
+      long now = median(own, newer.ceiling(at), older.ceiling(at));
+      // A reading from before a peer overtook us may have stood still with us, and can't outvote it.
+      PeerClock behind = newer.floor(at) < older.floor(at) ? newer : older;
+      boolean outvotes = Math.max(newer.floor(at), older.floor(at)) > now + DISPUTE_MILLIS;
       return new Estimate(
           median(own, newer.floor(at), older.floor(at)),
-          median(own, newer.ceiling(at), older.ceiling(at)),
-          true);
+          now,
+          !outvotes || behind.lastAskedAt >= overtakenAt);
     }
     Estimate ours = new Estimate(own, own, true);
     Estimate theirs = new Estimate(newer.floor(at), newer.ceiling(at), true);

@@ -2,6 +2,7 @@ package dev.skald.core.context;
 
 import dev.skald.api.Retry;
 import dev.skald.core.port.Loop;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,8 @@ public final class ShardTime {
   /** Further than {@link #passed} lags the true time unless a slow clock holds it back. */
   private static final long HELD_BACK_MILLIS = 2000;
 
+  private static final long NONE = Long.MAX_VALUE;
+
   private final ShardClock clock;
   private final Loop loop;
   private final long idleMillis;
@@ -33,6 +36,12 @@ public final class ShardTime {
   // The true time at the last round, as well as it is known, and the monotonic time then.
   private long ranUntil;
   private long ranAt;
+
+  /** How far {@link #now} was ahead of the monotonic clock when it was read. */
+  private long offset;
+
+  /** The least such offset of a time that a handler has read in the open batch, or NONE. */
+  private long leastOffsetRead = NONE;
 
   private long earliest;
   private boolean certain = true;
@@ -69,6 +78,7 @@ public final class ShardTime {
     passed = Math.max(passed, clock.passed());
     ShardClock.Estimate time = clock.estimate(passed);
     now = Math.max(passed, time.now());
+    offset = now - loop.millis();
     earliest = Math.max(passed, time.earliest());
     if (certain && !time.certain()) {
       doubtedAt = loop.millis();
@@ -84,6 +94,33 @@ public final class ShardTime {
   /** False if {@link #now} may be a fast clock's. A wait may start from it, and is then long. */
   public boolean certain() {
     return certain;
+  }
+
+  /** Stands for the present {@link #now} in {@link #handlerRead}. */
+  public long offset() {
+    return offset;
+  }
+
+  /** A handler has read the time that had this {@link #offset}. */
+  public void handlerRead(long itsOffset) {
+    leastOffsetRead = Math.min(leastOffsetRead, itsOffset);
+  }
+
+  /**
+   * Gives a test of whether the times that handlers have read in the open batch were right, or null
+   * if none read any. A machine that was suspended with both its clocks can't tell, so ask it only
+   * once a peer has answered a frame that was sent after this call.
+   */
+  public @Nullable BooleanSupplier takeCheck() {
+    long read = leastOffsetRead;
+    leastOffsetRead = NONE;
+    return read == NONE ? null : () -> stillFits(read);
+  }
+
+  private boolean stillFits(long offsetRead) {
+    ShardClock.Estimate time = clock.estimate(passed);
+    return time.certain()
+        && time.earliest() - loop.millis() <= offsetRead + ShardClock.DISPUTE_MILLIS;
   }
 
   /** Whether the time has only just come into doubt, which a peer's next frame is likely to end. */

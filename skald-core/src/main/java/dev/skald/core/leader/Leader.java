@@ -224,6 +224,11 @@ public final class Leader {
     return batch;
   }
 
+  /** What a round trip must show before the open batch may take effect, if anything. */
+  public @Nullable BooleanSupplier takeTimeCheck() {
+    return context.time.takeCheck();
+  }
+
   /** Whether the open batch changes any row. */
   public boolean hasChanges() {
     return context.rows.weight() > 0;

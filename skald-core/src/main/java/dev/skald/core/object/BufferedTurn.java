@@ -63,6 +63,7 @@ final class BufferedTurn implements Turn<Object> {
   private final List<Effect> effects = new ArrayList<>(0);
   private final long now;
   private final boolean nowIsCertain;
+  private final long offsetOfNow;
   private final TurnGuard guard = new TurnGuard();
 
   /** Set if the turn runs off the loop. */
@@ -91,6 +92,7 @@ final class BufferedTurn implements Turn<Object> {
     catalog = context.catalog;
     now = context.now();
     nowIsCertain = context.time.certain();
+    offsetOfNow = context.time.offset();
   }
 
   void readShardThrough(SideJob.LoopAccess loop) {
@@ -164,7 +166,14 @@ final class BufferedTurn implements Turn<Object> {
     if (!nowIsCertain) {
       throw guard.fail(new NotReadyException(ShardTime.DOUBT));
     }
-    time = time == null ? Instant.ofEpochMilli(now) : time;
+    if (time == null) {
+      time =
+          useShard(
+              () -> {
+                context.time.handlerRead(offsetOfNow);
+                return Instant.ofEpochMilli(now);
+              });
+    }
     return time;
   }
 

@@ -14,6 +14,7 @@ import dev.skald.core.scheduler.Task;
 import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,13 @@ final class Proposer {
     }
   }
 
+  /**
+   * A sealed batch whose handlers read the time, and which waits for a peer to confirm that.
+   *
+   * @param entry null if it changes nothing
+   */
+  private record Unconfirmed(byte @Nullable [] entry, BooleanSupplier timeWasRight) {}
+
   private final int node;
   private final int term;
   private final Loop loop;
@@ -57,6 +65,11 @@ final class Proposer {
 
   /** Whether it logs the shard's {@link Migration}, which comes before any speculation. */
   private boolean migrating;
+
+  private @Nullable Unconfirmed unconfirmed;
+
+  /** The entry of such a batch, from its confirmation until the end of the round. */
+  private byte @Nullable [] confirmedEntry;
 
   private boolean proposing;
   private long proposedAt;
@@ -137,6 +150,11 @@ final class Proposer {
         propose(batch);
       }
     }
+    byte[] entry = confirmedEntry;
+    if (entry != null) {
+      confirmedEntry = null;
+      propose(entry);
+    }
     Speculation current = speculation;
     if (current == null || ended) {
       return false;
@@ -152,28 +170,57 @@ final class Proposer {
       return more;
     }
     boolean due = leader.commitDue(more);
-    if (due && !leader.hasChanges() && !current.closing()) {
-      // Reads and refusals need no entry: only proof that no other leader has been elected.
-      leader.sealUnchanged();
-      await(replica.confirm(term));
-      return true;
-    }
     if (due) {
-      byte[] batch = leader.seal();
-      propose(current.mover().closing() ? Reconfiguration.mark(batch) : batch);
+      commit(current);
       // The new batch has room for whatever the last one had to leave.
       return true;
     }
     if (current.splitter().closing()) {
-      byte[] entry = current.splitter().entry(state);
+      byte[] split = current.splitter().entry(state);
       // The lower half gets a speculation of its own when the entry is applied.
       dropSpeculation(node);
-      propose(entry);
+      propose(split);
     } else if (successor != Replica.NOBODY) {
       end(successor);
       replica.transferTo(successor);
     }
     return more;
+  }
+
+  private void commit(Speculation current) {
+    Leader leader = current.leader();
+    BooleanSupplier timeCheck = leader.takeTimeCheck();
+    byte[] entry = null;
+    if (leader.hasChanges() || current.closing()) {
+      entry = current.mover().closing() ? Reconfiguration.mark(leader.seal()) : leader.seal();
+    } else {
+      // Reads and refusals need no entry: only proof that no other leader has been elected.
+      leader.sealUnchanged();
+    }
+    if (entry != null && timeCheck == null) {
+      propose(entry);
+    } else {
+      // An entry can't be taken back once it is in the log, so the time is confirmed first.
+      unconfirmed = timeCheck == null ? null : new Unconfirmed(entry, timeCheck);
+      await(replica.confirm(term));
+    }
+  }
+
+  /** A peer has answered {@link Replica#confirm}. Returns whether that has ended a batch. */
+  boolean confirmed() {
+    Unconfirmed batch = unconfirmed;
+    unconfirmed = null;
+    if (batch != null && !batch.timeWasRight.getAsBoolean()) {
+      end(node);
+      beginSpeculation();
+      return false;
+    }
+    if (batch != null && batch.entry != null) {
+      confirmedEntry = batch.entry;
+      return false;
+    }
+    committed();
+    return true;
   }
 
   private void propose(byte[] entry) {
@@ -249,6 +296,8 @@ final class Proposer {
       survivors.orphan();
       survivors = null;
     }
+    unconfirmed = null;
+    confirmedEntry = null;
     proposing = migrating = false;
   }
 

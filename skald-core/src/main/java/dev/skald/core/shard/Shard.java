@@ -236,9 +236,8 @@ final class Shard implements Replica.Owner {
 
   @Override
   public void confirmed() {
-    if (proposer != null && proposer.proposing()) {
+    if (proposer != null && proposer.proposing() && proposer.confirmed()) {
       counters.add(Counters.Count.READ_BATCHES, 1);
-      proposer.committed();
     }
   }
 

@@ -9,11 +9,11 @@ import dev.skald.core.wire.Output;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test is run with each node as the leader. */
 class ShardClockTest {
@@ -24,6 +24,7 @@ class ShardClockTest {
   private final long[] errors = new long[3];
   private final long[] origins = new long[3];
   private final ShardClock[] clocks = new ShardClock[3];
+  private final Loop[] loops = new Loop[3];
   private long time = 1_800_000_000_000L;
 
   ShardClockTest() {
@@ -140,14 +141,16 @@ class ShardClockTest {
   }
 
   @Test
-  @ExpectedToFail("Two clocks within a second are taken to agree, and the later is followed")
-  void norIsAStepOfUnderASecond() {
+  void ofTwoClocksWithinASecondTheLaterIsFollowed() {
     talk(0, 1);
-    errors[1] = 800;
-    talk(0, 1);
+    for (long error : new long[] {800, 0, -800}) {
+      errors[1] = error;
+      talk(0, 1);
 
-    ShardClock.Estimate estimate = clocks[0].estimate(0);
-    assertThat(estimate.certain() ? estimate.now() - time : 0).isLessThan(10);
+      ShardClock.Estimate estimate = clocks[0].estimate(0);
+      assertThat(estimate.certain()).isTrue();
+      assertThat(estimate.now() - time).isBetween(0L, Math.max(error, 0) + 2);
+    }
   }
 
   @Test
@@ -200,14 +203,45 @@ class ShardClockTest {
     assertThat(clocks[0].estimate(0).certain()).isTrue();
   }
 
-  @Test
-  @ExpectedToFail("A machine whose clocks both stood still can't know it until it hears a peer")
-  void aLeaderThatWasSuspendedIsNotBehindBeforeItHearsFromAPeer() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneRoundTripShowsThatATimeWasReadAfterASuspension(boolean peerRestarted) {
     talk(0, 1);
     talk(0, 2);
+    roundTrip(0, 1, 0, 0);
     sleep(MINUTE, 0);
     errors[0] -= MINUTE;
-    assertThat(clocks[0].now()).isGreaterThanOrEqualTo(time - 10);
+    if (peerRestarted) {
+      start(1);
+    }
+    ShardTime turns = new ShardTime(clocks[0], loops[0], 0, 0);
+    turns.handlerRead(turns.offset());
+    BooleanSupplier wasRight = turns.takeCheck();
+
+    roundTrip(0, 1, 0, 0);
+
+    assertThat(wasRight.getAsBoolean()).isFalse();
+    turns.readClocks();
+    assertThat(turns.certain() ? turns.now() : time).isGreaterThanOrEqualTo(time);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1000, DAY, -DAY})
+  void aPeerWhoseClockStaysWrongShowsNoSuspension(long error) {
+    errors[1] = error + 20;
+    talk(0, 1);
+    talk(0, 2);
+    talk(0, 1);
+    ShardTime turns = new ShardTime(clocks[0], loops[0], 0, 0);
+    assertThat(turns.takeCheck()).isNull();
+    turns.handlerRead(turns.offset());
+    BooleanSupplier wasRight = turns.takeCheck();
+
+    for (int beat = 0; beat < 20; beat++) {
+      roundTrip(0, 1, 0, beat % 2 * 50);
+    }
+
+    assertThat(wasRight.getAsBoolean()).isTrue();
   }
 
   /** A machine that is suspended loses the time on both of its clocks. One that sleeps does not. */
@@ -313,6 +347,7 @@ class ShardClockTest {
                       case "millis" -> millis(node);
                       default -> random;
                     });
+    loops[node] = loop;
     clocks[node] = new ShardClock(loop, Topology.even(3, 1).shards().getFirst(), node);
   }
 }

@@ -221,6 +221,15 @@ public final class Node {
     }
   }
 
+  /** Pauses it for so long with both of its clocks, as a suspended virtual machine is. */
+  public void suspend(long millis) {
+    pause();
+    cluster.time().runFor(millis);
+    loops.forEach(loop -> loop.loseTime(millis));
+    setClockError(clockError - millis);
+    resume();
+  }
+
   /** How far ahead of the true time this machine's clock is. */
   public long clockError() {
     return clockError;

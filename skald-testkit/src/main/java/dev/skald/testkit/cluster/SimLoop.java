@@ -31,7 +31,7 @@ final class SimLoop implements Loop {
   private final Node node;
   private final Timeline time;
   private final RandomGenerator random;
-  private final long originNanos;
+  private long originNanos;
   private final int wakeMicros;
   private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
   private final Runnable round = this::round;
@@ -71,6 +71,11 @@ final class SimLoop implements Loop {
   void kill() {
     worker = null;
     inbox.clear();
+  }
+
+  /** Takes that much off its monotonic clock. */
+  void loseTime(long millis) {
+    originNanos -= millis * 1_000_000;
   }
 
   /** Runs what piled up during a pause. */
