@@ -204,6 +204,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [`skald upgrade` took a newly added node for the one with the oldest build](upgrade-takes-added-node-for-oldest.md)
 - [A failed upgrade left its copy of the code](failed-upgrade-leaves-its-code.md)
 - [`skald upgrade` took a build that could not read a command's result in a running saga](upgrade-misses-command-results.md)
+- [A wait that a saga would skip kept its stock held for days](unreached-wait-holds-stock.md)
 
 ## Schedules and time
 
@@ -221,6 +222,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A new leader took a backlog of schedules for an outage](split-in-backlog-drops-occurrences.md)
 - [Restarting the node with the slow clock dropped every occurrence since another node died](restart-with-set-clock-drops-occurrences.md)
 - [With a slow clock and a node down, no failed call was repeated](slow-clock-stops-retries.md)
+- [A leader that had been suspended could commit a time from the past](suspended-leader-commits-past-time.md)
 
 ## Backups
 
@@ -341,6 +343,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A search for a prefix with a space found other keys](plus-sign-in-a-query.md)
 - [A listing ignored a filter's second value](repeated-filter-ignored.md)
 - [The feed skips expired entries with no 410, if a fast clock stamped earlier ones](feed-skips-after-fast-clock.md)
+- [The feed still trusted the dates that 0.2.0 had written](feed-trusts-old-dates.md)
 
 ## Tokens and certificates
 
@@ -387,6 +390,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The mapped page of running work could fault in every turn](running-work-on-copy-on-write.md)
 - [A callback that ended the process on one outcome held up its object's sound callbacks](fatal-callback-holds-up-sound-ones.md)
 - [What a node holds for its peers can exceed its share of `memory`](peers-outside-memory.md) (open)
+- [Waits outlived their clients, and a stop cut waiting clients off](abandoned-waits-fill-node.md)
 
 ## Stalls
 
@@ -451,6 +455,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [With n1's folder lost, the node could not be replaced and no token revoked](lost-first-folder-stops-healing.md)
 - [`skald found` founded a cluster again after every volume was lost](found-again-after-total-loss.md)
 - [A node with an old disk ignored its only live peer, and the whole cluster stayed down](old-disk-ignores-its-only-peer.md)
+- [A node closed idle connections before its load balancer did](idle-close-races-balancer.md)
+- [Five wrong assumptions about pods](wrong-assumptions-about-pods.md)
 
 ## Commands and the console
 

@@ -238,7 +238,8 @@ public final class ShardClock {
     }
     if (older.bounded() && older.askedAt >= at - CEILING_MILLIS) {
       long now = median(own, newer.ceiling(at), older.ceiling(at));
-      // A reading from before a peer overtook us may have stood still with us, and can't outvote it.
+      // A reading from before a peer overtook us may have stood still with us, and can't outvote
+      // it.
       PeerClock behind = newer.floor(at) < older.floor(at) ? newer : older;
       boolean outvotes = Math.max(newer.floor(at), older.floor(at)) > now + DISPUTE_MILLIS;
       return new Estimate(

@@ -238,7 +238,7 @@ class ShardClockTest {
     BooleanSupplier wasRight = turns.takeCheck();
 
     for (int beat = 0; beat < 20; beat++) {
-      roundTrip(0, 1, 0, beat % 2 * 50);
+      roundTrip(0, 1, 0, beat % 2 * 50L);
     }
 
     assertThat(wasRight.getAsBoolean()).isTrue();

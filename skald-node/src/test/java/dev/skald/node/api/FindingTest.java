@@ -361,7 +361,8 @@ class FindingTest {
     String marked = firstCursors().getFirst();
     FeedCursor at = FeedCursor.decode(marked);
     String cursor =
-        new FeedCursor(at.from(), at.to(), at.batch(), at.time(), at.retentionMillis(), at.history(), 0)
+        new FeedCursor(
+                at.from(), at.to(), at.batch(), at.time(), at.retentionMillis(), at.history(), 0)
             .encode();
     addOneByOne("early", 20);
     cluster.time().runFor(120_000); // They are checkpointed.
