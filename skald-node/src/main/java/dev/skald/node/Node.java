@@ -132,7 +132,6 @@ final class Node {
     host =
         new Host(
             app,
-            CodeDigest.of(app),
             clusterMap,
             config.node(),
             config.knownNodes(),

@@ -13,8 +13,6 @@ import dev.skald.core.routing.Leaders;
  *
  * @param run names this run of the node's process, and so the origin of its loops' clocks. It is
  *     random, and 0 only outside a cluster.
- * @param build names the code that the node runs. Nodes with the same number run the same code. It
- *     is never 0.
  */
 public record Environment(
     int node,
@@ -27,7 +25,6 @@ public record Environment(
     SlowCode slowCode,
     Observer observer,
     long run,
-    long build,
     LingeringWork lingering) {
 
   /** For a node that has just started. */
@@ -41,8 +38,7 @@ public record Environment(
       RejoinPacer rejoinPacer,
       SlowCode slowCode,
       Observer observer,
-      long run,
-      long build) {
+      long run) {
     this(
         node,
         clusterMap,
@@ -54,7 +50,6 @@ public record Environment(
         slowCode,
         observer,
         run,
-        build,
         new LingeringWork());
   }
 
@@ -69,18 +64,7 @@ public record Environment(
       RejoinPacer rejoinPacer,
       SlowCode slowCode,
       Observer observer) {
-    this(
-        node,
-        clusterMap,
-        catalog,
-        settings,
-        growth,
-        leaders,
-        rejoinPacer,
-        slowCode,
-        observer,
-        0,
-        1);
+    this(node, clusterMap, catalog, settings, growth, leaders, rejoinPacer, slowCode, observer, 0);
   }
 
   /** The latest known. A later call may give another. */

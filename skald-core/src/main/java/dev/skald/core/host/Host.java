@@ -55,11 +55,9 @@ public final class Host {
    * Throws IllegalArgumentException if the application is not well formed.
    *
    * @param knownNodes how many nodes the configuration says that the cluster has had
-   * @param build see {@link Environment#build}
    */
   public Host(
       App app,
-      long build,
       ClusterMap clusterMap,
       int node,
       int knownNodes,
@@ -81,8 +79,7 @@ public final class Host {
             new RejoinPacer(),
             new SlowCode(new FatalWork(storage.runningWork())),
             observer,
-            loops.getFirst().random().nextLong() | 1,
-            build);
+            loops.getFirst().random().nextLong() | 1);
     SavedMap map =
         new SavedMap(
             clusterMap,

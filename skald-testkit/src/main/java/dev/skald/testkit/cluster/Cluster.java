@@ -12,7 +12,6 @@ import dev.skald.core.shard.ShardStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -34,7 +33,6 @@ public final class Cluster {
   private final Network network;
   private final Outside outside;
   private final List<Node> nodes = new ArrayList<>();
-  private final IdentityHashMap<App, Integer> builds = new IdentityHashMap<>();
   private Topology topology;
   private int knownNodes;
   private Consumer<ShardSpec> onChange = shard -> {};
@@ -75,12 +73,6 @@ public final class Cluster {
 
   public App app() {
     return app;
-  }
-
-  /** Each instance of an application counts as a build of its own. They are numbered from 1. */
-  int numberOf(App build) {
-    builds.putIfAbsent(build, builds.size() + 1);
-    return builds.get(build);
   }
 
   public Layout layout() {

@@ -159,7 +159,6 @@ public final class Node {
     host =
         new Host(
             app,
-            cluster.numberOf(app),
             cluster.newClusterMap(),
             index,
             cluster.knownNodes(),
