@@ -107,41 +107,24 @@ class ExpiryTest {
   }
 
   @Test
-  void norOnANodeThatWasDownDuringARaise() {
+  void norOnTheLastNodeToGetARaiseThoughItCannotHearTheDirectory() {
     Node absent = cluster.node(2);
     absent.crash();
     raiseWithoutNode2();
     keepDirectoryFromNode2();
+    absent.configure(retention(5 * RETENTION_MILLIS));
     absent.start();
     assertKeepsItsKey(absent);
   }
 
   @Test
-  void norOnANodeThatWasPausedDuringARaise() {
-    Node absent = cluster.node(2);
-    absent.pause();
-    raiseWithoutNode2();
-    keepDirectoryFromNode2();
-    absent.resume();
-    assertKeepsItsKey(absent);
-  }
-
-  @Test
-  void norOnANodeThatWasCutOffDuringARaise() {
-    Runnable heal = cluster.network().isolate(List.of(2));
-    raiseWithoutNode2();
-    keepDirectoryFromNode2();
-    heal.run();
-    assertKeepsItsKey(cluster.node(2));
-  }
-
-  @Test
-  void norOnANodeThatMissedARaiseAndFindsNobodyLeading() {
+  void norIfThatNodeFindsNobodyLeading() {
     cluster.node(2).crash();
     raiseWithoutNode2();
     cluster.nodes().forEach(node -> node.disk().setFull(true));
     cluster.node(0).submit(List.of(deposit("second")), answers -> {});
     cluster.time().runFor(5000);
+    cluster.node(2).configure(retention(5 * RETENTION_MILLIS));
     cluster.node(2).start();
     assertKeepsItsKey(cluster.node(2));
 
@@ -153,8 +136,7 @@ class ExpiryTest {
   @Test
   void norWhileARaiseWaitsForALeader() {
     cluster.nodes().forEach(node -> node.disk().setFull(true));
-    restart(cluster.node(0), 5 * RETENTION_MILLIS);
-    restart(cluster.node(1), 5 * RETENTION_MILLIS);
+    cluster.nodes().forEach(node -> restart(node, 5 * RETENTION_MILLIS));
     cluster.time().runFor(2 * RETENTION_MILLIS);
     assertKeepsItsKey(cluster.node(2));
   }
@@ -194,9 +176,13 @@ class ExpiryTest {
 
   private void restart(Node node, long retentionMillis) {
     node.crash();
-    node.configure(new Settings(Duration.ofMillis(retentionMillis), 1 << 20, 64));
+    node.configure(retention(retentionMillis));
     node.start();
     cluster.time().runFor(5000);
+  }
+
+  private static Settings retention(long millis) {
+    return new Settings(Duration.ofMillis(millis), 1 << 20, 64);
   }
 
   private long balanceAfterRepeat() {

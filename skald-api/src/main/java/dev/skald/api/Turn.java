@@ -24,19 +24,32 @@ public interface Turn<S> extends View {
   /** Handles {@code event} at each occurrence after now. Replaces any schedule of that name. */
   void schedule(String name, Recurrence recurrence, Event<S> event);
 
+  /**
+   * When the schedule that began this turn was due, however late it has fired. Unlike {@link #now},
+   * it is the same if the schedule fires again after a restore, so build ids and names from it.
+   *
+   * @throws IllegalStateException if no schedule began this turn
+   */
+  Instant dueAt();
+
   /** Removes the schedule of that name, if there is one. */
   void cancel(String name);
 
-  /** Runs an action until it is applied or refused. */
+  /**
+   * Runs an action until it is applied or refused. It is refused, and never sent, if this object
+   * has ever used its {@linkplain Action#callName name} for that action.
+   */
   void call(Action<?, ?> action);
 
   /** Runs an action until it is applied or refused, then hands the outcome to {@code callback}. */
   <R> void call(Action<?, R> action, Callback<S, R> callback);
 
-  /** Starts a saga. If one with that id exists, the start is kept and listed for an operator. */
+  /** Starts a saga. If that id was ever used, the start is kept and listed for an operator. */
   <I> void start(Saga<I, ?> saga, String id, I input);
 
-  /** Starts a saga and hands its outcome to {@code callback}. An id in use is a refusal. */
+  /**
+   * Starts a saga and hands its outcome to {@code callback}. An id that was ever used is a refusal.
+   */
   <I, O> void start(Saga<I, O> saga, String id, I input, Callback<S, O> callback);
 
   /**

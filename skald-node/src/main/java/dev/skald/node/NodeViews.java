@@ -118,6 +118,7 @@ final class NodeViews implements Views {
           var latency = node.metrics.requests().latency();
           ObjectNode view = heading(self, true).put("healthy", healthy()).put("steady", steady());
           view.put("cluster", node.config.cluster());
+          view.put("retentionMillis", node.config.retention().toMillis());
           view.put("history", clusterMap.history().toString());
           view.putPOJO("unrelated", node.host.unrelatedPeers().stream().map(this::name).toList());
           view.put("slow", node.host.health().slow()).put("safeToStop", safeToStop());

@@ -55,7 +55,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -120,7 +119,7 @@ class RestoreTest {
                 "greet",
                 (input, done) -> done.get(number) == 0,
                 (input, done) -> new Door.Count().to("hall"));
-            return plan.step("knock", (input, done) -> new Door.Knock().to("back"));
+            return plan.step("knock", (input, done) -> new Door.Knock(done.id()).to("back"));
           });
 
   private static final Saga<Basket, Boolean> ROUND =
@@ -130,8 +129,8 @@ class RestoreTest {
           plan -> {
             plan.each(
                 "doors",
-                in -> in.items().stream().flatMap(door -> Stream.of(door, door)).toList(),
-                door -> new Door.Knock().to(door));
+                in -> in.items().stream().flatMap(door -> Stream.of(door + 1, door + 2)).toList(),
+                knock -> new Door.Knock(knock).to(knock.substring(0, 1)));
             return plan.awaitSignal("go", Boolean.class, Duration.ofMinutes(1));
           });
 
@@ -166,6 +165,11 @@ class RestoreTest {
 
     record Scan(String item) implements ExternalStep<Till, String> {
       @Override
+      public @Nullable String callName() {
+        return item.equals("nameless") ? null : item;
+      }
+
+      @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
         till.keys.add(item + " under " + attempt.idempotencyKey());
         return CompletableFuture.completedStage("ok");
@@ -177,26 +181,27 @@ class RestoreTest {
       }
     }
 
-    record Ring() implements Action<Till, String> {
+    /** It has no name. */
+    record Buzz() implements Action<Till, String> {
       @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
         return till.note(attempt);
       }
     }
 
-    record RingOnce() implements Action<Till, String> {
+    record Ring(String callName) implements Action<Till, String> {
       @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
-        return CompletableFuture.failedStage(new IOException("no answer"));
-      }
-
-      @Override
-      public Retry retry(Retry usual) {
-        return usual.withMaxAttempts(1);
+        return till.note(attempt);
       }
     }
 
     record Weigh(String item) implements Action<Till, String> {
+      @Override
+      public String callName() {
+        return item;
+      }
+
       @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
         return new Scan(item).run(till, attempt);
@@ -204,7 +209,7 @@ class RestoreTest {
     }
 
     /** It succeeds at its second attempt, some minutes after its first. */
-    record Peek() implements Action<Till, String> {
+    record Peek(String callName) implements Action<Till, String> {
       @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
         return attempt.number() == 1
@@ -247,14 +252,14 @@ class RestoreTest {
 
   record Door(int rings) {
     @Exposed
-    record Press() implements Event<Door> {
+    record Press(String id) implements Event<Door> {
       @Override
       public Door apply(Door door, Turn<Door> turn) {
         if (door.rings == 0) {
           turn.cancel("silence");
         }
-        turn.call(new Till.Ring());
-        turn.call(new Till.Ring());
+        turn.call(new Till.Ring(id + "/1"));
+        turn.call(new Till.Ring(id + "/2"));
         return new Door(door.rings + 2);
       }
     }
@@ -269,38 +274,59 @@ class RestoreTest {
     }
 
     /** Its callback makes a second call. */
-    record Knock() implements Step<Door> {
+    record Knock(String name) implements Step<Door> {
       @Override
       public Door apply(Door door, Turn<Door> turn) {
-        turn.call(new Till.Ring(), new Rung());
+        turn.call(new Till.Ring(name), new Rung(name + "/rung"));
         return door;
       }
 
       @Override
       public Door undo(Door door, Turn<Door> turn) {
-        turn.call(new Till.Ring());
+        turn.call(new Till.Ring(name + "/undo"));
         return door;
       }
     }
 
-    record Rung() implements Callback<Door, String> {
+    record Rung(String name) implements Callback<Door, String> {
       @Override
       public Door apply(Door door, Outcome<String> outcome, Turn<Door> turn) {
-        turn.call(new Till.Ring());
-        return door;
-      }
-
-      @Override
-      public Door unknown(Door door, String reason, Turn<Door> turn) {
-        turn.call(new Till.Ring());
+        turn.call(new Till.Ring(name));
         return door;
       }
     }
 
-    record Heard() implements Callback<Door, Void> {
+    /** Its call, its callback's and that of the event which that sends have no names. */
+    @Exposed
+    record Mumble() implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.call(new Till.Buzz(), new Mumbled());
+        return door;
+      }
+    }
+
+    record Mumbled() implements Callback<Door, String> {
+      @Override
+      public Door apply(Door door, Outcome<String> outcome, Turn<Door> turn) {
+        turn.call(new Till.Buzz());
+        turn.send(new Echo(), "next door");
+        return door;
+      }
+    }
+
+    record Echo() implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.call(new Till.Buzz());
+        return door;
+      }
+    }
+
+    record Heard(String name) implements Callback<Door, Void> {
       @Override
       public Door apply(Door door, Outcome<Void> outcome, Turn<Door> turn) {
-        turn.call(new Till.Ring());
+        turn.call(new Till.Ring(name));
         return door;
       }
     }
@@ -310,20 +336,20 @@ class RestoreTest {
     record Order() implements Event<Door> {
       @Override
       public Door apply(Door door, Turn<Door> turn) {
-        turn.start(BUY, "ordered", true, new Rung());
-        turn.start(BUY, "ordered", true, new Rung());
-        turn.signal(BUY, "ordered", "go", true, new Heard());
-        turn.signal(BUY, "ordered", "go", true, new Heard());
-        turn.cancel(BUY, "absent", new Heard());
+        turn.start(BUY, "ordered", true, new Rung("start 1"));
+        turn.start(BUY, "ordered", true, new Rung("start 2"));
+        turn.signal(BUY, "ordered", "go", true, new Heard("go 1"));
+        turn.signal(BUY, "ordered", "go", true, new Heard("go 2"));
+        turn.cancel(BUY, "absent", new Heard("cancel"));
         return door;
       }
     }
 
     @Exposed
-    record Visit() implements Event<Door> {
+    record Visit(String guest) implements Event<Door> {
       @Override
       public Door apply(Door door, Turn<Door> turn) {
-        turn.start(VISIT, "visitor", true, new Rung());
+        turn.start(VISIT, "visitor", true, new Rung(guest));
         return door;
       }
     }
@@ -333,7 +359,7 @@ class RestoreTest {
     record Ask() implements Event<Door> {
       @Override
       public Door apply(Door door, Turn<Door> turn) {
-        turn.call(new Till.Ring(), new Answered());
+        turn.call(new Till.Ring("ask"), new Answered());
         return door;
       }
     }
@@ -341,8 +367,8 @@ class RestoreTest {
     record Answered() implements Callback<Door, String> {
       @Override
       public Door apply(Door door, Outcome<String> outcome, Turn<Door> turn) {
-        turn.start(VISIT, "visitor", true, new Rung());
-        turn.cancel(BUY, "absent", new Heard());
+        turn.start(VISIT, "visitor", true, new Rung("visit"));
+        turn.cancel(BUY, "absent", new Heard("cancel"));
         return door;
       }
     }
@@ -351,8 +377,8 @@ class RestoreTest {
     record Poll() implements Event<Door> {
       @Override
       public Door apply(Door door, Turn<Door> turn) {
-        turn.call(new Till.Peek(), new Polled());
-        return door;
+        turn.call(new Till.Peek("poll " + door.rings), new Polled());
+        return new Door(door.rings + 1);
       }
     }
 
@@ -367,16 +393,7 @@ class RestoreTest {
     record Quit() implements Event<Door> {
       @Override
       public Door apply(Door door, Turn<Door> turn) {
-        turn.cancel(BUY, "ordered", new Heard());
-        return door;
-      }
-    }
-
-    @Exposed
-    record Try() implements Event<Door> {
-      @Override
-      public Door apply(Door door, Turn<Door> turn) {
-        turn.call(new Till.RingOnce(), new Rung());
+        turn.cancel(BUY, "ordered", new Heard("cancel"));
         return door;
       }
     }
@@ -414,7 +431,7 @@ class RestoreTest {
     record Forward(String to) implements Event<Door> {
       @Override
       public Door apply(Door door, Turn<Door> turn) {
-        turn.send(new Press(), to);
+        turn.send(new Press("forwarded"), to);
         return door;
       }
     }
@@ -456,8 +473,8 @@ class RestoreTest {
                     "knock",
                     Boolean.class,
                     plan -> {
-                      plan.step("first", (in, done) -> new Door.Knock().to("back"));
-                      plan.step("second", (in, done) -> new Door.Knock().to("back"));
+                      plan.step("first", (in, done) -> new Door.Knock("first").to("back"));
+                      plan.step("second", (in, done) -> new Door.Knock("second").to("back"));
                       return plan.awaitSignal("go", Boolean.class, Duration.ofMinutes(1));
                     }))
             .saga(
@@ -501,7 +518,7 @@ class RestoreTest {
   }
 
   private void press(String key) {
-    ask(Request.call("door", "front", "press", Json.write(new Door.Press()), key));
+    ask(Request.call("door", "front", "press", Json.write(new Door.Press(key)), key));
   }
 
   private void write() {
@@ -518,6 +535,14 @@ class RestoreTest {
 
   private String stalled() {
     return ask(new Request.ListStalled(0, "", 10)).toString();
+  }
+
+  private void endRecovery() {
+    cluster.topology().shards().forEach(shard -> ask(new Request.EndRecovery(shard.id(), 0)));
+  }
+
+  private void repeat(String type, String key, String call) {
+    ask(Request.resolve(type, key, call, Json.write(Map.of("applied", false, "repeat", true))));
   }
 
   private void restoreAndRelease(Snapshot backup, Duration later) {
@@ -556,30 +581,8 @@ class RestoreTest {
 
   @Test
   void andFromASagasCallbackThoughItsStarterHadNoKey() throws IOException {
-    assertRepeatKeepsKeys(2, () -> tell("visit", ""));
-  }
-
-  @Test
-  void andFromTheCallbackOfACallEachTimeThatItGivesUp() throws IOException {
     assertRepeatKeepsKeys(
-        3,
-        () -> {
-          tell("try", "k");
-          ask(Request.retry("door", "front"));
-          String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
-          pass(Duration.ofMinutes(1));
-          byte[] repeat = Json.write(Map.of("applied", false, "repeat", true));
-          ask(Request.resolve("door", "front", call, repeat));
-        });
-  }
-
-  @Test
-  void callbacksOfARequestThatIsReusedAfterItsRetentionGetNewKeys() {
-    for (int day = 0; day < 2; day++) {
-      tell("order", "k");
-      pass(RETENTION.plusMinutes(1));
-    }
-    assertThat(keys).hasSize(12).doesNotHaveDuplicates();
+        2, () -> ask(Request.call("door", "front", "visit", Json.write(new Door.Visit("g")), "")));
   }
 
   private void tell(String handler, String key) {
@@ -624,13 +627,11 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail("A handler's calls of one action are numbered as it makes them")
   void aHandlersCallsKeepTheirKeysThoughTheRepeatsSetIsInAnotherOrder() throws IOException {
     assertEachItemKeepsItsKey(body -> Request.call("door", "front", "deliver", body, "k"));
   }
 
   @Test
-  @ExpectedToFail("Calls that may hold an earlier result are numbered as they were planned")
   void soDoThoseOfAStepThatUsesAnEarlierResult() throws IOException {
     assertEachItemKeepsItsKey(body -> Request.start("countAndScan", "s", body, 5000));
   }
@@ -678,7 +679,7 @@ class RestoreTest {
   void aRepeatAfterTheReleaseIsInDoubtButANewPurchaseIsNotHeld() throws IOException {
     Snapshot backup = backUp();
     buy("lost");
-    restoreAndRelease(backup, Duration.ofHours(22));
+    restoreAndRelease(backup, Duration.ofHours(21));
     troubles.add(new Refusal("bad token"));
     buy("lost");
     buy("new");
@@ -691,10 +692,10 @@ class RestoreTest {
   void aRepeatIsNotSentOnceTheServiceMayHaveForgottenItsFirst() throws IOException {
     Snapshot backup = backUp();
     buy("lost");
-    restoreAndRelease(backup, Duration.ofHours(23));
+    restoreAndRelease(backup, Duration.ofHours(21));
     troubles.addAll(Collections.nCopies(100_000, new IOException("outage")));
     buy("lost");
-    pass(Duration.ofHours(2));
+    pass(Duration.ofHours(4));
     troubles.clear();
     keys.clear();
     pass(Duration.ofHours(1));
@@ -703,13 +704,11 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail("A repeat can't be told from a new purchase, whose call is given ten minutes")
   void norIsOneThatComesInTheLastMinutesOfItsKeysLife() throws IOException {
     assertNoForgottenKeyIsSent(Duration.ofMinutes(118));
   }
 
   @Test
-  @ExpectedToFail("A repeat can't be told from a new purchase, whose call is given ten minutes")
   void norOneThatComesLater() throws IOException {
     assertNoForgottenKeyIsSent(Duration.ofHours(3));
   }
@@ -748,8 +747,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "A restore dates the backup's calls and sagas, but not the callbacks of its messages")
   void norThatOfTheCallbackOfACancelThatWasWaitingInTheBackup() throws IOException {
     keyLifetime = Duration.ofHours(1);
     String door = doorCutOffFrom(new Address("buy", "ordered"));
@@ -798,13 +795,38 @@ class RestoreTest {
   }
 
   @Test
-  void doubtEndsWithTheKeysThatTheBackupHeld() throws IOException {
+  void onlyTheOperatorEndsTheDoubt() throws IOException {
     restoreAndRelease(backUp(), Duration.ZERO);
-    pass(RETENTION.plusMinutes(1));
+    pass(RETENTION.multipliedBy(3));
+    buy("early");
+    assertThat(keys).isEmpty();
+
+    endRecovery();
     troubles.add(new Refusal("bad token"));
     buy("new");
-
     assertThat(status("buy", "new")).isEqualTo("compensated");
+    assertThat(status("buy", "early")).isEqualTo("running");
+    assertThat(applyCalls("forget its key")).isOne();
+  }
+
+  @Test
+  void theRecoveryCannotEndWhileCallsAreHeld() throws IOException {
+    restore(backUp(), Duration.ZERO);
+
+    assertThat(cluster.ask(cluster.node(0), new Request.EndRecovery(0, 0)).status()).isEqualTo(409);
+    assertThat(ask(new Request.ReleaseCalls(0)).path("recovering").asInt()).isOne();
+  }
+
+  @Test
+  void aReleaseSaysWhenCallsWillStop() throws IOException {
+    Snapshot backup = backUp();
+    long stopsAt = cluster.time().trueMillis() + keyLifetime.toMillis() / 10 * 9;
+    restore(backup, Duration.ofHours(1));
+
+    assertThat(ask(new Request.ReleaseCalls(0)).path("recoveryDeadlineMillis").asLong())
+        .isBetween(stopsAt - 10_000, stopsAt);
+    endRecovery();
+    assertThat(ask(new Request.ReleaseCalls(0)).path("recovering").asInt()).isZero();
   }
 
   @Test
@@ -849,7 +871,7 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail("The backup has no trace of an operator's later repeat")
+  @ExpectedToFail("A repeat has a new key")
   void aCallThatAnOperatorRepeatedAfterTheBackupIsNotAppliedAgain() throws IOException {
     troubles.addAll(Collections.nCopies(1000, new IOException("outage")));
     press();
@@ -860,12 +882,13 @@ class RestoreTest {
         Request.resolve(
             "door", "front", call, Json.write(Map.of("applied", false, "repeat", true))));
     troubles.clear();
+    keys.clear();
     pass(Duration.ofMinutes(10));
-    assertThat(keys).contains(call + "-r1");
+    List<String> applied = List.copyOf(keys);
     restoreAndRelease(backup, Duration.ofMinutes(1));
     pass(Duration.ofMinutes(10));
 
-    assertThat(keys).doesNotContain(call);
+    assertThat(keys).hasSize(2).containsExactlyInAnyOrderElementsOf(applied);
   }
 
   @Test
@@ -883,6 +906,7 @@ class RestoreTest {
   void aSecondRestoreKeepsTheDoubtOfTheFirst() throws IOException {
     ask(Request.start("buy", "slow", Json.write(true), 0));
     restoreAndRelease(backUp(), Duration.ofDays(3));
+    endRecovery();
     restoreAndRelease(backUp(), Duration.ZERO);
     ask(Request.signal("buy", "slow", "go", Json.write(true)));
 
@@ -893,6 +917,7 @@ class RestoreTest {
   @Test
   void anOperatorsRetryDoesNotDateANewActionToTheBackup() throws IOException {
     restoreAndRelease(backUp(), Duration.ofDays(2));
+    endRecovery();
     write();
     pass(Duration.ofHours(3));
     ask(Request.retry("door", "front"));
@@ -917,148 +942,95 @@ class RestoreTest {
   }
 
   @Test
-  void aRepeatGetsItsOldKeysForTheWholeRetentionAfterTheRelease() throws IOException {
-    buy("early");
-    pass(Duration.ofHours(11));
+  void aRepeatGetsItsOldKeysHoweverLateItComes() throws IOException {
     Snapshot backup = backUp();
     buy("lost");
+    press();
     List<String> before = List.copyOf(keys);
+
     restoreAndRelease(backup, Duration.ofHours(2));
+    endRecovery();
     backUp();
-    pass(Duration.ofHours(20));
-
+    pass(RETENTION.multipliedBy(40));
     buy("lost");
-    assertThat(keys).containsExactly(before.getLast());
+    press();
 
-    buy("early");
-    assertThat(keys).as("its retention has passed").hasSize(2).doesNotContain(before.getFirst());
-  }
-
-  @Test
-  void aLaterBackupDoesNotCostAnEarlierOneItsKeys() throws IOException {
-    buy("early");
-    pass(Duration.ofHours(11));
-    Snapshot backup = backUp();
-    pass(Duration.ofHours(2));
-    backUp();
-    assertARepeatKeepsItsKey(backup);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {21, 22, 23, 24})
-  void theLatestOfRegularBackupsHasTheKeysOfAllThatFollowedIt(int hours) throws IOException {
-    buy("early");
-    pass(Duration.ofMinutes(30));
-    Snapshot backup = backUp();
-    for (int i = 0; i < hours; i++) {
-      pass(Duration.ofHours(1));
-      backup = backUp();
-    }
-    pass(Duration.ofMinutes(59));
-    assertARepeatKeepsItsKey(backup);
-  }
-
-  /** The hours before each backup, and then those before the purchase. */
-  @ParameterizedTest
-  @ValueSource(strings = {"4 21", "4 24 24 23", "3 8 4 4 7", "1 8 16 8 16 8 15"})
-  void theLatestBackupHasTheKeysUntilTheNextIsDue(String schedule) throws IOException {
-    assertTheLatestBackupHasTheKeys(schedule);
-  }
-
-  @Test
-  void aTrialBackupDoesNotCostTheFirstNightlyOneItsKeys() throws IOException {
-    assertTheLatestBackupHasTheKeys("4 8 23");
-  }
-
-  @Test
-  void anEveningBackupDoesNotCostTheNextNightlyOneItsKeys() throws IOException {
-    assertTheLatestBackupHasTheKeys("4 24 21 3 23");
-  }
-
-  private void assertTheLatestBackupHasTheKeys(String schedule) throws IOException {
-    List<Duration> waits =
-        Stream.of(schedule.split(" ")).map(Long::valueOf).map(Duration::ofHours).toList();
-    buy("early");
-    pass(waits.getFirst());
-    Snapshot backup = backUp();
-    for (Duration wait : waits.subList(1, waits.size() - 1)) {
-      pass(wait.minusHours(2));
-      buy("trade-" + keys.size());
-      pass(Duration.ofHours(2));
-      backup = backUp();
-    }
-    pass(waits.getLast());
-    assertARepeatKeepsItsKey(backup);
-  }
-
-  @Test
-  void anExtraBackupDoesNotCostTheNightlyOneItsKeys() throws IOException {
-    backUp();
-    pass(Duration.ofHours(24));
-    Snapshot nightly = backUp();
-    pass(Duration.ofHours(4));
-    backUp();
-    assertARepeatKeepsItsKey(nightly);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aRepeatIsHeldIfItsIdMayHaveBeenUsedTwiceSinceTheBackup(boolean beforeTheRelease)
-      throws IOException {
-    Snapshot backup = backUp();
-    buy("lost");
-    pass(RETENTION.plusHours(1));
-    buy("lost");
-    restore(backup, Duration.ofMinutes(1));
-    if (beforeTheRelease) {
-      buy("lost");
-    }
-    ask(new Request.ReleaseCalls(0));
-    pass(beforeTheRelease ? Duration.ofMinutes(3) : RETENTION.minusHours(1));
-    buy("lost");
-
-    assertThat(keys).isEmpty();
-    assertThat(stalled()).contains("under another key");
-
-    pass(RETENTION);
-    buy("new");
-    assertThat(status("buy", "new")).isEqualTo("completed");
-  }
-
-  @Test
-  void aRepeatIsHeldIfTheOldClusterWasHoldingCallsWhenItWasBackedUp() throws IOException {
-    restoreAndRelease(backUp(), RETENTION.plusHours(1));
-    pass(RETENTION.minusHours(3));
-    Snapshot backup = backUp();
-    pass(Duration.ofHours(1));
-    buy("lost"); // It is held, and an operator may let it through under another key.
-    restoreAndRelease(backup, Duration.ofMinutes(1));
-    pass(Duration.ofHours(4));
-    buy("lost");
-
-    assertThat(keys).isEmpty();
-    assertThat(stalled()).contains("under another key");
+    assertThat(keys).containsExactlyInAnyOrderElementsOf(before);
   }
 
   @Test
   void theCallbackOfAHeldCallIsHeldTooHoweverLateThatIsResolved() throws IOException {
-    restoreAndRelease(backUp(), RETENTION.plusHours(1));
-    ask(Request.start("callBy", "lost", Json.write(true), 0));
-    String key =
-        Pattern.compile("[0-9a-f]{24}-0").matcher(stalled()).results().toList().getFirst().group();
+    restoreAndRelease(backUp(), Duration.ZERO);
+    tell("mumble", "k");
+    endRecovery();
     pass(RETENTION.plusHours(1));
 
-    byte[] applied = Json.write(Map.of("applied", true, "result", "ok"));
-    ask(new Request.Resolve(new Address("door", "back"), key, applied));
-
+    assertThat(applyCalls("under another key")).isOne();
+    assertThat(applyCalls("under another key")).as("the callback's, and its event's").isEqualTo(2);
     assertThat(keys).isEmpty();
-    assertThat(stalled()).contains("under another key");
   }
 
   @Test
-  void soAreTheSagaThatSuchACallbackStartsAndTheirCallbacks() throws IOException {
+  void butWhatFollowsACallThatWasNotAppliedIsNew() throws IOException {
+    restoreAndRelease(backUp(), Duration.ZERO);
+    tell("mumble", "k");
+    repeat("door", "front", ask(new Request.ListStalled(0, "", 10)).findValue("call").asString());
+
+    assertThat(keys).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedToFail("A repeat has a new key")
+  void unlessItIsRefusedAsItMayHaveBeenBefore() throws IOException {
+    restoreAndRelease(backUp(), Duration.ZERO);
+    tell("mumble", "k");
+    troubles.add(new Refusal("declined"));
+    repeat("door", "front", ask(new Request.ListStalled(0, "", 10)).findValue("call").asString());
+
+    assertThat(keys).hasSize(1);
+    assertThat(applyCalls("under another key")).isEqualTo(2);
+  }
+
+  @Test
+  void aCallWithNoNameIsSentIfTheBackupHasItsKey() throws IOException {
+    troubles.addAll(Collections.nCopies(1000, new IOException("outage")));
+    tell("mumble", "k");
+    String key = keys.getLast();
+    Snapshot backup = backUp();
+    troubles.clear();
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+
+    assertThat(keys).containsExactly(key);
+    assertThat(applyCalls("under another key")).as("those that follow it").isEqualTo(2);
+  }
+
+  @Test
+  void oneOfAStepsCallsIsHeldIfItHasNoNameThoughItIsAlone() throws IOException {
+    restoreAndRelease(backUp(), Duration.ZERO);
+    ask(Request.start("scan", "s", Json.write(Map.of("items", List.of("nameless"))), 0));
+
+    assertThat(keys).isEmpty();
+    assertThat(applyCalls("under another key")).isOne();
+    assertThat(status("scan", "s")).isEqualTo("completed");
+  }
+
+  @Test
+  void soIsItsUndo() throws IOException {
+    restoreAndRelease(backUp(), Duration.ZERO);
+    ask(Request.start("scan", "s", Json.write(Map.of("items", List.of("nameless"))), 0));
+    ask(Request.cancel("scan", "s"));
+
+    assertThat(applyCalls("under another key")).as("the call").isOne();
+    assertThat(applyCalls("under another key")).as("its undo").isOne();
+    assertThat(keys).isEmpty();
+    assertThat(status("scan", "s")).isEqualTo("compensated");
+  }
+
+  @Test
+  void aSagaThatADoubtedCallbackStartsIsListedTooAndSoAreTheirCallbacks() throws IOException {
     restoreAndRelease(backUp(), RETENTION.plusHours(1));
     tell("ask", "k");
+    endRecovery();
     pass(RETENTION.plusHours(1));
 
     assertThat(applyHeldCalls()).as("the request's own call").isOne();
@@ -1070,8 +1042,8 @@ class RestoreTest {
   @Test
   void soAreTheUndosOfAHeldSagasSteps() throws IOException {
     restoreAndRelease(backUp(), RETENTION.plusHours(1));
-    pass(RETENTION.minusSeconds(30));
     ask(Request.start("knock", "k", Json.write(true), 0));
+    endRecovery();
     pass(Duration.ofMinutes(10));
 
     assertThat(status("knock", "k")).isEqualTo("compensated");
@@ -1080,7 +1052,7 @@ class RestoreTest {
   }
 
   private int applyHeldCalls() {
-    return applyCalls("under another key");
+    return applyCalls("forget its key");
   }
 
   private int applyCalls(String reason) {
@@ -1099,35 +1071,9 @@ class RestoreTest {
   }
 
   @Test
-  void aHeldPurchaseWaitsAndGoesOnOnceTheOperatorAcceptsNewKeys() throws IOException {
-    Snapshot backup = backUp();
-    pass(Duration.ofHours(23));
-    buy("lost");
-    press();
-    List<String> before = List.copyOf(keys);
-    restore(backup, Duration.ofHours(2));
-    JsonNode release = ask(new Request.ReleaseCalls(0));
-    buy("lost");
-    press();
-    pass(Duration.ofMinutes(8));
-
-    assertThat(release.path("heldUntil").asLong(0) - release.path("heldFrom").asLong(0))
-        .isBetween(Duration.ofHours(25).toMillis(), Duration.ofHours(25).plusMinutes(1).toMillis());
-    assertThat(release.path("otherKeysBefore").asLong(-1)).isZero();
-    assertThat(keys).isEmpty();
-    assertThat(status("buy", "lost")).isEqualTo("running");
-
-    assertThat(ask(new Request.ReleaseCalls(0, true)).has("heldUntil")).isFalse();
-    assertThat(keys).containsExactlyInAnyOrderElementsOf(before);
-    assertThat(status("buy", "lost")).isEqualTo("completed");
-    buy("new");
-    assertThat(status("buy", "new")).isEqualTo("completed");
-  }
-
-  @Test
-  void soItDoesAfterAnHourIfItsServiceKeepsKeysForAWeek() throws IOException {
+  void aRepeatFlowsAfterADayIfItsServiceKeepsKeysForAWeek() throws IOException {
     keyLifetime = Duration.ofDays(7);
-    List<String> before = holdARepeatForAnHour();
+    List<String> before = repeatAfterADay();
 
     assertThat(keys).hasSize(3).containsExactlyInAnyOrderElementsOf(before);
     assertThat(status("buy", "lost")).isEqualTo("completed");
@@ -1135,7 +1081,7 @@ class RestoreTest {
 
   @Test
   void butOtherwiseItIsThenListedAndGoesOnOnceItIsResolved() throws IOException {
-    holdARepeatForAnHour();
+    repeatAfterADay();
 
     assertThat(status("buy", "lost")).isEqualTo("running");
     assertThat(applyCalls("forget its key")).isEqualTo(3);
@@ -1143,8 +1089,8 @@ class RestoreTest {
     assertThat(keys).isEmpty();
   }
 
-  /** Ends the hold, and gives the keys that the old cluster had used. */
-  private List<String> holdARepeatForAnHour() throws IOException {
+  /** Gives the keys that the old cluster had used. */
+  private List<String> repeatAfterADay() throws IOException {
     Snapshot backup = backUp();
     pass(Duration.ofHours(23));
     buy("lost");
@@ -1154,8 +1100,6 @@ class RestoreTest {
     buy("lost");
     press();
     pass(Duration.ofHours(1));
-    assertThat(keys).isEmpty();
-    ask(new Request.ReleaseCalls(0, true));
     return before;
   }
 
@@ -1165,9 +1109,9 @@ class RestoreTest {
     buy("new");
     pass(Duration.ofHours(1));
     String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
-    ask(Request.resolve("buy", "new", call, Json.write(Map.of("applied", false, "repeat", true))));
+    repeat("buy", "new", call);
 
-    assertThat(keys).containsExactly(call + "-r1");
+    assertThat(keys).singleElement().asString().startsWith(call);
     assertThat(status("buy", "new")).isEqualTo("completed");
   }
 
@@ -1203,18 +1147,24 @@ class RestoreTest {
     pass(Duration.ofMinutes(2));
 
     assertThat(applyCalls("forget its key")).as("the backup's own call").isOne();
-    ask(new Request.ReleaseCalls(0, true));
+    endRecovery();
     assertThat(applyCalls("forget its key")).as("the saga's, and the cancel's").isEqualTo(2);
     assertThat(applyCalls("forget its key")).as("that of the saga's callback").isOne();
     assertThat(keys).isEmpty();
   }
 
   @Test
-  void anEndlessChainOfCallbacksOutlivesTheBackupsKeys() throws IOException {
+  void anEndlessChainOfCallbacksStallsOnce() throws IOException {
     tell("poll", "k");
     restoreAndRelease(backUp(), Duration.ofHours(1));
-    pass(RETENTION.plusHours(3));
+    endRecovery();
+    pass(RETENTION);
+    assertThat(keys).hasSizeGreaterThan(40);
+    assertThat(stalled()).contains("forget its key");
 
+    repeat("door", "front", ask(new Request.ListStalled(0, "", 10)).findValue("call").asString());
+    keys.clear();
+    pass(RETENTION);
     assertThat(stalled()).doesNotContain("forget its key");
     assertThat(keys).hasSizeGreaterThan(40);
   }
@@ -1222,6 +1172,7 @@ class RestoreTest {
   @Test
   void aNewPurchaseOutlastsAShortOutageThoughTheBackupIsOlderThanItsKeys() throws IOException {
     restoreAndRelease(backUp(), Duration.ofHours(23));
+    endRecovery();
     troubles.addAll(Collections.nCopies(1000, new IOException("outage")));
     tell("ask", "k");
     pass(Duration.ofMinutes(5));
@@ -1236,6 +1187,7 @@ class RestoreTest {
   void andHasTheWholeOfAShortKeyLifetime() throws IOException {
     keyLifetime = Duration.ofMinutes(5);
     restoreAndRelease(backUp(), Duration.ofHours(1));
+    endRecovery();
     troubles.addAll(Collections.nCopies(1000, new IOException("outage")));
     press();
     pass(Duration.ofMinutes(2));
@@ -1247,66 +1199,22 @@ class RestoreTest {
   }
 
   @Test
-  void endingTheHoldSendsNoCallWhoseKeyMayHaveBeenForgottenMeanwhile() throws IOException {
-    Snapshot backup = backUp();
-    pass(Duration.ofHours(14));
-    tell("ask", "k");
-    restoreAndRelease(backup, Duration.ofHours(11));
-    tell("ask", "k");
-    pass(Duration.ofHours(14));
-    ask(new Request.ReleaseCalls(0, true));
-
-    assertThat(applyCalls("forget its key")).as("the request's own call").isOne();
-    assertThat(applyCalls("forget its key")).as("those that it leads to").isEqualTo(2);
-    assertThat(keys).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("The end of a saga is named by the saga, and a refused start by its request")
   void aStartsCallbackKeepsItsKeysWhetherOrNotItIsRefused() throws IOException {
     Snapshot backup = backUp();
-    tell("visit", "first");
+    visit("first");
     keys.clear();
-    tell("visit", "second");
+    visit("second");
     List<String> before = List.copyOf(keys);
+
     restoreAndRelease(backup, Duration.ofMinutes(1));
-    tell("visit", "second");
+    visit("second");
 
     assertThat(before).hasSize(1);
     assertThat(keys).hasSize(2).containsAll(before);
   }
 
-  @Test
-  void acceptingNewKeysHoldsForOneRestoreAndWhatCameBeforeIt() throws IOException {
-    restoreAndRelease(backUp(), RETENTION.plusHours(1));
-    ask(Request.start("buy", "slow", Json.write(true), 0));
-    ask(new Request.ReleaseCalls(0, true));
-    restoreAndRelease(backUp(), Duration.ZERO);
-    ask(Request.signal("buy", "slow", "go", Json.write(true)));
-    assertThat(status("buy", "slow")).isEqualTo("completed");
-
-    restore(backUp(), RETENTION.plusHours(1));
-    assertThat(ask(new Request.ReleaseCalls(0)).path("otherKeysBefore").asLong(0))
-        .as("an era began")
-        .isPositive();
-    buy("new");
-    assertThat(keys).isEmpty();
-    assertThat(stalled()).contains("under another key");
-  }
-
-  @Test
-  void aLongerRetentionDoesNotHideThatTheOldClusterMayHaveUsedAnIdTwice() throws IOException {
-    Snapshot backup = backUp();
-    buy("lost");
-    pass(RETENTION.plusHours(1));
-    buy("lost");
-    settings =
-        new Settings(RETENTION.multipliedBy(2), settings.checkpointBytes(), settings.queueWindow());
-    restoreAndRelease(backup, Duration.ofMinutes(1));
-    buy("lost");
-
-    assertThat(keys).isEmpty();
-    assertThat(stalled()).contains("under another key");
+  private void visit(String guest) {
+    ask(Request.call("door", "front", "visit", Json.write(new Door.Visit(guest)), guest));
   }
 
   @Test
@@ -1334,8 +1242,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "A callback's keys depend on its actions' names, and not on the outcome or their bodies")
   void aCallForAnotherOutcomesPurposeHasItsOwnKey() throws IOException {
     ask(Request.start("buy", "ordered", Json.write(true), 0));
     Snapshot backup = backUp();
@@ -1353,11 +1259,11 @@ class RestoreTest {
   void soDoesThatOfASagaThatEndsTheOtherWay() throws IOException {
     Snapshot backup = backUp();
     troubles.add(new Refusal("declined"));
-    tell("visit", "k");
+    visit("k");
     List<String> before = List.copyOf(keys);
     assertThat(status("visit", "visitor")).isEqualTo("compensated");
     restoreAndRelease(backup, Duration.ZERO);
-    tell("visit", "k");
+    visit("k");
 
     assertThat(status("visit", "visitor")).isEqualTo("completed");
     assertThat(keys).hasSize(2).isEqualTo(before);
@@ -1377,6 +1283,7 @@ class RestoreTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aBackupThatIsDaysOldHasThemToo(boolean laterBackups) throws IOException {
+    keyLifetime = Duration.ofDays(7);
     Snapshot first = backUp();
     for (int night = 0; night < 3; night++) {
       pass(RETENTION);
@@ -1387,7 +1294,7 @@ class RestoreTest {
     buy("lost");
     String key = keys.getLast();
     restore(first, Duration.ofMinutes(1));
-    ask(new Request.ReleaseCalls(0, true));
+    ask(new Request.ReleaseCalls(0));
     buy("lost");
 
     assertThat(keys).containsExactly(key);
@@ -1408,74 +1315,16 @@ class RestoreTest {
   }
 
   @Test
-  void aRepeatOfAnIdsSecondUseGetsTheKeysOfThatUse() throws IOException {
-    buy("lost");
-    pass(Duration.ofHours(2));
-    Snapshot backup = backUp();
-    pass(RETENTION.minusHours(1));
-    assertARepeatKeepsItsKey(backup);
-  }
-
-  @Test
-  void anIdThatOnlyTheOldClusterSawIsNewOnceItCannotBeARepeat() throws IOException {
-    Snapshot backup = backUp();
-    buy("lost");
-    String key = keys.getLast();
-    restoreAndRelease(backup, Duration.ofMinutes(1));
-    pass(RETENTION.plusMinutes(1));
-    buy("lost");
-
-    assertThat(keys).hasSize(1).doesNotContain(key);
-  }
-
-  @Test
-  void aBackupOfARestoredClusterHasTheKeysOfItsNextEra() throws IOException {
+  void aBackupOfARestoredClusterHasTheKeysOfWhatFollowsIt() throws IOException {
     restoreAndRelease(backUp(), Duration.ZERO);
+    endRecovery();
     pass(RETENTION.minusHours(1));
     Snapshot backup = backUp();
-    pass(Duration.ofHours(3)); // The next era began two hours ago.
+    pass(Duration.ofHours(3));
     buy("lost");
     String key = keys.getLast();
     restoreAndRelease(backup, Duration.ofMinutes(1));
-    pass(RETENTION.minusHours(1));
-    buy("lost");
-
-    assertThat(keys).containsExactly(key);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {23, 25})
-  void aCallIsHeldIfItsFirstMayHaveComeInEitherOfTwoEras(int hours) throws IOException {
-    restoreAndRelease(backUp(), Duration.ZERO);
-    pass(Duration.ofHours(12));
-    Snapshot backup = backUp();
-    pass(Duration.ofHours(hours - 12));
-    buy("lost");
-    press();
-    restoreAndRelease(backup, Duration.ofHours(2));
-    buy("lost");
-    press();
-    ask(Request.retry("buy", "lost"));
-
-    assertThat(keys).isEmpty();
-    assertThat(stalled()).contains("under another key");
-
-    pass(RETENTION.minusMinutes(30));
-    buy("new");
-    assertThat(keys).hasSize(1);
-    assertThat(status("buy", "new")).isEqualTo("completed");
-  }
-
-  @Test
-  void anEraThatWouldEndSoonAfterTheReleaseWaitsForTheRepeats() throws IOException {
-    buy("early");
-    cluster.time().skip(RETENTION.multipliedBy(32).minusHours(1).toMillis());
-    cluster.time().runFor(10_000);
-    Snapshot backup = backUp();
-    buy("lost");
-    String key = keys.getLast();
-    restoreAndRelease(backup, Duration.ofMinutes(1));
-    pass(Duration.ofHours(20));
+    pass(Duration.ofHours(18));
     buy("lost");
 
     assertThat(keys).containsExactly(key);
@@ -1518,16 +1367,6 @@ class RestoreTest {
     assertThat(keys).containsExactlyInAnyOrderElementsOf(before);
     assertThat(ask(Request.inspect("buy", "lost")).path("status").asString())
         .isEqualTo("completed");
-  }
-
-  @Test
-  void anIdThatIsReusedAfterItsRetentionGetsNewKeys() {
-    for (int day = 0; day < 3; day++) {
-      buy("same");
-      press();
-      new Pace(cluster).advance(RETENTION.plusSeconds(1));
-    }
-    assertThat(keys).hasSize(9).doesNotHaveDuplicates();
   }
 
   @Test

@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Which calls are sent after a restore, when one piece of work leads to another. */
@@ -58,7 +57,7 @@ class RestoredChainsTest {
           Boolean.class,
           plan -> {
             var rest = plan.pointOfNoReturn();
-            rest.action("book", (in, done) -> new Courier.Book());
+            rest.action("book", (in, done) -> new Courier.Book("unused"));
             return rest.action("charge", (in, done) -> new Till.Charge());
           });
 
@@ -98,6 +97,11 @@ class RestoredChainsTest {
   record Till(List<String> keys) {
     record Charge() implements Action<Till, String> {
       @Override
+      public String callName() {
+        return "the shop's only charge";
+      }
+
+      @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
         till.keys.add(attempt.idempotencyKey());
         return CompletableFuture.completedStage("ok");
@@ -105,6 +109,11 @@ class RestoredChainsTest {
     }
 
     record Line(UUID id, int number) implements ExternalStep<Till, String> {
+      @Override
+      public String callName() {
+        return "line " + number;
+      }
+
       @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
         till.keys.add(attempt.idempotencyKey() + " " + number);
@@ -118,7 +127,7 @@ class RestoredChainsTest {
     }
 
     /** It succeeds at its second attempt, some minutes after its first. */
-    record Peek() implements Action<Till, String> {
+    record Peek(String callName) implements Action<Till, String> {
       @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
         return attempt.number() == 1
@@ -136,7 +145,7 @@ class RestoredChainsTest {
   static final class Courier {
     boolean down;
 
-    record Book() implements Action<Courier, String> {
+    record Book(String callName) implements Action<Courier, String> {
       @Override
       public CompletionStage<String> run(Courier courier, Attempt attempt) {
         return courier.down
@@ -151,7 +160,7 @@ class RestoredChainsTest {
     record Poll() implements Event<Shop> {
       @Override
       public Shop apply(Shop shop, Turn<Shop> turn) {
-        turn.call(new Till.Peek(), new Polled());
+        turn.call(new Till.Peek("poll " + shop.polls), new Polled());
         return shop;
       }
     }
@@ -192,22 +201,6 @@ class RestoredChainsTest {
       public Shop apply(Shop shop, Turn<Shop> turn) {
         turn.start(BASKET, "basket", new Booking(0, turn.now()));
         return shop;
-      }
-    }
-
-    @Exposed
-    record Deliver() implements Event<Shop> {
-      @Override
-      public Shop apply(Shop shop, Turn<Shop> turn) {
-        turn.start(DELIVERY, "cart", true, new Delivered());
-        return shop;
-      }
-    }
-
-    record Delivered() implements Callback<Shop, String> {
-      @Override
-      public Shop apply(Shop shop, Outcome<String> outcome, Turn<Shop> turn) {
-        return new Book().apply(shop, turn);
       }
     }
 
@@ -277,7 +270,7 @@ class RestoredChainsTest {
     record Ship() implements Event<Shop> {
       @Override
       public Shop apply(Shop shop, Turn<Shop> turn) {
-        turn.call(new Courier.Book(), new Shipped());
+        turn.call(new Courier.Book("first"), new Shipped());
         return shop;
       }
     }
@@ -285,24 +278,8 @@ class RestoredChainsTest {
     record Shipped() implements Callback<Shop, String> {
       @Override
       public Shop apply(Shop shop, Outcome<String> outcome, Turn<Shop> turn) {
-        turn.call(new Courier.Book(), new Ended());
+        turn.call(new Courier.Book("second"), new Ended());
         return shop;
-      }
-    }
-
-    @Exposed
-    record Track() implements Event<Shop> {
-      @Override
-      public Shop apply(Shop shop, Turn<Shop> turn) {
-        turn.call(new Courier.Book(), shop.polls < 5 ? new Tracked() : new Ended());
-        return new Shop(shop.polls + 1);
-      }
-    }
-
-    record Tracked() implements Callback<Shop, String> {
-      @Override
-      public Shop apply(Shop shop, Outcome<String> outcome, Turn<Shop> turn) {
-        return new Track().apply(shop, turn);
       }
     }
 
@@ -326,19 +303,24 @@ class RestoredChainsTest {
   void aChainOfCallbacksGoesOnAfterAPromptRestore() throws IOException {
     tell("poll", "k");
     restoreAndRelease(backUp(), Duration.ofHours(12));
-    pass(Duration.ofHours(13));
+    pass(Duration.ofHours(9));
+    ask(Request.signal("order", "polled", "shipped", Json.write(true)));
 
-    assertThat(stalled()).doesNotContain("forget its key");
+    assertThat(stalled()).doesNotContain("forget its key", "another key");
+    assertThat(keys).as("the charge of the saga that it has started").hasSize(1);
   }
 
   @Test
-  void soDoesASagaThatItStartsHoweverLateThatCallsOut() throws IOException {
-    tell("poll", "k");
-    restoreAndRelease(backUp(), Duration.ofHours(1));
-    pass(Duration.ofHours(22));
-    ask(Request.signal("order", "polled", "shipped", Json.write(true)));
+  void aSagaIsNewOnceItHasPassedACallThatWasNotApplied() throws IOException {
+    courierKeyLifetime = Duration.ofHours(1);
+    restoreAndRelease(backUp(), Duration.ofDays(2));
+    tell("checkOut", "k");
+    String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
+    ask(
+        Request.resolve(
+            "delivery", "cart", call, Json.write(Map.of("applied", false, "repeat", true))));
 
-    assertThat(keys).hasSize(1);
+    assertThat(keys).as("its next call, and its callback's").hasSize(2);
   }
 
   @Test
@@ -352,25 +334,6 @@ class RestoredChainsTest {
       assertThat(listed.toString()).contains("forget its key");
       ask(Request.resolve("shop", "s", listed.findValue("call").asString(), applied));
     }
-  }
-
-  @Test
-  void butOnlyUntilCallsHaveGoneOnForAsLongAsTheBackupWasOld() throws IOException {
-    courierKeyLifetime = Duration.ofHours(1);
-    courier.down = true;
-    tell("track", "k");
-    restoreAndRelease(backUp(), Duration.ofHours(2));
-    courier.down = false;
-    pass(Duration.ofHours(3));
-    byte[] applied = Json.write(Map.of("applied", true, "result", "ok"));
-    for (int link = 0; link < 2; link++) {
-      String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
-      ask(Request.resolve("shop", "s", call, applied));
-      pass(Duration.ofMinutes(2));
-    }
-
-    assertThat(stalled()).doesNotContain("forget its key");
-    assertThat(keys).as("the charge at the chain's end").hasSize(1);
   }
 
   @Test
@@ -392,13 +355,11 @@ class RestoredChainsTest {
   }
 
   @Test
-  @ExpectedToFail("An event's turn has no name that would tell it from another purchase's")
   void soDoTheyIfAnEventStartsIt() throws IOException {
     assertARepeatKeepsItsKeys("refer");
   }
 
   @Test
-  @ExpectedToFail("It can't be told from a second purchase of the same thing")
   void soDoTheyIfAnotherRequestStartsIt() throws IOException {
     Snapshot backup = backUp();
     tell("book", "first");
@@ -412,19 +373,16 @@ class RestoredChainsTest {
   }
 
   @Test
-  @ExpectedToFail("Nothing tells the turn's time, as a number, from a client's that equals it")
   void soDoTheyIfItHasTheTimeAsANumber() throws IOException {
     assertARepeatKeepsItsKeys("stamp");
   }
 
   @Test
-  @ExpectedToFail("Nothing tells a value that is worked out from the time from any other")
   void soDoTheyIfItHasADeadline() throws IOException {
     assertARepeatKeepsItsKeys("reserve");
   }
 
   @Test
-  @ExpectedToFail("A saga's keys are made from its input, which its handler builds anew")
   void soDoTheyIfItHasACounter() throws IOException {
     Snapshot backup = backUp();
     tell("count", "first");
@@ -447,29 +405,6 @@ class RestoredChainsTest {
   }
 
   @Test
-  void anotherRequestsDatedSagaUnderALostIdHasKeysOfItsOwn() throws IOException {
-    Snapshot backup = backUp();
-    tell("book", "lost");
-    List<String> before = List.copyOf(keys);
-    restoreAndRelease(backup, Duration.ofMinutes(1));
-    tell("book", "new");
-
-    assertThat(keys).hasSize(2).doesNotContainAnyElementsOf(before);
-  }
-
-  @Test
-  void soHasOneThatACallbackStartsForAnotherRequest() throws IOException {
-    Snapshot backup = backUp();
-    tell("deliver", "lost");
-    List<String> before = List.copyOf(keys.subList(1, 3)); // The first is the delivery's own.
-    restoreAndRelease(backup, Duration.ofMinutes(1));
-    tell("deliver", "new");
-
-    assertThat(keys).hasSize(3).doesNotContainAnyElementsOf(before);
-  }
-
-  @Test
-  @ExpectedToFail("Calls are placed by their bodies, which differ in the repeat")
   void aDatedSagasCallsKeepTheirKeysThoughThePlanDerivesThemFromTheTime() throws IOException {
     Snapshot backup = backUp();
     tell("fill", "k");
@@ -478,28 +413,6 @@ class RestoredChainsTest {
     tell("fill", "k");
 
     assertThat(keys).hasSize(8).containsExactlyInAnyOrderElementsOf(before);
-  }
-
-  @Test
-  void anotherDatedPurchaseUnderALostIdHasKeysOfItsOwn() throws IOException {
-    Snapshot backup = backUp();
-    tell("book", "k");
-    List<String> before = List.copyOf(keys);
-    restoreAndRelease(backup, Duration.ofMinutes(1));
-    tell("skip", "other");
-    tell("book", "k");
-
-    assertThat(keys).hasSize(2).doesNotContainAnyElementsOf(before);
-  }
-
-  @Test
-  void soHasThatOfARequestThatIsReusedAfterItsRetention() {
-    for (int day = 0; day < 3; day++) {
-      tell("book", "k");
-      pass(Duration.ofHours(25));
-    }
-
-    assertThat(keys).hasSize(6).doesNotHaveDuplicates();
   }
 
   @Test
@@ -518,7 +431,6 @@ class RestoredChainsTest {
   }
 
   @Test
-  @ExpectedToFail("After a prompt restore, each later link has ten minutes of its own")
   void aLaterLinkThatAnOutageHasDelayedSendsNoForgottenKey() throws IOException {
     courier.down = true;
     tell("ship", "k");
@@ -537,7 +449,6 @@ class RestoredChainsTest {
   }
 
   @Test
-  @ExpectedToFail("Each call of a repeat has ten minutes, however long an earlier one took")
   void aRepeatThatAnotherServiceHasDelayedSendsNoForgottenKey() throws IOException {
     Snapshot backup = backUp();
     ask(Request.start("delivery", "lost", Json.write(true), 0));

@@ -71,6 +71,9 @@ class BackupTest {
         assertThat(restored.runSaga("checkout/lost", CART)).isEqualTo("completed");
         assertThat(restored.runSaga("checkout/new", CART)).isEqualTo("completed");
         assertThat(old.providerSummary().path("netAmount").asInt()).isEqualTo(4 * 7);
+        assertThat(Cli.run("status", "--dir", dir).out()).contains("RECOVERING", "in force: 30h");
+        Cli.succeed("end-recovery", "--dir", dir);
+        assertThat(Cli.run("status", "--dir", dir).out()).doesNotContain("RECOVERING");
         assertThat(Cli.run("backup", "--dir", dir, "--to", backups).err())
             .contains("another cluster");
       }

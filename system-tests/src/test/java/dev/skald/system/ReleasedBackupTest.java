@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.json.Json;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Restores a backup of Tidewell that release 0.2.0 took, from three nodes and after a split. It
@@ -21,12 +22,11 @@ class ReleasedBackupTest {
   private static final String CART =
       "{'customer':'ann','lines':[{'sku':'pen','quantity':1}],'walletAmount':5,'cardAmount':7,'card':'ok','address':{'country':'GB'}}";
 
-  /** What the provider saw from the cluster that was backed up. Its retention was ten years. */
-  private static final Map<String, String> KEYS =
-      Map.of("doubted", "2b14c6bf22db211e90760ab3-2", "lost", "3cc3591357901be6f7ef76bf-2");
+  /** What the provider saw from the cluster that was backed up. */
+  private static final String DOUBTED_KEY = "2b14c6bf22db211e90760ab3-2";
 
   @Test
-  void itOpensWholeAndItsChargesKeepTheirKeys(@TempDir Path temp) throws Exception {
+  void itOpensWholeAndEachChargeKeepsItsKeyOrIsListed(@TempDir Path temp) throws Exception {
     Path dir = temp.resolve("restored");
     Cli.succeed(
         "restore",
@@ -61,15 +61,19 @@ class ReleasedBackupTest {
           .containsExactly("jubilee");
 
       cluster.insist("PUT", "/v1/sagas/checkout/lost", CART);
-      while (heldCalls(dir).size() < KEYS.size()) {
+      while (heldCalls(dir).size() < 2) {
         Thread.sleep(100);
       }
-      assertThat(heldCalls(dir)).containsExactlyInAnyOrderElementsOf(KEYS.values());
+      Map<String, JsonNode> held = heldCalls(dir);
+      assertThat(held.get("doubted").path("call").asString()).isEqualTo(DOUBTED_KEY);
+      assertThat(held.get("lost").path("reason").asString()).contains("under another key");
+      assertThat(Cli.run("status", "--dir", dir).out())
+          .contains("RECOVERING", "Only the keys in the backup");
 
-      for (Map.Entry<String, String> call : KEYS.entrySet()) {
+      for (Map.Entry<String, JsonNode> call : held.entrySet()) {
         String saga = "checkout/" + call.getKey();
-        Cli.succeed(
-            "resolve", "--dir", dir, saga, call.getValue(), "--applied", "--result", "\"ch\"");
+        String key = call.getValue().path("call").asString();
+        Cli.succeed("resolve", "--dir", dir, saga, key, "--applied", "--result", "\"ch\"");
         assertThat(cluster.runSaga(saga, CART)).isEqualTo("completed");
       }
       assertThat(cluster.state("stock/pen"))
@@ -79,8 +83,10 @@ class ReleasedBackupTest {
     }
   }
 
-  private static List<String> heldCalls(Path dir) {
+  private static Map<String, JsonNode> heldCalls(Path dir) {
     return Json.tree(Cli.run("stalled", "--json", "--dir", dir).out().getBytes(UTF_8))
-        .findValuesAsString("call");
+        .path("stalled")
+        .valueStream()
+        .collect(Collectors.toMap(row -> row.path("key").asString(), row -> row));
   }
 }

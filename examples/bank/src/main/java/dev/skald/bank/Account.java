@@ -163,7 +163,7 @@ public record Account(String owner, String number, long balance, int underWay) {
     @Override
     public Account apply(Account account, Turn<Account> turn) {
       StandingOrder order = turn.get(ORDERS, name).orElseThrow().order();
-      String id = turn.key() + "/" + name + "/" + turn.now();
+      String id = turn.key() + "/" + name + "/" + turn.dueAt();
       Transfer transfer = new Transfer(turn.key(), order.to(), order.amount());
       turn.start(Transfer.SAGA, id, transfer, new OrderEnded(name));
       return account.plus(0, 1);

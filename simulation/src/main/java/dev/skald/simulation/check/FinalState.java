@@ -37,6 +37,9 @@ public final class FinalState {
           Table.BUILDS,
           Table.LAST_BUILD,
           Table.BACKUP,
+          Table.SECRET,
+          Table.USED_NAME,
+          Table.RESTORES,
           Table.SERVICE);
 
   private FinalState() {}

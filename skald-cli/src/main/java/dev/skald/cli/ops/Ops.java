@@ -25,6 +25,7 @@ public final class Ops {
           StalledCommand.class,
           RetryCommand.class,
           ReleaseCallsCommand.class,
+          EndRecoveryCommand.class,
           PauseCommand.class,
           ResumeCommand.class,
           CancelCommand.class,

@@ -6,6 +6,7 @@ import dev.skald.client.Transport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -50,6 +51,11 @@ final class StatusCommand extends ClusterCommand {
                 nodes.size(),
                 shardsAmong(replicas.stream().filter(replica -> replica.path("leads").asBoolean())),
                 shardsAmong(replicas.stream())));
+    showRetention(nodes, screen);
+    replicas.stream()
+        .map(replica -> Recovery.of(replica.path("gauges")))
+        .reduce(Recovery.NONE, Recovery::and)
+        .show(screen);
     screen.line("");
     screen.table(
         nodes,
@@ -74,6 +80,27 @@ final class StatusCommand extends ClusterCommand {
       screen.line("Nodes of different histories ignore each other. See docs/histories.md.");
       screen.table(reachable, Column.field("NODE", "name"), Column.field("HISTORY", "history"));
     }
+  }
+
+  /** A node may forget whatever is older than its own setting, so the shortest is in force. */
+  private static void showRetention(List<JsonNode> nodes, Screen screen) {
+    LongSummaryStatistics settings =
+        nodes.stream()
+            .filter(node -> node.has("retentionMillis"))
+            .mapToLong(node -> node.path("retentionMillis").asLong())
+            .summaryStatistics();
+    if (settings.getCount() == 0) {
+      return;
+    }
+    screen.line(
+        "Retention in force: "
+            + (settings.getCount() < nodes.size() ? "at most " : "")
+            + Text.duration(settings.getMin())
+            + (settings.getMin() == settings.getMax()
+                ? ""
+                : ". A raise to "
+                    + Text.duration(settings.getMax())
+                    + " holds once every node has it."));
   }
 
   private void showReplicas(List<JsonNode> replicas, Screen screen) {

@@ -100,20 +100,38 @@ class OpsTest {
   }
 
   @Test
-  void aReleaseSaysIfAnyShardGoesOnHoldingPurchasesAndHowToEndThat() {
-    answer(200, "{'released':1,'end':5,'heldFrom':1000,'heldUntil':9000,'otherKeysBefore':0}");
-    answer(200, "{'released':1,'end':" + Topology.HASHES + "}");
-    Run held = run("release-calls");
+  void aReleaseSaysWhenCallsWillStopAndHowToEndTheRecovery() {
+    answer(200, "{'released':1,'end':5,'recovering':1,'recoveryDeadlineMillis':9000000000000}");
+    answer(200, "{'released':0,'recovering':0,'end':" + Topology.HASHES + "}");
 
-    assertThat(held.out()).doesNotContain("calls go on");
-    assertThat(held.err())
-        .contains(
-            "before 1970-01-01T00:00:09",
-            "stopped before 1970-01-01T00:00:01",
-            "--accept-new-keys");
+    assertThat(run("release-calls").out())
+        .contains("RECOVERING", "Calls stop at 2255-03-14T16:00:00", "skald end-recovery");
+  }
 
-    assertThat(run("release-calls", "--accept-new-keys").out()).contains("calls go on");
-    assertThat(requests.getLast()).isEqualTo("POST /v1/admin/release-calls/0?newKeys=accept");
+  @Test
+  void theEndOfARecoveryReachesTheShardsThatLostNothing() {
+    answer(200, "{'ended':0,'epoch':0,'end':5}");
+    answer(200, "{'ended':1,'epoch':1,'end':" + Topology.HASHES + "}");
+    answer(200, "{'ended':0,'epoch':1,'end':" + Topology.HASHES + "}");
+
+    assertThat(run("end-recovery").out()).contains("The recovery has ended");
+    assertThat(requests.getLast()).isEqualTo("POST /v1/admin/end-recovery/0?epoch=1");
+  }
+
+  @Test
+  void theStatusShowsARecoveryAndTheRetentionInForce() {
+    String shard = "{'shard':0,'leader':0,'caughtUp':true,'gauges':{'recovering':1,'callsHeld':1}}";
+    String node =
+        "'reachable':true,'healthy':true,'steady':true,'stats':{'uptimeMillis':1,'heapBytes':1},'shards':["
+            + shard
+            + "]";
+    answer(
+        200,
+        "{'nodes':[{'node':0,'retentionMillis':86400000,%s},{'node':1,'retentionMillis':604800000,%s}]}"
+            .formatted(node, node));
+
+    assertThat(run("status").out())
+        .contains("RECOVERING", "skald release-calls", "in force: 24h. A raise to 7d holds once");
   }
 
   @Test

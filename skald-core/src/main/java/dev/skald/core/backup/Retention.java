@@ -5,8 +5,6 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Output;
-import java.util.function.LongBinaryOperator;
-import java.util.function.LongUnaryOperator;
 
 /**
  * The retentions under which a shard's clients' keys and ended sagas were written. Each of those
@@ -49,16 +47,5 @@ public record Retention(long inForce, long shortest, long upTo) implements Row {
     long latest = inForce == 0 ? passed : passed - Math.max(0, own - inForce);
     long earlier = passed - Math.max(0, own - shortest);
     return 1 + (earlier < upTo ? Math.min(earlier, latest) : latest);
-  }
-
-  /**
-   * The same for any retention and time, from a replica's rows, and allowing for the rows that a
-   * restore keeps.
-   */
-  public static LongBinaryOperator keepsFrom(Rows rows, long present) {
-    Retention retention = load(rows, present);
-    LongUnaryOperator restored = Nonces.keepsFrom(rows);
-    return (own, passed) ->
-        Math.min(retention.keepsFrom(own, passed), restored.applyAsLong(passed));
   }
 }

@@ -1,15 +1,14 @@
 package dev.skald.core.call;
 
-import dev.skald.core.backup.Nonces;
+import dev.skald.core.backup.Restores;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
+import dev.skald.core.identity.CallKey;
+import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
-import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
-import dev.skald.core.state.Rows;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param result for an undo, what the call being undone returned
  * @param trace the W3C traceparent of the request that caused it, or empty
- * @param name the number behind a saga's call's idempotency key, or 0 if that comes from {@code
- *     key}
- * @param unsureAt its request's {@link Nonces#unsureAt}
+ * @param id what its idempotency key starts with
+ * @param epoch see {@link Restores}
  * @param askedWait what its row's due time can't tell of the wait after its last attempt
  */
 public record Call(
@@ -32,12 +30,15 @@ public record Call(
     @Nullable ReplyTo replyTo,
     String trace,
     History history,
-    long name,
-    long unsureAt,
+    CallKey id,
+    int epoch,
     AskedWaits.@Nullable Wait askedWait)
     implements Row {
   /** The most bytes in an action's result. */
   public static final int MAX_RESULT = 64 << 10;
+
+  /** It comes before the purpose, where formats 1 to 3 have a smaller number. */
+  private static final int FORMAT_4 = 0x40;
 
   /** Stored by position: add only at the end. */
   public enum Purpose {
@@ -60,47 +61,56 @@ public record Call(
       String action,
       byte[] body,
       byte[] result,
-      @Nullable ReplyTo replyTo) {
+      @Nullable ReplyTo replyTo,
+      CallKey id,
+      int epoch) {
     return new Call(
-        owner, key, purpose, action, body, result, replyTo, "", History.NONE, 0, 0, null);
+        owner, key, purpose, action, body, result, replyTo, "", History.NONE, id, epoch, null);
   }
 
   static Call read(Input in) {
     Address owner = Address.read(in);
     StepKey key = StepKey.read(in);
+    boolean old = in.duplicate().u8() != FORMAT_4;
+    in.skip(old ? 0 : 1);
     Purpose purpose = in.oneOf(PURPOSES);
     String action = in.name();
     byte[] body = in.bytes();
     byte[] result = in.bytes();
     ReplyTo replyTo = ReplyTo.read(in);
     History history = History.read(in, body);
-    String trace = in.remaining() == 0 ? "" : in.string(); // Format 1 has none.
-    long name = in.remaining() == 0 ? 0 : in.i64(); // From format 3.
-    if (in.remaining() > 0 && in.bool()) { // From format 3.
-      history = history.withLeftOpen();
-    }
-    long unsureAt = in.remaining() == 0 ? 0 : in.varlong(); // From format 3.
-    AskedWaits.Wait wait = in.remaining() == 0 ? null : AskedWaits.Wait.read(in); // From format 3.
+    OldKeys.CallTail tail =
+        old
+            ? OldKeys.readCallTail(
+                in,
+                owner,
+                key.nonce(),
+                key.branch(),
+                history.attempts() == 0 && history.newKeys() == 0)
+            : new OldKeys.CallTail(in.string(), CallKey.read(in), in.bool(), (int) in.varlong());
+    boolean waits = old ? in.remaining() > 0 : in.bool();
     return new Call(
-        owner, key, purpose, action, body, result, replyTo, trace, history, name, unsureAt, wait);
+        owner,
+        key,
+        purpose,
+        action,
+        body,
+        result,
+        replyTo,
+        tail.trace(),
+        tail.leftOpen() ? history.withLeftOpen() : history,
+        tail.key(),
+        tail.epoch(),
+        waits ? AskedWaits.Wait.read(in) : null);
   }
 
   @Override
   public void writeTo(Output out) {
-    key.writeTo(owner.writeTo(out)).u8(purpose.ordinal()).string(action).bytes(body).bytes(result);
+    key.writeTo(owner.writeTo(out)).u8(FORMAT_4).u8(purpose.ordinal());
+    out.string(action).bytes(body).bytes(result);
     ReplyTo.write(replyTo, out);
     history.writeTo(out, body);
-    out.string(trace);
-    boolean dated = unsureAt != 0 || askedWait != null;
-    if (name != 0 || history.leftOpen() || dated) {
-      out.i64(name);
-    }
-    if (history.leftOpen() || dated) {
-      out.bool(history.leftOpen());
-    }
-    if (dated) {
-      out.varint(unsureAt);
-    }
+    id.writeTo(out.string(trace)).bool(history.leftOpen()).varint(epoch).bool(askedWait != null);
     if (askedWait != null) {
       askedWait.writeTo(out);
     }
@@ -114,11 +124,7 @@ public record Call(
 
   /** What the service sees, on every attempt and from any node. */
   public String idempotencyKey() {
-    HexFormat hex = HexFormat.of();
-    return hex.toHexDigits(owner.hash())
-        + hex.toHexDigits(name == 0 ? key.nonce() : name)
-        + "-"
-        + (name == 0 ? key.branch() : 0)
+    return id.text()
         + (purpose == Purpose.UNDO ? "-undo" : "")
         + (history.newKeys() == 0 ? "" : "-r" + history.newKeys());
   }
@@ -137,45 +143,50 @@ public record Call(
             replyTo,
             traceparent,
             history,
-            name,
-            unsureAt,
+            id,
+            epoch,
             askedWait);
-  }
-
-  public Call named(long given) {
-    return given == name
-        ? this
-        : new Call(
-            owner, key, purpose, action, body, result, replyTo, trace, history, given, unsureAt,
-            askedWait);
-  }
-
-  public Call unsure(long at) {
-    return at == unsureAt
-        ? this
-        : new Call(
-            owner, key, purpose, action, body, result, replyTo, trace, history, name, at,
-            askedWait);
-  }
-
-  /** When it was asked for, as far as a restore is concerned. One that is not in doubt is new. */
-  public long askedAt() {
-    return unsureAt != 0
-        ? Math.abs(unsureAt)
-        : history.inDoubt() ? history.firstAt() : Long.MAX_VALUE;
   }
 
   /** This call as one that may have been made from that time on, unless that is 0. */
-  public Call doubtedSince(long date) {
-    return date == 0 || history.inDoubt() ? this : with(history.dated(date));
+  Call doubtedSince(long date) {
+    return date == 0 || (history.inDoubt() && history.firstAt() <= date)
+        ? this
+        : new Call(
+            owner,
+            key,
+            purpose,
+            action,
+            body,
+            result,
+            replyTo,
+            trace,
+            history.dated(date),
+            id,
+            epoch,
+            askedWait);
   }
 
-  /** Puts the call in that row in doubt since then, unless it is already. */
-  public static void doubtStored(Rows rows, Key row, long date) {
-    Call call = rows.require(row, Call::read);
-    if (!call.history.inDoubt()) {
-      rows.put(row, call.doubtedSince(date));
-    }
+  /**
+   * This call once an operator has found that no cluster has made it. No lost one can then have
+   * done what follows its success, but one may have had the same new key.
+   */
+  Call foundNotApplied(Restores restores, long now) {
+    Call sure =
+        new Call(
+            owner,
+            key,
+            purpose,
+            action,
+            body,
+            result,
+            replyTo,
+            trace,
+            history,
+            id.with(CallKey.Status.SOLE),
+            Math.max(epoch, restores.latest()),
+            null);
+    return sure.doubtedSince(restores.doubts(epoch) && history.newKeys() > 0 ? now : 0);
   }
 
   boolean mayBeRefused() {
@@ -190,12 +201,12 @@ public record Call(
 
   Call waiting(AskedWaits.Wait wait) {
     return new Call(
-        owner, key, purpose, action, body, result, replyTo, trace, history, name, unsureAt, wait);
+        owner, key, purpose, action, body, result, replyTo, trace, history, id, epoch, wait);
   }
 
   /** It has no {@link #askedWait}, which ends with the next attempt. */
   Call with(History changed) {
     return new Call(
-        owner, key, purpose, action, body, result, replyTo, trace, changed, name, unsureAt, null);
+        owner, key, purpose, action, body, result, replyTo, trace, changed, id, epoch, null);
   }
 }

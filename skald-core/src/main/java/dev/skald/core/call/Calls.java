@@ -1,12 +1,13 @@
 package dev.skald.core.call;
 
-import dev.skald.core.backup.Restoration;
+import dev.skald.core.backup.Restores;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.deploy.Parts;
+import dev.skald.core.identity.CallKey;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ServiceModel;
 import dev.skald.core.request.Response;
@@ -60,8 +61,6 @@ public final class Calls implements CallIntake {
 
     /** When the saga whose step this is will drop it. */
     long deadline(Call step);
-
-    long startOfSaga(Call call);
   }
 
   /**
@@ -201,7 +200,7 @@ public final class Calls implements CallIntake {
         Throttle.Choice choice =
             context.hasRoom() && bodiesOf(throttle).hasRoom() ? throttle.next() : null;
         if (choice != null) {
-          mark(doubtedIfRestored(choice, listener), listener);
+          mark(choice, listener);
           any = true;
         }
       }
@@ -222,15 +221,19 @@ public final class Calls implements CallIntake {
     ServiceQueue calls = throttle.calls;
     CallQueue from = choice.queue();
     Call call = choice.call();
-    if (context.restoration().holdsCalls() && !ages.mayHaveAnotherKey(call)) {
+    if (call.id().status() == CallKey.Status.NAME_TAKEN) {
+      calls.remove(choice.row());
+      outcomes.refused(calls, call, false, "a call with its name was already made", listener);
+      return;
+    }
+    if (context.restores.holdsCalls() && !ages.mayHaveAnotherKey(call)) {
       calls.remove(choice.row());
       outcomes.list(
           calls,
           CallQueue.FAILING,
           context.time.after(HELD_RECHECK_MILLIS),
-          // A restore by release 0.2.0 left this until now.
-          call.doubtedSince(call.history().newKeys() == 0 ? context.restoration().backupAt() : 0),
-          Restoration.HELD,
+          call,
+          Restores.HELD,
           listener);
       return;
     }
@@ -279,29 +282,6 @@ public final class Calls implements CallIntake {
     context.afterCommit(flight::launch);
   }
 
-  /**
-   * Release 0.2.0 put a restored cluster's call in doubt only as it first came to make it. This
-   * does so for one that it never came to.
-   */
-  private Throttle.Choice doubtedIfRestored(Throttle.Choice choice, Listener listener) {
-    Restoration restoration = context.restoration();
-    Call call = choice.call();
-    History history = call.history();
-    boolean untried =
-        history.attempts() == 0 && history.newKeys() == 0 && choice.queue() != CallQueue.FAILING;
-    if (restoration.backupAt() == 0 || history.inDoubt() || !untried) {
-      return choice;
-    }
-    long beganAt =
-        call.purpose() == Call.Purpose.ACTION
-            ? choice.throttle().calls.due(choice.row())
-            : listener.startOfSaga(call);
-    Call doubted =
-        call.doubtedSince(restoration.covers(beganAt) ? restoration.doubtedSince(beganAt) : 0);
-    return new Throttle.Choice(
-        choice.throttle(), choice.queue(), choice.row(), doubted, choice.window());
-  }
-
   private InFlightCall.Home homeOf(ServiceQueue calls) {
     return new InFlightCall.Home(context, calls, ended::add);
   }
@@ -310,7 +290,7 @@ public final class Calls implements CallIntake {
     String last = call.history().lastFailure();
     String reason =
         ages.mayHaveAnotherKey(call)
-            ? Restoration.KEY_UNKNOWN
+            ? Restores.KEY_UNKNOWN
             : "it is no longer repeated, since "
                 + calls.name
                 + " may soon forget its key: look it up there, and resolve it"

@@ -1,6 +1,7 @@
 package dev.skald.core.call;
 
 import dev.skald.core.context.Context;
+import dev.skald.core.identity.CallKey;
 import dev.skald.core.model.ServiceModel;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -65,17 +66,9 @@ final class KeyAges {
         || (call.history().inDoubt() && most(call) >= oldestMillis(service));
   }
 
-  /** Whether its key counted as too old from the start, as one that is dated from a backup may. */
-  boolean wasTooOldWhenAsked(String service, Call call) {
-    return call.askedAt() - call.history().firstAt() >= oldestMillis(service);
-  }
-
-  /**
-   * Whether the cluster that was backed up may have made this call under a key that is unknown. An
-   * operator who has had it repeated has found that it did not.
-   */
+  /** Whether a cluster that was lost may have made this call under a key that is unknown. */
   boolean mayHaveAnotherKey(Call call) {
-    return call.history().newKeys() == 0 && context.restoration().holdsUnsure(call.unsureAt());
+    return call.id().status() == CallKey.Status.MAY_HAVE_ANOTHER;
   }
 
   /** For how long from now an attempt at this call, as it was before that, may still leave. */

@@ -87,10 +87,7 @@ final class Outcomes {
     if (listed) {
       listener.stalled(call, "");
     }
-    long firstAt = call.history().firstAt();
-    // The cluster that was backed up may have gone on to the successor too.
-    boolean restored = call.unsureAt() != 0 || context.restoration().covers(firstAt);
-    Call successor = call.with(call.history().handedTo(next)).doubtedSince(restored ? firstAt : 0);
+    Call successor = call.with(call.history().handedTo(next));
     intake.add(calls.name, successor, context.now());
   }
 
@@ -173,7 +170,7 @@ final class Outcomes {
   }
 
   /** A refusal that no callback or saga would hear of is listed, for as long as journals last. */
-  private void refused(
+  void refused(
       ServiceQueue calls, Call call, boolean listed, String reason, Calls.Listener listener) {
     if (call.purpose() == Call.Purpose.ACTION && call.replyTo() == null) {
       ages.end(call);

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Retry;
-import dev.skald.core.backup.Restoration;
+import dev.skald.core.backup.Restores;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
@@ -85,9 +85,9 @@ final class Resolutions {
       return "it was refused for good: resolve it as not applied, with or without a repeat";
     }
     if (ages.mayHaveAnotherKey(calls.get(row))) {
-      return Restoration.KEY_UNKNOWN;
+      return Restores.KEY_UNKNOWN;
     }
-    if (context.restoration().holdsCalls()) {
+    if (context.restores.holdsCalls()) {
       return "calls are held since a restore, until skald release-calls";
     }
     return ages.mayBeForgotten(calls.name, calls.get(row))
@@ -269,40 +269,20 @@ final class Resolutions {
         : call.purpose() != Call.Purpose.UNDO;
   }
 
-  /**
-   * A call that may be a repeat, and whose key became too old, has used up its request's time. What
-   * follows it is marked as the backup's own work is, so that it gets no time afresh. A call that
-   * never had any time marks nothing, or each link of a chain would have the next one listed.
-   */
-  private Call datedIfTooOld(String service, Call call) {
-    Restoration restoration = context.restoration();
-    boolean mayBeRepeat =
-        call.purpose() == Call.Purpose.ACTION
-            ? call.unsureAt() < 0 && !restoration.covers(call.askedAt())
-            : call.unsureAt() == 0;
-    return mayBeRepeat
-            && restoration.covers(call.askedAt() - context.retentionMillis())
-            && ages.mayBeForgotten(service, call)
-            && !ages.wasTooOldWhenAsked(service, call)
-        ? call.unsure(context.markOf(restoration.backupAt()))
-        : call;
-  }
-
   private void record(ServiceQueue calls, Key row, Resolution resolution, Calls.Listener listener) {
     Call call = calls.get(row);
     calls.remove(row);
     outcomes.forget(call, true);
     if (resolution.applied) {
-      listener.applied(calls.name, datedIfTooOld(calls.name, call), resolution.result);
+      listener.applied(calls.name, call, resolution.result);
     } else if (resolution.repeat) {
       listener.stalled(call, "");
       Call repeat = call.with(call.history().underNewKey());
-      // The cluster that was backed up may have had it repeated too, and so used the same new key.
-      boolean shared =
-          call.history().inDoubt()
-              && (call.unsureAt() != 0 || context.restoration().covers(call.history().firstAt()));
       outcomes.queue(
-          calls, context.passed(), repeat.doubtedSince(shared ? context.passed() : 0), listener);
+          calls,
+          context.passed(),
+          repeat.foundNotApplied(context.restores, context.passed()),
+          listener);
     } else {
       listener.refused(calls.name, call, "an operator found that it was not applied");
     }

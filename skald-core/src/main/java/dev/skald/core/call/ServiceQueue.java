@@ -208,8 +208,10 @@ final class ServiceQueue implements Row {
     return null;
   }
 
+  /** A cluster that was lost may have made it, whatever its row says. */
   Call get(Key row) {
-    return context.rows.require(row, Call::read);
+    Call call = context.rows.require(row, Call::read);
+    return call.doubtedSince(context.restores.doubtedSince(call.epoch()));
   }
 
   Key add(CallQueue kind, long due, Call call) {

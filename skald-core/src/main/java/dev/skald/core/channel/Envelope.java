@@ -1,6 +1,6 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.backup.Nonces;
+import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.state.Row;
@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A message between objects and sagas. Each kind is stored under the number that it writes first.
+ * One that leads to more work carries its epoch, which {@code Restores} explains.
  */
 public sealed interface Envelope {
   /** The hash that says which shard it goes to. */
@@ -23,14 +24,30 @@ public sealed interface Envelope {
   void writeTo(Output out);
 
   static Envelope read(Input in) {
-    int first = in.u8();
-    long unsureAt = first == 13 ? in.varlong() : 0; // From format 3.
-    int kind = first == 13 ? in.u8() : first;
+    int kind = in.u8();
+    int epoch = 0;
+    if (kind == 15 || kind == 13) { // The second is format 3's.
+      epoch = kind == 15 ? (int) in.varlong() : OldKeys.readMark(in);
+      kind = in.u8();
+    }
+    Envelope message = readFields(kind, epoch, in);
+    OldKeys.skipMessageTail(kind, in);
+    return message;
+  }
+
+  /** Kinds 10 to 14 are format 3's. */
+  private static Envelope readFields(int kind, int epoch, Input in) {
     return switch (kind) {
-      case 0 ->
+      case 0, 10 ->
           new Event(
-              Address.read(in), Address.read(in), in.name(), in.bytes(), in.bool(), in.bytes());
-      case 1, 11 -> // The second is from format 3.
+              Address.read(in),
+              Address.read(in),
+              in.name(),
+              in.bytes(),
+              in.bool(),
+              in.bytes(),
+              epoch);
+      case 1, 11 ->
           new Step(
               Address.read(in),
               Address.read(in),
@@ -38,28 +55,20 @@ public sealed interface Envelope {
               in.name(),
               in.bytes(),
               in.bool(),
-              kind == 1 ? 0 : in.varlong(),
-              unsureAt);
-      case 2, 12 -> // The second is from format 3.
-          new Undo(
-              Address.read(in),
-              Address.read(in),
-              StepKey.read(in),
-              kind == 2 ? 0 : in.varlong(),
-              unsureAt);
+              epoch);
+      case 2, 12 -> new Undo(Address.read(in), Address.read(in), StepKey.read(in), epoch);
       case 3 -> new FreeKey(in.i32(), StepKey.read(in));
       case 4 ->
           new StepReply(
               Address.read(in), StepKey.read(in), in.oneOf(StepReply.KINDS), in.name(), in.bytes());
-      case 5, 14 -> // The second is from format 3.
+      case 5, 14 ->
           new Start(
               Address.read(in),
               Address.read(in),
               SagaModel.Terms.read(in),
               in.bytes(),
               ReplyTo.read(in),
-              kind == 5 ? 0 : in.i64(),
-              unsureAt);
+              epoch);
       case 6 -> new Congested(in.i32(), Address.read(in));
       case 7 -> new Waiting(in.i32(), StepKey.read(in));
       case 8 ->
@@ -71,23 +80,13 @@ public sealed interface Envelope {
               in.bytes(),
               ReplyTo.read(in));
       case 9 -> new Cancel(Address.read(in), Address.read(in), ReplyTo.read(in));
-      case 10 -> // From format 3.
-          new Event(
-              Address.read(in),
-              Address.read(in),
-              in.name(),
-              in.bytes(),
-              in.bool(),
-              in.bytes(),
-              in.i64(),
-              unsureAt);
       default -> throw new MalformedException("unknown kind of message " + kind);
     };
   }
 
-  /** Writes the kind of a message that carries its request's {@link Nonces#unsureAt}. */
-  private static Output begin(Output out, int kind, long unsureAt) {
-    return (unsureAt == 0 ? out : out.u8(13).varint(unsureAt)).u8(kind);
+  /** Writes a message's kind, after its epoch if that is not 0, as it is until a restore. */
+  private static Output begin(Output out, int kind, int epoch) {
+    return (epoch == 0 ? out : out.u8(15).varint(epoch)).u8(kind);
   }
 
   /** A message for one of an object's handlers, which can be parked there until its turn. */
@@ -103,12 +102,7 @@ public sealed interface Envelope {
     }
   }
 
-  /**
-   * An event, or a callback whose {@code outcome} is a result or, if {@code refused}, a reason.
-   *
-   * @param cause what the keys of a callback's calls are made from, or 0 if they come by chance
-   * @param unsureAt the {@link Nonces#unsureAt} of the request behind that cause
-   */
+  /** An event, or a callback whose {@code outcome} is a result or, if {@code refused}, a reason. */
   record Event(
       Address from,
       Address to,
@@ -116,22 +110,8 @@ public sealed interface Envelope {
       byte[] body,
       boolean refused,
       byte[] outcome,
-      long cause,
-      long unsureAt)
+      int epoch)
       implements ForHandler {
-    public Event(
-        Address from, Address to, String handler, byte[] body, boolean refused, byte[] outcome) {
-      this(from, to, handler, body, refused, outcome, 0, 0);
-    }
-
-    public Event causedBy(long nonce) {
-      return new Event(from, to, handler, body, refused, outcome, nonce, nonce == 0 ? 0 : unsureAt);
-    }
-
-    public Event unsure(long at) {
-      return new Event(from, to, handler, body, refused, outcome, cause, at);
-    }
-
     @Override
     public int destination() {
       return to.hash();
@@ -139,23 +119,15 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      to.writeTo(from.writeTo(cause == 0 ? out.u8(0) : begin(out, 10, unsureAt)))
+      to.writeTo(from.writeTo(begin(out, 0, epoch)))
           .string(handler)
           .bytes(body)
           .bool(refused)
           .bytes(outcome);
-      if (cause != 0) {
-        out.i64(cause);
-      }
     }
   }
 
-  /**
-   * A saga's forward step, which is {@code undoable} unless it is past the point of no return.
-   *
-   * @param place tells it from its saga's other steps at that object, whatever other work the saga
-   *     has. If it is 0, the keys of its handler's calls are made from {@code key} alone.
-   */
+  /** A saga's forward step, which is {@code undoable} unless it is past the point of no return. */
   record Step(
       Address saga,
       Address to,
@@ -163,8 +135,7 @@ public sealed interface Envelope {
       String handler,
       byte[] body,
       boolean undoable,
-      long place,
-      long unsureAt)
+      int epoch)
       implements ForHandler {
     @Override
     public Address from() {
@@ -178,17 +149,13 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      begin(out, place == 0 ? 1 : 11, unsureAt);
+      begin(out, 1, epoch);
       key.writeTo(to.writeTo(saga.writeTo(out))).string(handler).bytes(body).bool(undoable);
-      if (place != 0) {
-        out.varint(place);
-      }
     }
   }
 
   /** Undoes a step if it was applied, and fences it if it has not arrived. */
-  record Undo(Address saga, Address to, StepKey key, long place, long unsureAt)
-      implements Envelope {
+  record Undo(Address saga, Address to, StepKey key, int epoch) implements Envelope {
     @Override
     public int destination() {
       return to.hash();
@@ -201,10 +168,7 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      key.writeTo(to.writeTo(saga.writeTo(begin(out, place == 0 ? 2 : 12, unsureAt))));
-      if (place != 0) {
-        out.varint(place);
-      }
+      key.writeTo(to.writeTo(saga.writeTo(begin(out, 2, epoch))));
     }
   }
 
@@ -305,19 +269,14 @@ public sealed interface Envelope {
     }
   }
 
-  /**
-   * A handler's start of a saga.
-   *
-   * @param digest the hash of its input without its turn's time, if it has that, or 0
-   */
+  /** A handler's start of a saga. */
   record Start(
       Address from,
       Address saga,
       SagaModel.Terms terms,
       byte[] input,
       @Nullable ReplyTo replyTo,
-      long digest,
-      long unsureAt)
+      int epoch)
       implements Envelope {
     @Override
     public int destination() {
@@ -326,11 +285,8 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      terms.writeTo(saga.writeTo(from.writeTo(begin(out, digest == 0 ? 5 : 14, unsureAt))));
+      terms.writeTo(saga.writeTo(from.writeTo(begin(out, 5, epoch))));
       ReplyTo.write(replyTo, out.bytes(input));
-      if (digest != 0) {
-        out.i64(digest);
-      }
     }
   }
 

@@ -169,7 +169,7 @@ public final class Inbox {
     boolean early = first.parcels() > 0 && source(first.source(), lane).expected < first.parcels();
     Queue queue = queues[lane.ordinal()];
     if (number == source.expected && !early && queue.bytes < QUEUE_BYTES) {
-      Prefetch rows = context.prefetch(frame, Inbox::listRows);
+      Prefetch rows = context.prefetch(frame, this::listRows);
       Arrival arrival =
           new Arrival(
               source, frame, frame.position(), frame.remaining(), context.loop.millis(), rows);
@@ -188,7 +188,7 @@ public final class Inbox {
   }
 
   /** Names the row of each object and saga that a parcel's messages are for. */
-  private static void listRows(Input parcel, Consumer<Key> needed) {
+  private void listRows(Input parcel, Consumer<Key> needed) {
     Input messages = parcel.duplicate();
     try {
       while (messages.remaining() > 0) {
@@ -196,7 +196,7 @@ public final class Inbox {
           case Envelope.Event event -> needed.accept(Key.of(Table.OBJECT.key(event.to())));
           case Envelope.Step step -> needed.accept(Key.of(Table.OBJECT.key(step.to())));
           case Envelope.Undo undo -> needed.accept(Key.of(Table.OBJECT.key(undo.to())));
-          case Envelope.Start start -> needed.accept(Key.of(Table.SAGA.key(start.saga())));
+          case Envelope.Start start -> context.names.listRow(start.saga(), needed);
           case Envelope.StepReply reply -> needed.accept(Key.of(Table.SAGA.key(reply.saga())));
           default -> {}
         }

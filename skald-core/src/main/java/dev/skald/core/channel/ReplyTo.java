@@ -2,6 +2,7 @@ package dev.skald.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
@@ -10,12 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The callback that an object asked for: a message of its own, still to be given an outcome.
  *
- * @param cause its event's {@link Envelope.Event#cause}. It is 0 before format 3.
- * @param unsureAt its event's {@link Envelope.Event#unsureAt}
+ * @param epoch that of the turn that asked for it
  */
-public record ReplyTo(Address object, String handler, byte[] body, long cause, long unsureAt) {
-  private static final int WITH_CAUSE = 2;
-  private static final int UNSURE = 3;
+public record ReplyTo(Address object, String handler, byte[] body, int epoch) {
+  /** The kinds from 1 up to this are those of formats 1 to 3. */
+  private static final int PRESENT = 4;
 
   /** Starts the reason for an unknown outcome. A refusal's is UTF-8, which never has this byte. */
   private static final int UNKNOWN = 0xFF;
@@ -28,8 +28,7 @@ public record ReplyTo(Address object, String handler, byte[] body, long cause, l
             Address.read(in),
             in.string(),
             in.bytes(),
-            kind >= WITH_CAUSE ? in.i64() : 0,
-            kind == UNSURE ? in.varlong() : 0);
+            kind == PRESENT ? (int) in.varlong() : OldKeys.readCallbackTail(kind, in));
   }
 
   public static void write(@Nullable ReplyTo replyTo, Output out) {
@@ -37,25 +36,22 @@ public record ReplyTo(Address object, String handler, byte[] body, long cause, l
       out.u8(0);
       return;
     }
-    int kind = replyTo.unsureAt != 0 ? UNSURE : replyTo.cause != 0 ? WITH_CAUSE : 1;
-    out.u8(kind);
-    replyTo.object.writeTo(out).string(replyTo.handler).bytes(replyTo.body);
-    if (kind >= WITH_CAUSE) {
-      out.i64(replyTo.cause);
-    }
-    if (kind == UNSURE) {
-      out.varint(replyTo.unsureAt);
-    }
+    replyTo.object.writeTo(out.u8(PRESENT)).string(replyTo.handler).bytes(replyTo.body);
+    out.varint(replyTo.epoch);
+  }
+
+  public ReplyTo inEpoch(int later) {
+    return new ReplyTo(object, handler, body, later);
   }
 
   public Envelope.Event done(Address from, byte[] result) {
-    return new Envelope.Event(from, object, handler, body, false, result, cause, unsureAt);
+    return new Envelope.Event(from, object, handler, body, false, result, epoch);
   }
 
   public Envelope.Event unknown(Address from, String reason) {
     byte[] text = reason.getBytes(UTF_8);
     byte[] marked = new Output(1 + text.length).u8(UNKNOWN).raw(text).toBytes();
-    return new Envelope.Event(from, object, handler, body, true, marked, cause, unsureAt);
+    return new Envelope.Event(from, object, handler, body, true, marked, epoch);
   }
 
   /** The reason in an event that {@link #unknown} made, or null for any other. */
@@ -67,7 +63,6 @@ public record ReplyTo(Address object, String handler, byte[] body, long cause, l
   }
 
   public Envelope.Event refused(Address from, String reason) {
-    return new Envelope.Event(
-        from, object, handler, body, true, reason.getBytes(UTF_8), cause, unsureAt);
+    return new Envelope.Event(from, object, handler, body, true, reason.getBytes(UTF_8), epoch);
   }
 }

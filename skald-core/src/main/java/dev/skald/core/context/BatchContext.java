@@ -1,16 +1,14 @@
 package dev.skald.core.context;
 
 import dev.skald.core.backup.Cuts;
-import dev.skald.core.backup.Nonces;
-import dev.skald.core.backup.Restoration;
+import dev.skald.core.backup.Restores;
 import dev.skald.core.backup.Retention;
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.identity.Names;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Settings;
-import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.DueQueue;
-import dev.skald.core.state.Key;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Prefetch;
 import dev.skald.core.state.Rows;
@@ -18,7 +16,6 @@ import dev.skald.core.state.Sweep;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -38,11 +35,12 @@ public sealed class BatchContext permits TurnContext {
   public final OpenBatch batch;
   public final StalledWork stalledWork;
   public final Cuts cuts;
-  public final Nonces nonces;
+  public final Names names;
+  public final Restores restores;
 
   private final CommittedState state;
   private final LongSupplier retentionMillis;
-  private final BooleanSupplier retentionIsCurrent;
+
   private final LastSeen lastSeen;
   private Retention retention;
   private final List<Runnable> beforeSplit = new ArrayList<>();
@@ -52,7 +50,6 @@ public sealed class BatchContext permits TurnContext {
    *
    * @param format gives the version in which rows may be written
    * @param retentionMillis gives the longest retention of any node
-   * @param retentionIsCurrent is false while the node may have missed a change to that
    */
   public record Replica(
       ShardSpec shard,
@@ -61,8 +58,7 @@ public sealed class BatchContext permits TurnContext {
       ShardClock clock,
       Settings settings,
       IntSupplier format,
-      LongSupplier retentionMillis,
-      BooleanSupplier retentionIsCurrent) {}
+      LongSupplier retentionMillis) {}
 
   public BatchContext(Replica replica) {
     loop = replica.loop();
@@ -78,10 +74,10 @@ public sealed class BatchContext permits TurnContext {
     stalledWork = new StalledWork(rows, time::now);
     cuts = new Cuts(rows, this::beginCut);
     retentionMillis = replica.retentionMillis();
-    retentionIsCurrent = replica.retentionIsCurrent();
+
     retention = Retention.load(rows, retentionMillis.getAsLong());
-    nonces = new Nonces(rows, retentionMillis, () -> loop.random().nextLong(), cuts.stamp() > 0);
-    nonces.catchUpWith(Restoration.load(rows), time.passed());
+    names = new Names(rows, loop);
+    restores = new Restores(rows);
   }
 
   /** See {@link ShardTime#now}. */
@@ -95,12 +91,10 @@ public sealed class BatchContext permits TurnContext {
   }
 
   /**
-   * For how long clients' keys and ended sagas are remembered. It may exceed this node's setting. A
-   * node that may have missed a raise goes by no less than the shard's last leader did.
+   * For how long clients' keys and ended sagas are remembered. It may exceed this node's setting.
    */
   public long retentionMillis() {
-    boolean current = retentionIsCurrent.getAsBoolean();
-    return Math.max(retentionMillis.getAsLong(), current ? 0 : retention.inForce());
+    return retentionMillis.getAsLong();
   }
 
   /** When a client's key or a saga that ends now may be forgotten. */
@@ -119,49 +113,14 @@ public sealed class BatchContext permits TurnContext {
     retention = retention.adopt(rows, retentionMillis(), now());
   }
 
-  /** Whether a client's key that was given that {@link #expiry} is forgotten. */
-  public boolean isForgotten(long expiry) {
-    return knowsRetention() && hasExpired(expiry);
-  }
-
-  /** False while this node may have missed a raise. It then forgets no key. */
-  public boolean knowsRetention() {
-    return retentionIsCurrent.getAsBoolean();
-  }
-
-  /** Refuses a key or id that is remembered only because a raise may have been missed. */
-  public void requireUnexpired(long expiry) throws Failure {
-    if (hasExpired(expiry)) {
-      throw new Failure(
-          ResultCode.BUSY,
-          "that key or id has been used before, and this node can't tell whether it has expired until the directory confirms the retention");
-    }
-  }
-
-  /** As {@link #isForgotten}, by the longest retention that this shard has heard of. */
+  /** Whether a client's key or a saga that was given that {@link #expiry} is forgotten. */
   public boolean hasExpired(long expiry) {
-    return expiry < retention.keepsFrom(retentionMillis(), passed())
-        && expiry < nonces.keepsIdsFrom(passed());
+    return expiry < retention.keepsFrom(retentionMillis(), passed());
   }
 
   private void beginCut() {
-    nonces.beforeCut(passed());
+    names.ensureSecret(); // Or a restored shard would make another.
     batch.await();
-  }
-
-  /** The number behind the idempotency keys of the request that is remembered under {@code row}. */
-  public long nonce(Key row, long contents) {
-    return nonces.of(row, contents, passed(), now());
-  }
-
-  /** See {@link Nonces#spend}. */
-  public void spendNonce(Key row, long contents) {
-    nonces.spend(row, contents, passed(), now());
-  }
-
-  /** See {@link Nonces#namesCalls}. */
-  public boolean namesCalls() {
-    return nonces.namesCalls(passed(), now());
   }
 
   /** Starts reading the rows that some work will need, if they may have to come from the disk. */

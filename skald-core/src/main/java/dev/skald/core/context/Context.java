@@ -1,6 +1,5 @@
 package dev.skald.core.context;
 
-import dev.skald.core.cluster.Moment;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
 import dev.skald.core.state.CommittedState;
@@ -27,9 +26,7 @@ public final class Context extends TurnContext {
             clock,
             env.settings(),
             () -> env.clusterMap().agreement().format(),
-            () -> env.clusterMap().agreement().retentionOr(env.settings().retention()),
-            () ->
-                env.clusterMap().agreementIsCurrent(new Moment(loop.millis(), loop.wallMillis()))),
+            () -> env.clusterMap().agreement().retentionOr(env.settings().retention())),
         env.catalog(),
         () -> env.clusterMap().agreement(),
         env.slowCode(),

@@ -9,7 +9,6 @@ import dev.skald.core.json.ValueDigest;
 import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +28,6 @@ public final class RequestBody {
   /** What formats 1 and 2 store. */
   private final long weak;
 
-  /** 0 until it is needed. A turn asks once for each of its calls. */
-  private long loose;
-
-  private long digest;
-  private boolean gaveNonce;
   private long meaning;
 
   private RequestBody(TurnContext context, Address owner, String handler, byte[] json) {
@@ -59,12 +53,6 @@ public final class RequestBody {
     return new RequestBody(context, saga, "", Migrations.untagged(stored));
   }
 
-  /** Has {@link #forNonce} give that in place of a hash of the body, unless it is 0. */
-  public RequestBody digestedAs(long given) {
-    digest = given;
-    return this;
-  }
-
   /** What to store, for {@link #repeats}. */
   public RequestDigest digest() {
     return RequestDigest.ofEarlierRelease(BodyDigest.exact(handler, json), meaning);
@@ -79,28 +67,6 @@ public final class RequestBody {
 
   private CodeName code() {
     return new CodeName(owner.type(), handler);
-  }
-
-  /**
-   * What the keys of its outside calls are made from, so that its repeat after a restore gets the
-   * same ones. The form goes with the shard's secret, which a backup of any age holds.
-   */
-  public long forNonce() {
-    gaveNonce = true;
-    if (digest != 0) {
-      return digest;
-    } else if (!context.namesCalls()) {
-      return weak;
-    }
-    loose = loose == 0 ? BodyDigest.loose(handler, json) : loose;
-    return loose;
-  }
-
-  /** Once it has been taken, and is remembered under {@code row}, uses up any nonce that it had. */
-  public void spendNonce(Key row) {
-    if (gaveNonce) {
-      context.spendNonce(row, forNonce());
-    }
   }
 
   /**

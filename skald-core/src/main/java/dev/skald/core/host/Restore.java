@@ -1,9 +1,7 @@
 package dev.skald.core.host;
 
-import dev.skald.core.backup.Nonces;
-import dev.skald.core.backup.Restoration;
+import dev.skald.core.backup.Restores;
 import dev.skald.core.backup.ShardCut;
-import dev.skald.core.call.Call;
 import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
@@ -12,10 +10,10 @@ import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.directory.Builds;
 import dev.skald.core.leader.Needs;
+import dev.skald.core.legacy.OldRestoration;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.CommittedState;
-import dev.skald.core.state.Key;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Sweep;
@@ -28,9 +26,6 @@ import java.util.TreeSet;
 
 /** Turns the shards of a backup into those of a new cluster, whose nodes have not yet started. */
 public final class Restore {
-  private static final int CALLS_AT_ONCE = 16_384;
-  private static final int BYTES_AT_ONCE = 8 << 20;
-
   private final List<ShardSpec> shards = new ArrayList<>();
   private final long backupAt;
   private final long history;
@@ -97,27 +92,12 @@ public final class Restore {
     rows.keys(Table.DIRECTORY.key(), Integer.MAX_VALUE).forEach(rows::delete);
     Builds.forgetNodes(rows);
     Placement.put(rows, shard);
-    Restoration.begin(rows, backupAt, history);
-    Nonces.inherit(rows);
-    doubtCalls(state, rows, Key.of(Table.CALL.key()), done);
-  }
-
-  /** The old cluster went on, so it may have made any call. They are saved a batch at a time. */
-  private static void doubtCalls(CommittedState state, Rows rows, Key from, Runnable done) {
-    long since = Restoration.load(rows).backupAt();
-    Key end = Key.of(Table.CALL.key()).endOfPrefix();
-    List<Key> keys = rows.keys(from, end, CALLS_AT_ONCE);
-    int count = 0;
-    while (count < keys.size() && (count == 0 || rows.weight() < BYTES_AT_ONCE)) {
-      Call.doubtStored(rows, keys.get(count++), since);
-    }
+    OldRestoration.takeOver(rows, backupAt);
+    Restores restores = new Restores(rows);
+    restores.begin(backupAt);
+    restores.setHistory(history);
     Position last = state.position();
     state.apply(new Position(last.term(), last.index() + 1), rows.seal(state.time()));
-    if (count == keys.size() && count < CALLS_AT_ONCE) {
-      state.checkpointNow(index -> done.run());
-    } else {
-      Key next = keys.get(count - 1).next();
-      state.checkpointNow(index -> doubtCalls(state, new Rows(state), next, done));
-    }
+    state.checkpointNow(index -> done.run());
   }
 }

@@ -1,22 +1,20 @@
 package dev.skald.core.leader;
 
-import dev.skald.core.backup.Nonces;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.Calls;
-import dev.skald.core.channel.Envelope;
-import dev.skald.core.context.TurnContext;
+import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.model.Address;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.saga.SagaEngine;
 
 /** Tells the saga or the object that asked for an outside call what has become of it. */
 final class CallOwners implements Calls.Listener {
-  private final TurnContext context;
+
   private final ObjectEngine objects;
   private final SagaEngine sagas;
 
-  CallOwners(TurnContext context, ObjectEngine objects, SagaEngine sagas) {
-    this.context = context;
+  CallOwners(ObjectEngine objects, SagaEngine sagas) {
+
     this.objects = objects;
     this.sagas = sagas;
   }
@@ -26,11 +24,9 @@ final class CallOwners implements Calls.Listener {
     if (call.purpose() != Call.Purpose.ACTION) {
       sagas.callApplied(call, result);
     } else if (call.replyTo() != null) {
-      deliver(
-          call,
-          call.replyTo()
-              .done(new Address("service", service), result)
-              .causedBy(call.key().nonce()));
+      // An operator may have found that no lost cluster got this far.
+      ReplyTo callback = call.replyTo().inEpoch(call.epoch());
+      objects.deliver(callback.done(new Address("service", service), result));
     }
   }
 
@@ -39,30 +35,15 @@ final class CallOwners implements Calls.Listener {
     if (call.purpose() != Call.Purpose.ACTION) {
       sagas.callRefused(call, reason);
     } else if (call.replyTo() != null) {
-      deliver(
-          call,
-          call.replyTo()
-              .refused(new Address("service", service), reason)
-              .causedBy(call.key().nonce()));
+      objects.deliver(call.replyTo().refused(new Address("service", service), reason));
     }
   }
 
   @Override
   public void gaveUp(String service, Call call, String reason) {
     if (call.replyTo() != null) {
-      // An operator may have it tried again, so it can give up more than once.
-      String occasion = "gave up " + call.history().newKeys() + " " + call.history().attempts();
-      deliver(
-          call,
-          call.replyTo()
-              .unknown(new Address("service", service), reason)
-              .causedBy(Nonces.forCallback(call.key().nonce(), occasion)));
+      objects.deliver(call.replyTo().unknown(new Address("service", service), reason));
     }
-  }
-
-  /** The cluster that was backed up may have run the callback of any call that the backup has. */
-  private void deliver(Call call, Envelope.Event callback) {
-    objects.deliver(callback.unsure(context.unsureAt(callback.unsureAt(), call.askedAt())));
   }
 
   @Override
@@ -73,11 +54,6 @@ final class CallOwners implements Calls.Listener {
   @Override
   public long deadline(Call step) {
     return sagas.deadline(step.owner());
-  }
-
-  @Override
-  public long startOfSaga(Call call) {
-    return sagas.startOf(call.owner());
   }
 
   @Override

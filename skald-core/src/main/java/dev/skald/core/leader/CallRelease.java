@@ -1,19 +1,22 @@
 package dev.skald.core.leader;
 
-import dev.skald.core.backup.Nonces;
-import dev.skald.core.backup.Restoration;
+import dev.skald.core.backup.Restores;
 import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
+import dev.skald.core.model.ServiceModel;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a restored shard's outside calls go on, and makes those that were held due. Should the
- * leader change before it is through, the rest come due by themselves a little later.
+ * Takes a restored shard through its recovery. Releasing its calls makes those that were held due.
+ * Should the leader change before that is through, the rest come due by themselves a little later.
  */
 final class CallRelease {
   private static final int ROWS_PER_TICK = 256;
@@ -27,20 +30,38 @@ final class CallRelease {
     this.retry = retry;
   }
 
-  Response begin(boolean acceptNewKeys) {
-    boolean held = context.restoration().holdsCalls();
-    context.releaseCalls();
-    if (acceptNewKeys) {
-      context.acceptNewKeys();
-    }
+  Response release() {
+    JsonObject answer = new JsonObject().number("released", context.restores.holdsCalls() ? 1 : 0);
+    context.restores.release(context.now());
     walk = new TableWalk(context, Table.STALLED, ROWS_PER_TICK, this::retryIfHeld);
-    JsonObject answer = new JsonObject().number("released", held ? 1 : 0);
-    Nonces.Unsure unsure = context.nonces.unsure(context.restoration(), context.now());
-    if (unsure != null) {
-      answer.number("heldFrom", unsure.from()).number("heldUntil", unsure.until());
-      answer.number("otherKeysBefore", unsure.otherKeysBefore());
-    }
+    describe(answer::number);
     return Response.ok(answer.number("end", context.shard.end()).toBytes());
+  }
+
+  Response endRecovery(int epochElsewhere) throws Failure {
+    Restores restores = context.restores;
+    if (restores.holdsCalls()) {
+      throw new Failure(ResultCode.CONFLICT, "calls are still held: run skald release-calls first");
+    }
+    JsonObject answer = new JsonObject().number("ended", restores.recovering() ? 1 : 0);
+    restores.end(epochElsewhere);
+    return Response.ok(
+        answer.number("epoch", restores.epoch()).number("end", context.shard.end()).toBytes());
+  }
+
+  /** Gives the numbers that tell an operator how far the recovery has got. */
+  void describe(BiConsumer<String, Long> number) {
+    Restores restores = context.restores;
+    number.accept("recovering", restores.recovering() ? 1L : 0L);
+    if (restores.recovering()) {
+      long since = restores.doubtedSince(restores.epoch());
+      number.accept("callsHeld", restores.holdsCalls() ? 1L : 0L);
+      number.accept("recoveryNamesLost", restores.keepsNames(restores.epoch()) ? 0L : 1L);
+      context.catalog.services().stream()
+          .mapToLong(ServiceModel::oldestKeyMillis)
+          .min()
+          .ifPresent(oldest -> number.accept("recoveryDeadlineMillis", since + oldest));
+    }
   }
 
   void tick() {
@@ -53,9 +74,7 @@ final class CallRelease {
     StalledWork.Item item = context.rows.get(key, StalledWork.Item::read);
     if (item != null
         && item.kind() == StalledWork.Kind.CALL
-        && (item.reason().endsWith(Restoration.HELD)
-            || (item.reason().endsWith(Restoration.KEY_UNKNOWN)
-                && context.restoration().acceptsNewKeys()))) {
+        && item.reason().endsWith(Restores.HELD)) {
       retry.accept(item);
     }
   }

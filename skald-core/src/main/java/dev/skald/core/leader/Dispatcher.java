@@ -18,7 +18,6 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.request.Search;
-import dev.skald.core.saga.ExpiredIds;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
@@ -59,7 +58,7 @@ final class Dispatcher {
     this.objects = objects;
     this.sagas = sagas;
     this.refused = refused;
-    callOwners = new CallOwners(context, objects, sagas);
+    callOwners = new CallOwners(objects, sagas);
     commands = new RepeatedCommands(context);
     retries = new Retries(context);
     callRelease = new CallRelease(context, this::retry);
@@ -92,10 +91,7 @@ final class Dispatcher {
   /** Runs one request of the group with that id, and answers it now or later. */
   void run(Request request, long group, Consumer<Response> answer) throws Failure {
     switch (request) {
-      case Request.Start start -> {
-        ExpiredIds.requireFreeOrTaken(context, start.address());
-        sagas.start(start.address(), start, group, answer);
-      }
+      case Request.Start start -> sagas.start(start.address(), start, group, answer);
       case Request.Call call -> answer.accept(objects.call(call.address(), call));
       case Request.Read read -> answer.accept(objects.read(read.address()));
       case Request.Journal page ->
@@ -135,8 +131,8 @@ final class Dispatcher {
                       resolve.address(), resolve.callKey(), resolve.body(), done, callOwners));
       case Request.OfCut unused ->
           throw new Failure(ResultCode.INVALID, "a backup's request must be sent alone");
-      case Request.ReleaseCalls release ->
-          answer.accept(callRelease.begin(release.acceptNewKeys()));
+      case Request.ReleaseCalls unused -> answer.accept(callRelease.release());
+      case Request.EndRecovery end -> answer.accept(callRelease.endRecovery(end.epoch()));
       case Request.ListNeeds page -> answer.accept(new Needs(context, outbox).page(page.cursor()));
       case Request.Find find -> answer.accept(find(find.search(), find.cursor(), pageSize(find)));
       case Request.ListRunning page ->

@@ -312,6 +312,7 @@ public final class Leader {
     gauges.put("callsPaced", calls.pacing() ? 1L : 0L);
     gauges.put("sweeping", context.sweep.underWay() ? 1L : 0L);
     gauges.put("uncommittedBytes", context.rows.weight());
+    dispatcher.callRelease.describe(gauges::put);
     long nextWorkDue = Math.min(calls.nextDue(), Math.min(objects.nextWorkDue(), sagas.nextDue()));
     if (nextWorkDue != Long.MAX_VALUE) {
       gauges.put("nextWorkDue", nextWorkDue);

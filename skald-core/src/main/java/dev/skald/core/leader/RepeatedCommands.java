@@ -86,7 +86,7 @@ final class RepeatedCommands {
     Key key = Key.of(key(request.address(), Verb.RETRY, request.idempotencyKey()));
     Remembered earlier = recall(key);
     if (earlier != null && (earlier.progress == null || underWay.contains(key))) {
-      context.requireUnexpired(earlier.expiresAt);
+
       answer.accept(earlier.response);
       return;
     }
@@ -138,7 +138,7 @@ final class RepeatedCommands {
 
   private @Nullable Remembered recall(Key key) {
     Remembered earlier = context.rows.get(key, Remembered::read);
-    return earlier == null || context.isForgotten(earlier.expiresAt()) ? null : earlier;
+    return earlier == null || context.hasExpired(earlier.expiresAt()) ? null : earlier;
   }
 
   private static Output key(Address owner, Verb verb, String name) {

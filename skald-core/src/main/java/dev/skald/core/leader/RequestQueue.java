@@ -158,7 +158,7 @@ final class RequestQueue {
     if (sheds && congestion.excessMillis(queued, delayMillis(group.arrivedAt)) > 0) {
       refuse(caller, requests);
     } else {
-      group.rows = context.prefetch(requests, RequestQueue::listRows);
+      group.rows = context.prefetch(requests, this::listRows);
       waiting.add(group);
       waitingBytes += group.bytes;
       count(group, requests.size());
@@ -179,12 +179,12 @@ final class RequestQueue {
                     other instanceof Request.Call call && !call.address().equals(first.address()));
   }
 
-  private static void listRows(List<Request> requests, Consumer<Key> needed) {
+  private void listRows(List<Request> requests, Consumer<Key> needed) {
     for (Request request : requests) {
       switch (request) {
         case Request.Call call -> ObjectEngine.listRows(call, needed);
         case Request.Read read -> needed.accept(Key.of(Table.OBJECT.key(read.address())));
-        case Request.Start start -> needed.accept(Key.of(Table.SAGA.key(start.address())));
+        case Request.Start start -> context.names.listRow(start.address(), needed);
         case Request.Inspect inspect -> needed.accept(Key.of(Table.SAGA.key(inspect.address())));
         case Request.Signal signal -> needed.accept(Key.of(Table.SAGA.key(signal.address())));
         default -> {}

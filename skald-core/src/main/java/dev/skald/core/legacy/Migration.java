@@ -33,7 +33,7 @@ public final class Migration {
   private static final int MOST_BYTES = 1 << 20;
 
   /** In order. Progress is stored by place in this list, so never reorder a released one. */
-  private static final List<Step> STEPS = List.of();
+  private static final List<Step> STEPS = List.of(new KeepSagaIds(), new OldRestoration());
 
   /** A part of the migration. All its changes go through {@link Migration#rows}. */
   interface Step {

@@ -89,9 +89,13 @@ final class Alarms {
           return;
         }
       }
+      long dueAt = occurrence;
       Turns.Done done =
           turns.runEvent(
-              object, turns.handler(timer.object(), schedule.handler()), schedule.body());
+              object,
+              turns.handler(timer.object(), schedule.handler()),
+              schedule.body(),
+              turn -> turn.dueAt(dueAt));
       consume(timer, schedule, recurrence, occurrence);
       turns.apply(object, done, entry(timer, schedule, Entry.Verdict.APPLIED, ""));
     } catch (Refusal refusal) {

@@ -12,18 +12,14 @@ import dev.skald.api.Recurrence;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
-import dev.skald.core.call.Call;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.ReplyTo;
-import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.NotReadyException;
 import dev.skald.core.context.ShardTime;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.deploy.Parts;
-import dev.skald.core.json.BodyDigest;
 import dev.skald.core.json.Codec;
-import dev.skald.core.json.DatedInput;
 import dev.skald.core.json.UnknownFields;
 import dev.skald.core.json.UnreadableException;
 import dev.skald.core.model.ActionModel;
@@ -40,11 +36,9 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,19 +63,18 @@ final class BufferedTurn implements Turn<Object> {
   /** Set if the turn runs off the loop. */
   private SideJob.@Nullable LoopAccess loop;
 
-  /** The one instance that {@link #now} gives, once it has been asked. */
+  /** Null until the handler has asked. */
   private @Nullable Instant time;
 
   private long effectBytes;
   private boolean deletes;
   private boolean storesResult;
   private @Nullable TurnEntries entries;
-  private @Nullable Key request;
-  private LongSupplier requestContents = () -> 0;
-  private long causeNonce;
-  private long causeUnsureAt;
-  private String cause = "";
-  private @Nullable Map<List<String>, Integer> callCounts;
+
+  /** That of the message which it handles, or else of new work. */
+  private int epoch;
+
+  private @Nullable Instant dueAt;
 
   /** What a newer build had added to the state, and to the entries that this turn has read. */
   private final UnknownFields unknown = new UnknownFields();
@@ -91,6 +84,7 @@ final class BufferedTurn implements Turn<Object> {
     this.object = object;
     catalog = context.catalog;
     now = context.now();
+    epoch = context.restores.epoch();
     nowIsCertain = context.time.certain();
     offsetOfNow = context.time.offset();
   }
@@ -178,6 +172,14 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   @Override
+  public Instant dueAt() {
+    if (dueAt == null) {
+      throw new IllegalStateException("Only a turn that a schedule has begun has a due time");
+    }
+    return dueAt;
+  }
+
+  @Override
   public void send(Event<?> event, String key) {
     Handler handler = catalog.handlerOf(event);
     requireStaying(handler.part());
@@ -190,7 +192,8 @@ final class BufferedTurn implements Turn<Object> {
                 handler.name(),
                 encode(handler.codec(), event),
                 false,
-                Bytes.EMPTY),
+                Bytes.EMPTY,
+                epoch),
             to),
         key);
   }
@@ -232,85 +235,30 @@ final class BufferedTurn implements Turn<Object> {
 
   @Override
   public <R> void call(Action<?, R> action, Callback<Object, R> callback) {
-    invoke(action, replyTo(callback, 0)); // The call itself will be its cause.
+    invoke(action, replyTo(callback));
   }
 
-  /**
-   * Says which client's request it handles, so that a repeat after a restore gets the same keys.
-   */
-  BufferedTurn answering(@Nullable Key row, LongSupplier contents) {
-    request = row;
-    requestContents = contents;
+  /** Says that it handles a message of that epoch, which passes to all that it sends. */
+  BufferedTurn inEpoch(int ofMessage) {
+    epoch = ofMessage;
     return this;
   }
 
-  /**
-   * Names the step or the callback that it handles, so that its calls get the same keys if it runs
-   * again after a restore. No other turn that is applied may have both that nonce and that name.
-   */
-  void causedBy(long nonce, String name, long unsureAt) {
-    causeNonce = nonce;
-    causeUnsureAt = unsureAt;
-    cause = name;
-  }
-
-  /** Whether it can be known again when it runs once more after a restore. */
-  private boolean isNamed() {
-    return request != null || causeNonce != 0;
-  }
-
-  /** That of the request which it answers, or which led to it. */
-  private long unsureAt() {
-    return request == null ? causeUnsureAt : useShard(context::unsureAt);
-  }
-
-  /** That for its callbacks and the sagas that it starts. */
-  private long unsureAtHandedOn() {
-    long own = unsureAt();
-    return useShard(() -> handedOn(own));
-  }
-
-  private long handedOn(long own) {
-    return context.unsureAt(context.restoration().handedOn(own, now), now);
-  }
-
-  /** For its next use of that service's action, or its next message of that kind to that saga. */
-  private long nextNonce(String receiver, String what) {
-    if (!isNamed()) {
-      return context.loop.random().nextLong();
-    } else if (request != null && !context.namesCalls()) {
-      return context.nonce(request, requestContents.getAsLong() + effects.size());
-    }
-    callCounts = callCounts == null ? new HashMap<>(2) : callCounts;
-    int earlier = callCounts.merge(List.of(receiver, what), 1, Integer::sum) - 1;
-    long nonce = request == null ? causeNonce : context.nonce(request, requestContents.getAsLong());
-    return context.nonces.forCall(nonce, cause, receiver, what, earlier);
+  /** Says that it handles a schedule's occurrence. */
+  BufferedTurn dueAt(long occurrence) {
+    dueAt = Instant.ofEpochMilli(occurrence);
+    return this;
   }
 
   private void invoke(Action<?, ?> action, @Nullable ReplyTo replyTo) {
     ActionModel model = catalog.actionOf(action);
     requireStaying(Parts.action(model.service(), model.name()));
-    StepKey key = new StepKey(useShard(() -> nextNonce(model.service(), model.name())), 0);
-    long unsureAt = unsureAt();
-    long doubtedSince =
-        useShard(() -> context.doubtedSince(model.service(), now, isNamed(), unsureAt));
-    long handedOn = unsureAtHandedOn();
-    // Without a mark, its date would make it pass for a call that the backup has.
-    long mark = handedOn == 0 && doubtedSince != 0 ? useShard(() -> context.markOf(now)) : handedOn;
-    add(
-        new Effect.Invoke(
-            model.service(),
-            Call.of(
-                    object.address,
-                    key,
-                    Call.Purpose.ACTION,
-                    model.name(),
-                    encode(model.codec(), action),
-                    Bytes.EMPTY,
-                    replyTo)
-                .unsure(mark)
-                .doubtedSince(doubtedSince)),
-        "");
+    String name = action.callName();
+    if (name != null) {
+      Address.checkKey("A call's name", name);
+    }
+    byte[] body = encode(model.codec(), action);
+    add(new Effect.Invoke(model.service(), model.name(), name, body, replyTo, epoch), "");
   }
 
   @Override
@@ -320,7 +268,7 @@ final class BufferedTurn implements Turn<Object> {
 
   @Override
   public <I, O> void start(Saga<I, O> saga, String id, I input, Callback<Object, O> callback) {
-    startSaga(saga, id, input, replyFrom(saga, id, "start", callback));
+    startSaga(saga, id, input, replyTo(callback));
   }
 
   private void startSaga(Saga<?, ?> saga, String id, Object input, @Nullable ReplyTo replyTo) {
@@ -334,31 +282,8 @@ final class BufferedTurn implements Turn<Object> {
     }
     Address to = address(saga.name(), "A saga's id", id);
     byte[] json = encode(model.input(), input);
-    byte[] undated =
-        time != null && request != null ? DatedInput.withoutTime(model.input(), input, time) : null;
-    long own = unsureAt();
-    Envelope start =
-        useShard(
-            () ->
-                new Envelope.Start(
-                    object.address,
-                    to,
-                    model.terms(),
-                    json,
-                    replyTo,
-                    nameOfDated(to, undated),
-                    handedOn(own)));
+    Envelope start = new Envelope.Start(object.address, to, model.terms(), json, replyTo, epoch);
     add(new Effect.Post(start, to), id);
-  }
-
-  /**
-   * What names a saga in place of an input with this turn's time, or 0. The client's request is
-   * part of it, since that time may be all that tells two purchases apart.
-   */
-  private long nameOfDated(Address saga, byte @Nullable [] undated) {
-    return undated == null
-        ? 0
-        : BodyDigest.loose("dated", undated) ^ nextNonce(saga.toString(), "input");
   }
 
   @Override
@@ -369,7 +294,7 @@ final class BufferedTurn implements Turn<Object> {
   @Override
   public void signal(
       Saga<?, ?> saga, String id, String name, Object value, Callback<Object, Void> callback) {
-    signalSaga(saga, id, name, value, replyFrom(saga, id, "signal " + name, callback));
+    signalSaga(saga, id, name, value, replyTo(callback));
   }
 
   private void signalSaga(
@@ -390,7 +315,7 @@ final class BufferedTurn implements Turn<Object> {
 
   @Override
   public void cancel(Saga<?, ?> saga, String id, Callback<Object, Void> callback) {
-    cancelSaga(saga, id, replyFrom(saga, id, "cancel", callback));
+    cancelSaga(saga, id, replyTo(callback));
   }
 
   private void cancelSaga(Saga<?, ?> saga, String id, @Nullable ReplyTo replyTo) {
@@ -510,19 +435,9 @@ final class BufferedTurn implements Turn<Object> {
     }
   }
 
-  private ReplyTo replyFrom(Saga<?, ?> saga, String id, String what, Callback<Object, ?> callback) {
-    String to = address(saga.name(), "A saga's id", id).toString();
-    return replyTo(callback, isNamed() ? useShard(() -> nextNonce(to, what)) : 0);
-  }
-
-  private ReplyTo replyTo(Callback<Object, ?> callback, long cause) {
+  private ReplyTo replyTo(Callback<Object, ?> callback) {
     Handler handler = ownHandler(callback);
-    return new ReplyTo(
-        object.address,
-        handler.name(),
-        encode(handler.codec(), callback),
-        cause,
-        unsureAtHandedOn());
+    return new ReplyTo(object.address, handler.name(), encode(handler.codec(), callback), epoch);
   }
 
   private Handler ownHandler(Message<?> message) {

@@ -33,7 +33,6 @@ import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients' calls and reads, and remembers each answer under its idempotency key. */
@@ -85,21 +84,21 @@ final class ClientCalls {
   /** The key is checked first, since a build that lacks the handler must still answer a repeat. */
   Response call(Address address, Request.Call request) throws Failure {
     if (request.idempotencyKey().isEmpty()) {
-      return run(address, request, null, null);
+      return run(address, request, null);
     }
     Key key = keyOf(address, request.idempotencyKey());
     RequestBody body = RequestBody.fromClient(context, address, request.handler(), request.body());
     Remembered earlier = recall(key);
     if (earlier != null) {
-      context.requireUnexpired(earlier.expiresAt());
+
       if (!body.repeats(earlier.digest(), codecOf(request), () -> firstBody(request, earlier))) {
         throw new Failure(
             ResultCode.CONFLICT, "that idempotency key was used for another call to this object");
       }
       return earlier.response();
     }
-    Response response = run(address, request, key, body);
-    body.spendNonce(key);
+    Response response = run(address, request, body);
+
     Head entry = journalOf(address);
     context.rows.put(key, new Remembered(context.expiry(), body.digest(), response, entry));
     return response;
@@ -127,15 +126,11 @@ final class ClientCalls {
 
   private @Nullable Remembered recall(Key key) {
     Remembered remembered = context.rows.get(key, Remembered::read);
-    return remembered == null || context.isForgotten(remembered.expiresAt()) ? null : remembered;
+    return remembered == null || context.hasExpired(remembered.expiresAt()) ? null : remembered;
   }
 
-  /**
-   * {@code key} is the row that will remember the answer. It and {@code keyed} are null unless the
-   * call has an idempotency key.
-   */
-  private Response run(
-      Address address, Request.Call request, @Nullable Key key, @Nullable RequestBody keyed)
+  /** {@code keyed} is null unless the call has an idempotency key. */
+  private Response run(Address address, Request.Call request, @Nullable RequestBody keyed)
       throws Failure {
     ObjectModel model = ObjectEngine.model(context, address);
     Handler handler = model.handler(request.handler());
@@ -165,15 +160,14 @@ final class ClientCalls {
     if (keyed != null) {
       keyed.wasReadAs(message.value());
     }
-    LongSupplier contents = keyed == null ? () -> 0 : keyed::forNonce;
+
     try {
       Turns.Done done =
           turns.run(
               object,
               handler,
               body,
-              (state, turn) ->
-                  invoke(handler, message.value(), state, turn.answering(key, contents)));
+              (state, turn) -> invoke(handler, message.value(), state, turn));
       if (turns.sendsToCongested(done)) {
         throw new Failure(ResultCode.BUSY, "it sends to an object that is too far behind");
       }

@@ -1,7 +1,7 @@
 package dev.skald.core.object;
 
-import dev.skald.core.call.Call;
 import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.model.Address;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +9,15 @@ import org.jspecify.annotations.Nullable;
 sealed interface Effect {
   record Post(Envelope envelope, Address to) implements Effect {}
 
-  record Invoke(String service, Call call) implements Effect {}
+  /** {@code name} is the one that the action declares. */
+  record Invoke(
+      String service,
+      String action,
+      @Nullable String name,
+      byte[] body,
+      @Nullable ReplyTo replyTo,
+      int epoch)
+      implements Effect {}
 
   /** Sets a schedule, or with null cancels it. */
   record SetSchedule(String name, @Nullable Schedule schedule) implements Effect {}

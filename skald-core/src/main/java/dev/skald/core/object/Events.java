@@ -98,7 +98,7 @@ final class Events {
       Turns.Done done =
           handler.kind() == Handler.Kind.CALLBACK
               ? runCallback(object, handler, event)
-              : turns.runEvent(object, handler, event.body());
+              : turns.runEvent(object, handler, event.body(), turn -> turn.inEpoch(event.epoch()));
       turns.apply(
           object,
           done,
@@ -130,8 +130,7 @@ final class Events {
         handler,
         UserCode.inputOf(event.refused() ? "refused" : "done", event.body(), event.outcome()),
         (state, turn) -> {
-          // Not by its outcome, which may differ when its request is repeated after a restore.
-          turn.causedBy(event.cause(), "callback", event.unsureAt());
+          turn.inEpoch(event.epoch());
           Callback<Object, Object> callback =
               (Callback<Object, Object>) handler.codec().fromStore(event.body());
           String unknown = ReplyTo.reasonIfUnknown(event);

@@ -30,7 +30,7 @@ public final class ObjectReader {
   private final ScheduleBook schedules;
 
   ObjectReader(TurnContext context, Journal journal, ScheduleBook schedules) {
-    feed = new ChangeFeed(context, journal, context.restoration().history());
+    feed = new ChangeFeed(context, journal, context.restores.history());
     this.context = context;
     this.schedules = schedules;
   }

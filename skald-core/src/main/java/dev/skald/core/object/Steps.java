@@ -155,10 +155,7 @@ final class Steps {
         (state, turn) -> {
           Object message = handler.codec().fromStore(step.body());
           turn.storeResult();
-          turn.causedBy(
-              step.key().nonce(),
-              "step " + nameOf(step.to(), step.key(), step.place(), step.handler()),
-              step.unsureAt());
+          turn.inEpoch(step.epoch());
           return switch (handler.kind()) {
             case STEP -> ((Step<Object>) message).apply(state, turn);
             case STEP_WITH_RESULT -> ((StepWithResult<Object, Object>) message).apply(state, turn);
@@ -227,10 +224,7 @@ final class Steps {
         UserCode.inputOf("undo", taken.body(), taken.result()),
         (state, turn) -> {
           Object message = handler.codec().fromStore(taken.body());
-          turn.causedBy(
-              undo.key().nonce(),
-              "undo " + nameOf(undo.to(), undo.key(), undo.place(), taken.handler()),
-              undo.unsureAt());
+          turn.inEpoch(undo.epoch());
           return handler.kind() == Handler.Kind.STEP
               ? ((Step<Object>) message).undo(state, turn)
               : ((StepWithResult<Object, Object>) message)
@@ -284,10 +278,5 @@ final class Steps {
       byte[] detail) {
     return new Entry(
         saga.toString(), handler, Integer.toString(key.branch()), body, verdict, detail);
-  }
-
-  /** Unique within its saga. A key holds only its object's hash, which another object may share. */
-  private static String nameOf(Address object, StepKey key, long place, String handler) {
-    return (place == 0 ? key.branch() : place + " at " + object) + " " + handler;
   }
 }

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.api.Event;
 import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
+import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Outbox;
+import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.identity.CallKey;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
@@ -23,6 +26,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.wire.Bytes;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 
 /**
  * Runs one message on one object, in two halves. {@link #run} calls the handler and changes
@@ -75,14 +79,16 @@ final class Turns {
     return handler;
   }
 
-  /** Runs a stored event. */
+  /** Runs a stored event. {@code cause} tells its turn what has led to it. */
   @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
-  Done runEvent(ObjectRow object, Handler handler, byte[] body) throws Refusal, Failure {
+  Done runEvent(ObjectRow object, Handler handler, byte[] body, UnaryOperator<BufferedTurn> cause)
+      throws Refusal, Failure {
     return run(
         object,
         handler,
         body,
-        (state, turn) -> ((Event<Object>) handler.codec().fromStore(body)).apply(state, turn));
+        (state, turn) ->
+            ((Event<Object>) handler.codec().fromStore(body)).apply(state, cause.apply(turn)));
   }
 
   /** Fails a turn that would delete the object from under a saga's undo. */
@@ -195,7 +201,7 @@ final class Turns {
     switch (effect) {
       case Effect.Post post -> outbox.post(post.envelope());
       case Effect.Invoke invoke ->
-          calls.add(invoke.service(), invoke.call().traced(trace), context.now());
+          calls.add(invoke.service(), callOf(object.address, invoke).traced(trace), context.now());
       case Effect.SetSchedule set -> {
         boolean hadAny = beginLife(object);
         ScheduleBook.Timer timer = new ScheduleBook.Timer(object.address, object.life, set.name());
@@ -211,6 +217,24 @@ final class Turns {
         }
       }
     }
+  }
+
+  private Call callOf(Address object, Effect.Invoke invoke) {
+    String name = invoke.name();
+    CallKey id =
+        name == null
+            ? context.names.ofUnnamedCall()
+            : context.names.takeForCall(object, invoke.service(), invoke.action(), name);
+    return Call.of(
+        object,
+        new StepKey(context.loop.random().nextLong(), 0),
+        Call.Purpose.ACTION,
+        invoke.action(),
+        invoke.body(),
+        Bytes.EMPTY,
+        invoke.replyTo(),
+        context.restores.judge(id, name != null, invoke.epoch()),
+        invoke.epoch());
   }
 
   /** Returns whether it had begun already. */

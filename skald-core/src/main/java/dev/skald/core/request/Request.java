@@ -399,15 +399,20 @@ public sealed interface Request {
   record Hold(int hash, long number) implements OfCut {}
 
   /**
-   * Lets a restored shard make outside calls, and gives {@code {"released": 0 or 1, "end"}}. If it
-   * goes on holding those whose first keys can't be known, it adds {@code "heldFrom"}, {@code
-   * "heldUntil"} and {@code "otherKeysBefore"}.
+   * Lets a restored shard make outside calls, and gives {@code {"released": 0 or 1, "end"}} with
+   * its gauges of the recovery.
    */
-  record ReleaseCalls(int hash, boolean acceptNewKeys) implements Request {
-    public ReleaseCalls(int hash) {
-      this(hash, false);
-    }
+  record ReleaseCalls(int hash) implements Request {
+    @Override
+    public void check() {}
+  }
 
+  /**
+   * Has a shard take new work as new, and gives {@code {"ended": 0 or 1, "epoch", "end"}}.
+   *
+   * @param epoch the latest that another shard has answered with
+   */
+  record EndRecovery(int hash, int epoch) implements Request {
     @Override
     public void check() {}
   }

@@ -31,7 +31,7 @@ public final class RequestCodec {
     CANCEL_AT,
     HOLD,
     KEYED_RETRY,
-    ACCEPT_NEW_KEYS,
+    END_RECOVERY,
     STILL_RUNNING
   }
 
@@ -82,9 +82,9 @@ public final class RequestCodec {
       case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);
       case Request.Cut r -> out.u8(Tag.CUT.ordinal()).i32(r.hash()).varint(r.number());
       case Request.Hold r -> out.u8(Tag.HOLD.ordinal()).i32(r.hash()).varint(r.number());
-      case Request.ReleaseCalls r ->
-          out.u8((r.acceptNewKeys() ? Tag.ACCEPT_NEW_KEYS : Tag.RELEASE_CALLS).ordinal())
-              .i32(r.hash());
+      case Request.ReleaseCalls r -> out.u8(Tag.RELEASE_CALLS.ordinal()).i32(r.hash());
+      case Request.EndRecovery r ->
+          out.u8(Tag.END_RECOVERY.ordinal()).i32(r.hash()).varint(r.epoch());
       case Request.ListStalled r -> listing(Tag.LIST_STALLED, r, out);
       case Request.Find r -> r.search().writeTo(listing(Tag.FIND, r, out));
       case Request.Cluster r ->
@@ -126,7 +126,7 @@ public final class RequestCodec {
       case CUT -> new Request.Cut(in.i32(), in.varlong());
       case HOLD -> new Request.Hold(in.i32(), in.varlong());
       case RELEASE_CALLS -> new Request.ReleaseCalls(in.i32());
-      case ACCEPT_NEW_KEYS -> new Request.ReleaseCalls(in.i32(), true);
+      case END_RECOVERY -> new Request.EndRecovery(in.i32(), in.varint());
       case LIST_STALLED -> new Request.ListStalled(in.i32(), in.string(), in.varint());
       case FIND -> {
         int hash = in.i32();

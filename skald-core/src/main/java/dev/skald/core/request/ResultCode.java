@@ -13,7 +13,7 @@ public enum ResultCode {
   NOT_FOUND(404),
   /** It contradicts what is stored, such as another body under the same key. */
   CONFLICT(409),
-  /** What a cursor points to is no longer kept. */
+  /** What a cursor points to, or the outcome of a saga that has run, is no longer kept. */
   GONE(410),
   /** The call that it must follow has not been handled. */
   OUT_OF_ORDER(412),

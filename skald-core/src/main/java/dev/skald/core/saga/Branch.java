@@ -53,9 +53,6 @@ final class Branch {
   /** Why it keeps failing, or empty. */
   String stall = "";
 
-  /** How many earlier branches have its step and its target, or -1 until that is counted. */
-  int earlier = -1;
-
   Branch(int step, int stage, Kind kind, Address target) {
     this.step = step;
     this.stage = stage;

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes signals and cancels, from clients and from handlers, or says why it can't. */
 final class Interventions {
+  static final String ALREADY_RAN =
+      "a saga with that id already ran, and its outcome is no longer kept";
+
   private static final byte[] NO_RESULT = Json.write(null);
 
   /** Gives a signal's value as it is to be stored, for the step that waits for it. */
@@ -310,7 +313,9 @@ final class Interventions {
   SagaRow existing(Address address) throws Failure {
     SagaRow saga = store.load(address);
     if (saga == null) {
-      throw new Failure(ResultCode.NOT_FOUND, "there is no saga " + address);
+      throw context.names.wasStarted(address)
+          ? new Failure(ResultCode.GONE, ALREADY_RAN)
+          : new Failure(ResultCode.NOT_FOUND, "there is no saga " + address);
     }
     return saga;
   }

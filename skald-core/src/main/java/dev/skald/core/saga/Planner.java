@@ -31,9 +31,11 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -55,9 +57,9 @@ final class Planner {
   /**
    * A branch that is about to start, with its message.
    *
-   * @param fromInput whether its step was planned from the input alone, with no earlier result
+   * @param callName what its action declares, if it is one of a step's several calls
    */
-  record Piece(Branch branch, String name, byte[] body, boolean fromInput) {}
+  record Piece(Branch branch, String name, byte[] body, @Nullable String callName) {}
 
   private final TurnContext context;
   private final Catalog catalog;
@@ -225,10 +227,25 @@ final class Planner {
     List<Piece> pieces = new ArrayList<>();
     Done done = new Done(saga, model);
     for (Object work : workOf(entry, inputOf(saga, model), done)) {
-      pieces.add(
-          entry.kind().waits() ? wait(step, entry) : piece(step, entry.stage(), work, !done.asked));
+      pieces.add(entry.kind().waits() ? wait(step, entry) : piece(step, entry, work));
+    }
+    if (pieces.size() > 1) {
+      requireDistinctNames(entry, pieces);
     }
     return pieces;
+  }
+
+  private static void requireDistinctNames(Plan.Entry<Object> step, List<Piece> pieces)
+      throws Failure {
+    Set<List<String>> names = new HashSet<>();
+    for (Piece piece : pieces) {
+      String name = piece.callName();
+      if (name != null && !names.add(List.of(piece.branch().target.type(), piece.name(), name))) {
+        throw new Failure(
+            ResultCode.TOO_LARGE,
+            "two calls of " + piece.name() + " in step " + step.name() + " have the name " + name);
+      }
+    }
   }
 
   /**
@@ -305,7 +322,7 @@ final class Planner {
         entry.kind() == Plan.Kind.OPTIONAL_SIGNAL
             ? Branch.Kind.OPTIONAL_SIGNAL
             : Branch.Kind.SIGNAL;
-    return new Piece(new Branch(step, entry.stage(), kind, SIGNAL), "", Bytes.EMPTY, false);
+    return new Piece(new Branch(step, entry.stage(), kind, SIGNAL), "", Bytes.EMPTY, null);
   }
 
   /** Null for an action. */
@@ -317,7 +334,8 @@ final class Planner {
     };
   }
 
-  private Piece piece(int step, int stage, Object work, boolean fromInput) throws Failure {
+  private Piece piece(int step, Plan.Entry<Object> entry, Object work) throws Failure {
+    int stage = entry.stage();
     FinalWork.OnObject<?> addressed = addressed(work);
     if (addressed != null) {
       Handler handler = catalog.handlerOf(addressed.message());
@@ -330,23 +348,30 @@ final class Planner {
       if (!fits) {
         throw new Failure(ResultCode.FAILED, handler.name() + " is not a step");
       }
-      try {
-        Address.checkKey("An object's key", addressed.key());
-      } catch (IllegalArgumentException invalid) {
-        throw new Failure(ResultCode.TOO_LARGE, String.valueOf(invalid.getMessage()));
-      }
+      checkKey("An object's key", addressed.key());
       Branch branch =
           new Branch(
               step, stage, Branch.Kind.OBJECT, new Address(handler.owner(), addressed.key()));
-      return new Piece(
-          branch, handler.name(), encode(handler.codec(), addressed.message()), fromInput);
+      return new Piece(branch, handler.name(), encode(handler.codec(), addressed.message()), null);
     }
     ActionModel action = catalog.actionOf((Action<?, ?>) work);
+    String callName = entry.kind() == Plan.Kind.EACH ? ((Action<?, ?>) work).callName() : null;
+    if (callName != null) {
+      checkKey("A call's name", callName);
+    }
     return new Piece(
         new Branch(step, stage, Branch.Kind.CALL, new Address(action.service(), "")),
         action.name(),
         encode(action.codec(), work),
-        fromInput);
+        callName);
+  }
+
+  private static void checkKey(String what, String key) throws Failure {
+    try {
+      Address.checkKey(what, key);
+    } catch (IllegalArgumentException invalid) {
+      throw new Failure(ResultCode.TOO_LARGE, String.valueOf(invalid.getMessage()));
+    }
   }
 
   private static byte[] encode(Codec<Object> codec, Object message) throws Failure {
@@ -421,7 +446,6 @@ final class Planner {
     private final SagaRow saga;
     private final SagaModel model;
     private final Map<Integer, StepResults> read = new ConcurrentHashMap<>();
-    private boolean asked;
 
     Done(SagaRow saga, SagaModel model) {
       this.saga = saga;
@@ -439,7 +463,7 @@ final class Planner {
       "NullAway"
     }) // The plan's types say what each result is; Void is null.
     public <R> R get(Result<R> result) {
-      asked = true;
+
       return (R) value(result);
     }
 

@@ -29,6 +29,8 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.request.Search;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
@@ -84,7 +86,9 @@ public final class SagaEngine {
       throw Interventions.notOpen(address);
     }
     RequestBody body = RequestBody.fromClient(context, address, "", request.body());
-    SagaRow saga = store.load(address);
+    // Every saga's id is marked, so a new one costs one look-up.
+    Key id = context.names.rowOf(address);
+    SagaRow saga = context.names.isUsed(id) ? interventions.existing(address) : null;
     if (saga == null) {
       // Only now, since a build that lacks the type must still answer a repeat truly.
       if (model == null) {
@@ -94,10 +98,10 @@ public final class SagaEngine {
       UserCode.Parsed<Object> input =
           context.user.parse(address, model.input(), request.body(), Request.MAX_BODY);
       body.wasReadAs(input.value());
-      saga = draft(address, model.terms(), body);
+      saga = draft(address, model.terms(), body, context.restores.epoch());
       saga.trace = request.trace();
       admission.check(saga, model, input.value());
-      body.spendNonce(saga.key);
+      context.names.use(id);
       machine.start(
           saga,
           Entry.client(request.caller()),
@@ -111,8 +115,8 @@ public final class SagaEngine {
     report(saga, waitMillis, ResultCode.ACCEPTED, group, answer);
   }
 
-  private SagaRow draft(Address address, SagaModel.Terms terms, RequestBody body) {
-    SagaRow saga = store.draft(address, terms, body.forNonce());
+  private SagaRow draft(Address address, SagaModel.Terms terms, RequestBody body, int epoch) {
+    SagaRow saga = store.draft(address, terms, epoch);
     saga.digest = body.digest();
     return saga;
   }
@@ -125,23 +129,13 @@ public final class SagaEngine {
     return plan;
   }
 
-  /** Starts a saga for a handler, unless the id is taken. */
+  /** Starts a saga for a handler, unless the id was ever used. */
   public void start(Envelope.Start start) {
-    if (store.load(start.saga()) == null) {
-      RequestBody body =
-          RequestBody.fromHandler(context, start.saga(), start.input()).digestedAs(start.digest());
-      SagaRow saga = draft(start.saga(), start.terms(), body);
-      // It is held for either reason, and dated by the request that led to it.
-      long ledAt =
-          start.unsureAt() < 0
-              ? Math.min(-start.unsureAt(), context.restoration().releasedAt())
-              : start.unsureAt();
-      if (saga.unsureAt == 0) {
-        saga.unsureAt = start.unsureAt();
-      } else if (context.restoration().holdsUnsure(ledAt)) {
-        saga.unsureAt = ledAt;
-      }
-      body.spendNonce(saga.key);
+    Key id = context.names.rowOf(start.saga());
+    if (!context.names.isUsed(id)) {
+      RequestBody body = RequestBody.fromHandler(context, start.saga(), start.input());
+      SagaRow saga = draft(start.saga(), start.terms(), body, start.epoch());
+      context.names.use(id);
       machine.start(
           saga,
           start.from().toString(),
@@ -149,8 +143,11 @@ public final class SagaEngine {
           null);
     } else {
       String what = "start from " + start.from();
-      interventions.refuse(
-          start.saga(), start, start.replyTo(), what, start.input(), "a saga with that id exists");
+      String why =
+          store.load(start.saga()) == null
+              ? Interventions.ALREADY_RAN
+              : "a saga with that id exists";
+      interventions.refuse(start.saga(), start, start.replyTo(), what, start.input(), why);
     }
   }
 
@@ -352,16 +349,14 @@ public final class SagaEngine {
 
   public void callApplied(Call call, byte[] result) {
     SagaRow saga = running(call.owner());
-    if (saga.unsureAt == 0 && !context.restoration().covers(saga.startedAt)) {
-      saga.unsureAt = call.unsureAt(); // A resolution may have marked it.
-    }
     if (call.purpose() == Call.Purpose.UNDO) {
       machine.undone(saga, call.key().branch());
     } else {
+      saga.epoch = Math.max(saga.epoch, call.epoch());
       machine.applied(
           saga,
           call.key().branch(),
-          new SagaStore.Detail(call.action(), call.body(), result, call.name()));
+          new SagaStore.Detail(call.action(), call.body(), result, call.id()));
     }
   }
 
@@ -383,8 +378,13 @@ public final class SagaEngine {
     return running(address).deadline();
   }
 
-  public long startOf(Address address) {
-    return running(address).startedAt;
+  /** For a shard that has no leader yet. The saga must be running. */
+  public static void setEpochIfStartedBy(Rows rows, Address address, long time, int epoch) {
+    SagaRow saga = requireNonNull(SagaStore.stored(rows, address));
+    if (saga.startedAt <= time) {
+      saga.firstEpoch = saga.epoch = epoch;
+      rows.put(saga.key, saga);
+    }
   }
 
   /** Lists a running saga as stalled, if this build can't take it forward. */

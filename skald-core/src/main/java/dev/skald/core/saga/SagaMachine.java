@@ -1,8 +1,9 @@
 package dev.skald.core.saga;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
-import dev.skald.core.backup.Nonces;
+import dev.skald.api.Plan;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Envelope;
@@ -11,6 +12,7 @@ import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.identity.CallKey;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
@@ -186,11 +188,10 @@ final class SagaMachine {
 
   /** Acts on whatever is due, or on every retry if an operator has asked for that. */
   void wake(SagaRow saga, boolean retryNow) {
-    // If its calls were held, the cluster that was backed up may well have completed it.
+
     long earliest =
-        context
-            .restoration()
-            .earliestDeadline(saga.startedAt, saga.unsureAt, saga::waitsForCall, context.now());
+        context.restores.earliestDeadline(
+            saga.firstEpoch, saga.startedAt, saga.waitsForListedCall(), context.now());
     if (earliest != 0) {
       saga.postponeTo(earliest);
     }
@@ -250,8 +251,7 @@ final class SagaMachine {
             step.name(),
             step.body(),
             undoable,
-            saga.placeOf(index),
-            unsureAt(saga)));
+            saga.epoch));
     branch.state = Branch.State.PENDING;
   }
 
@@ -363,7 +363,7 @@ final class SagaMachine {
   private void launch(SagaRow saga, SagaModel model, List<Planner.Piece> pieces) {
     boolean finishing = saga.status == SagaRow.Status.FINISHING;
     long since = readySince(saga);
-    CallPlaces places = new CallPlaces(pieces);
+
     saga.stages++;
     saga.phaseAt = context.now();
     int first = saga.branches.size();
@@ -383,8 +383,7 @@ final class SagaMachine {
                   piece.name(),
                   piece.body(),
                   !finishing,
-                  saga.placeOf(index),
-                  unsureAt(saga)));
+                  saga.epoch));
           if (finishing) {
             store.putDetail(
                 saga, index, new SagaStore.Detail(piece.name(), piece.body(), Bytes.EMPTY));
@@ -402,11 +401,10 @@ final class SagaMachine {
                           piece.name(),
                           piece.body(),
                           Bytes.EMPTY,
-                          null)
-                      .traced(saga.trace)
-                      .named(saga.namesCalls ? nameOf(saga, model, piece, places) : 0)
-                      .unsure(saga.unsureAt)
-                      .doubtedSince(doubtedSince(saga, branch.target.type())),
+                          null,
+                          keyOf(saga, model, piece),
+                          saga.epoch)
+                      .traced(saga.trace),
                   since);
         }
         case SIGNAL, OPTIONAL_SIGNAL -> {
@@ -419,10 +417,22 @@ final class SagaMachine {
     }
   }
 
-  private long nameOf(SagaRow saga, SagaModel model, Planner.Piece call, CallPlaces places) {
-    String step = model.step(call.branch().step).name();
-    String service = call.branch().target.type();
-    return context.nonces.forCall(saga.nonce, step, service, call.name(), places.of(call));
+  /** It goes by the kind of step, since the number of its calls may differ after a restore. */
+  private CallKey keyOf(SagaRow saga, SagaModel model, Planner.Piece call) {
+    Plan.Entry<Object> step = model.step(call.branch().step);
+    String name = call.callName();
+    boolean only = step.kind() != Plan.Kind.EACH;
+    CallKey key;
+    if (only) {
+      key = context.names.ofOnlyCall(saga.address, step.name());
+    } else if (name != null) {
+      key =
+          context.names.ofCallInStep(
+              saga.address, step.name(), call.branch().target.type(), call.name(), name);
+    } else {
+      key = context.names.ofUnnamedCall();
+    }
+    return context.restores.judge(key, only || name != null, saga.epoch);
   }
 
   /**
@@ -469,15 +479,13 @@ final class SagaMachine {
                   detail.name(),
                   detail.body(),
                   detail.result(),
-                  null)
-              .traced(saga.trace)
-              .named(detail.callName())
-              .unsure(saga.unsureAt)
-              .doubtedSince(doubtedSince(saga, service)),
+                  null,
+                  requireNonNull(detail.callKey()),
+                  saga.firstEpoch)
+              .traced(saga.trace),
           saga.phaseAt);
       branch.state = Branch.State.UNDOING;
-    } else if (!context.restoration().covers(saga.startedAt)
-        && calls.drop(service, branch.time, saga.keyOf(index))) {
+    } else if (calls.drop(service, branch.time, saga.keyOf(index))) {
       branch.settle(Branch.State.CLOSED);
       journal.branch(saga, index, Entry.Verdict.DROPPED, Bytes.EMPTY);
     } else {
@@ -488,9 +496,7 @@ final class SagaMachine {
   private void sendUndo(SagaRow saga, int index) {
     Branch branch = saga.branches.get(index);
     branch.state = Branch.State.UNDOING;
-    outbox.post(
-        new Envelope.Undo(
-            saga.address, branch.target, saga.keyOf(index), saga.placeOf(index), unsureAt(saga)));
+    outbox.post(new Envelope.Undo(saga.address, branch.target, saga.keyOf(index), saga.firstEpoch));
   }
 
   /** Frees the keys of the steps that have been sent, from that stage on. */
@@ -503,14 +509,6 @@ final class SagaMachine {
     }
   }
 
-  private long unsureAt(SagaRow saga) {
-    return context.unsureAt(saga.unsureAt, saga.startedAt);
-  }
-
-  private long doubtedSince(SagaRow saga, String service) {
-    return context.doubtedSince(service, saga.startedAt, true, saga.unsureAt);
-  }
-
   private void end(SagaRow saga, SagaRow.Status status) {
     boolean completed = status == SagaRow.Status.COMPLETED;
     saga.status = status;
@@ -518,13 +516,12 @@ final class SagaMachine {
     journal.ended(saga);
     ReplyTo replyTo = saga.hasCallback ? store.origin(saga).replyTo() : null;
     if (replyTo != null) {
-      Envelope.Event outcome =
+      outbox.post(
           completed
-              ? replyTo.done(saga.address, saga.result.length > 0 ? saga.result : Json.write(null))
-              : replyTo.refused(saga.address, saga.reason);
-      // The saga names it, since another request may start it after a restore.
-      long cause = Nonces.forCallback(saga.nonce, "ended");
-      outbox.post(outcome.causedBy(cause).unsure(unsureAt(saga)));
+              ? replyTo
+                  .inEpoch(saga.epoch)
+                  .done(saga.address, saga.result.length > 0 ? saga.result : Json.write(null))
+              : replyTo.refused(saga.address, saga.reason));
     }
     deferred.sendAgain(saga);
     store.retire(saga);

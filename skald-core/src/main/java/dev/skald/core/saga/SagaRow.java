@@ -1,10 +1,9 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.backup.Nonces;
-import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.RequestDigest;
 import dev.skald.core.journal.Head;
+import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.state.Key;
@@ -14,9 +13,7 @@ import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A saga's progress. Once it has ended, only its outcome is stored, until that expires. */
@@ -43,10 +40,11 @@ final class SagaRow implements Row {
   private static final int HAS_DIGESTS = 0x80;
 
   // What follows the fields of format 2 in a running saga's row.
-  private static final int NAMES_CALLS = 1;
+
   private static final int HAS_MEANINGS = 2;
   private static final int HAS_TIME_OUTS = 4;
-  private static final int UNSURE = 8;
+  private static final int MARKED_BY_FORMAT_3 = 8;
+  private static final int HAS_EPOCHS = 64;
   private static final int DEADLINE_RESTARTED = 16;
 
   private static final Status[] STATUSES = Status.values();
@@ -56,7 +54,7 @@ final class SagaRow implements Row {
   private static final int MANY_BRANCHES = 32;
 
   // Bounds on the encoding: of the saga's own numbers, of a branch's or a signal's, and of UTF-8.
-  private static final int NUMBER_BYTES = 208;
+  private static final int NUMBER_BYTES = 218;
   private static final int PART_NUMBER_BYTES = 32;
   private static final int MOST_BYTES_A_CHAR = 3;
 
@@ -79,14 +77,14 @@ final class SagaRow implements Row {
   /** Whether it has ended, and its reason, result and journal have since been removed. */
   boolean purged;
 
-  /** Makes its steps' keys differ from those of any other saga, even a later one with this id. */
+  /** Makes its steps' keys differ from those of any other saga. */
   long nonce;
 
-  /** Whether its calls' keys come from its steps' names, and not from its branches' places. */
-  boolean namesCalls;
+  /** The epoch in which it began, and so that of its undos. {@code Restores} explains these. */
+  int firstEpoch;
 
-  /** Its start's {@link Nonces#unsureAt}, or that of the request which led to it. */
-  long unsureAt;
+  /** That of its way forward. It is later once it has passed a call that no lost cluster made. */
+  int epoch;
 
   SagaModel.Terms terms = NO_TERMS;
 
@@ -192,31 +190,17 @@ final class SagaRow implements Row {
     return -1;
   }
 
-  boolean waitsForCall() {
+  boolean waitsForListedCall() {
     return branches.stream()
         .anyMatch(
-            branch -> branch.kind == Branch.Kind.CALL && branch.state == Branch.State.PENDING);
+            branch ->
+                branch.kind == Branch.Kind.CALL
+                    && branch.state == Branch.State.PENDING
+                    && !branch.stall.isEmpty());
   }
 
   StepKey keyOf(int branch) {
     return new StepKey(nonce, branch);
-  }
-
-  /** See {@link Envelope.Step#place}. All the branches of its step must have been added. */
-  long placeOf(int index) {
-    if (!namesCalls) {
-      return 0;
-    }
-    Branch branch = branches.get(index);
-    if (branch.earlier < 0) {
-      Map<Address, Integer> counts = new HashMap<>(2);
-      for (Branch other : branches) {
-        if (other.step == branch.step) {
-          other.earlier = counts.merge(other.target, 1, Integer::sum) - 1;
-        }
-      }
-    }
-    return ((long) branch.earlier << 32) + branch.step + 1;
   }
 
   /** Whether its time-outs wait for a signal that has come, but could not yet be taken. */
@@ -305,13 +289,18 @@ final class SagaRow implements Row {
     hasCallback = in.bool();
     trace = in.string();
     int flags = in.remaining() > 0 ? in.u8() : 0; // From format 3.
-    namesCalls = (flags & NAMES_CALLS) != 0;
+
     if ((flags & HAS_MEANINGS) != 0) {
       readMeanings(in);
     }
     in.skip((flags & HAS_TIME_OUTS) != 0 ? Long.BYTES : 0); // Only format 3 wrote it.
     restartedAt = (flags & DEADLINE_RESTARTED) != 0 ? in.varlong() : 0;
-    unsureAt = (flags & UNSURE) != 0 ? in.varlong() : 0;
+    if ((flags & MARKED_BY_FORMAT_3) != 0) {
+      firstEpoch = epoch = OldKeys.readMark(in);
+    } else if ((flags & HAS_EPOCHS) != 0) {
+      firstEpoch = (int) in.varlong();
+      epoch = (int) in.varlong();
+    }
     deferred = in.remaining() > 0 ? DeferredMessages.Queue.read(in) : null;
     return this;
   }
@@ -363,18 +352,16 @@ final class SagaRow implements Row {
       branches.get(i).writeTo(out);
     }
     out.string(stall).varint(failures).varint(retryAt).bool(listed).bool(hasCallback).string(trace);
-    int flags =
-        (namesCalls ? NAMES_CALLS : 0)
-            | (restartedAt != 0 ? DEADLINE_RESTARTED : 0)
-            | (unsureAt != 0 ? UNSURE : 0);
+    boolean epochs = firstEpoch != 0 || epoch != 0;
+    int flags = (restartedAt != 0 ? DEADLINE_RESTARTED : 0) | (epochs ? HAS_EPOCHS : 0);
     if (flags != 0 || deferred != null) {
       out.u8(flags);
     }
     if (restartedAt != 0) {
       out.varint(restartedAt);
     }
-    if (unsureAt != 0) {
-      out.varint(unsureAt);
+    if (epochs) {
+      out.varint(firstEpoch).varint(epoch);
     }
     if (deferred != null) {
       deferred.writeTo(out);

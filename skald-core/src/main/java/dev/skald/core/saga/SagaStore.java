@@ -3,10 +3,12 @@ package dev.skald.core.saga;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.identity.CallKey;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.journal.Redactor;
+import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.state.DueQueue;
@@ -38,22 +40,34 @@ final class SagaStore {
   /**
    * What is needed to resend a branch, undo its call, or read its result.
    *
-   * @param callName the {@code name} of its call, or 0. It is stored from format 3.
+   * @param callKey that of its call, for the undo
    */
-  record Detail(String name, byte[] body, byte[] result, long callName) implements Row {
+  record Detail(String name, byte[] body, byte[] result, @Nullable CallKey callKey) implements Row {
+    /** It comes before a key. No name is empty, so no other detail starts with it. */
+    private static final int KEYED = 0;
+
     Detail(String name, byte[] body, byte[] result) {
-      this(name, body, result, 0);
+      this(name, body, result, null);
     }
 
-    static Detail read(Input in) {
-      return new Detail(in.string(), in.bytes(), in.bytes(), in.remaining() == 0 ? 0 : in.i64());
+    static Detail read(Input in, SagaRow saga, int branch) {
+      if (in.duplicate().u8() == KEYED) {
+        in.skip(1);
+        return new Detail(in.string(), in.bytes(), in.bytes(), CallKey.read(in));
+      }
+      boolean call = saga.branches.get(branch).kind == Branch.Kind.CALL;
+      return new Detail(
+          in.string(),
+          in.bytes(),
+          in.bytes(),
+          call ? OldKeys.readKey(in, saga.address, saga.nonce, branch) : null);
     }
 
     @Override
     public void writeTo(Output out) {
-      out.string(name).bytes(body).bytes(result);
-      if (callName != 0) {
-        out.i64(callName);
+      (callKey == null ? out : out.u8(KEYED)).string(name).bytes(body).bytes(result);
+      if (callKey != null) {
+        callKey.writeTo(out);
       }
     }
   }
@@ -86,12 +100,11 @@ final class SagaStore {
   }
 
   /** A new saga, which is not stored until {@link #begin}. */
-  SagaRow draft(Address address, SagaModel.Terms terms, long contents) {
+  SagaRow draft(Address address, SagaModel.Terms terms, int epoch) {
     SagaRow saga = new SagaRow(address, Key.of(Table.SAGA.key(address)));
-    saga.nonce = context.nonce(saga.key, contents);
+    saga.nonce = context.loop.random().nextLong();
     saga.terms = terms;
-    saga.namesCalls = context.namesCalls();
-    saga.unsureAt = context.unsureAt();
+    saga.firstEpoch = saga.epoch = epoch;
     saga.startedAt = saga.phaseAt = context.now();
     return saga;
   }
@@ -174,7 +187,7 @@ final class SagaStore {
   }
 
   static Detail detail(Rows rows, SagaRow saga, int branch) {
-    return rows.require(detailKey(saga, false, branch), Detail::read);
+    return rows.require(detailKey(saga, false, branch), in -> Detail.read(in, saga, branch));
   }
 
   void putSignal(SagaRow saga, SagaRow.Signal signal, byte[] value) {

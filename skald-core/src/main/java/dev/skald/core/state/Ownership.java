@@ -60,6 +60,8 @@ final class Ownership {
           SWEEP,
           PAUSE,
           LAST_BUILD,
+          SECRET,
+          RESTORES,
           MIGRATION,
           BACKUP ->
           Clue.NONE;
@@ -68,6 +70,7 @@ final class Ownership {
           COLLECTION,
           SCHEDULE,
           STEP_KEY,
+          USED_NAME,
           SAGA_INPUT,
           SAGA_DETAIL,
           OUTBOX,

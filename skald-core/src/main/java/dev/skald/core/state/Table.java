@@ -12,7 +12,7 @@ public enum Table {
   JOURNAL(Store.JOURNAL_TABLE),
   /**
    * The answer to a client's call, by object and idempotency key. Also the answer to an operator's
-   * command, and how often a request has been given a nonce. All expire.
+   * command. All expire.
    */
   CLIENT_KEY(2),
   /** A saga's progress or, until it expires, its outcome. */
@@ -67,10 +67,7 @@ public enum Table {
   BUILDS(30),
   /** The build that last went through the shard's stalled work and running sagas. */
   LAST_BUILD(31),
-  /**
-   * What tells this history from others: the latest cut, whether the shard was restored, the
-   * secrets behind idempotency keys and cursors, and who wrote the journal.
-   */
+  /** The latest cut, the retention, the secret behind cursors, and who wrote the journal. */
   BACKUP(32),
   /** A handler that the shard does not run for any key. */
   PAUSE(35),
@@ -78,6 +75,12 @@ public enum Table {
   REDACTION(37),
   /** A deleted object or a purged saga whose refused messages are still to be erased. */
   REFUSAL_ERASURE(38),
+  /** The secret behind the shard's calls' keys and used names. */
+  SECRET(60),
+  /** The hash of a saga's id or a call's name, which may never be used again. */
+  USED_NAME(61),
+  /** The times that the shard was restored, and how far it has recovered. */
+  RESTORES(62),
   /** How far the migration from an earlier format has got. */
   MIGRATION(39);
 

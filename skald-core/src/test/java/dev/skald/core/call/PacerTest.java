@@ -3,6 +3,7 @@ package dev.skald.core.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.channel.StepKey;
+import dev.skald.core.identity.CallKey;
 import dev.skald.core.model.Address;
 import dev.skald.core.wire.Bytes;
 import org.junit.jupiter.api.Test;
@@ -77,7 +78,7 @@ class PacerTest {
         null,
         "",
         History.NONE,
-        0,
+        new CallKey(0, 0, 0, CallKey.Status.SOLE),
         0,
         null);
   }

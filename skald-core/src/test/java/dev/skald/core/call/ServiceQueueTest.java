@@ -7,6 +7,7 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.LoneShard;
+import dev.skald.core.identity.CallKey;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.MapStore;
@@ -84,6 +85,14 @@ class ServiceQueueTest {
 
   private static Call call(Address owner, int number) {
     return Call.of(
-        owner, new StepKey(number, 0), Call.Purpose.ACTION, "send", Bytes.EMPTY, Bytes.EMPTY, null);
+        owner,
+        new StepKey(number, 0),
+        Call.Purpose.ACTION,
+        "send",
+        Bytes.EMPTY,
+        Bytes.EMPTY,
+        null,
+        new CallKey(0, number, 0, CallKey.Status.SOLE),
+        0);
   }
 }

@@ -27,11 +27,11 @@ class EnvelopeTest {
     StepKey key = new StepKey(nonce, body.length);
     for (Envelope envelope :
         List.of(
-            new Envelope.Event(from, to, "track", body, true, body),
-            new Envelope.Step(from, to, key, "debit", body, true, 0, 0),
-            new Envelope.Step(from, to, key, "debit", body, true, 1L << 32, 9),
-            new Envelope.Undo(from, to, key, 0, 0),
-            new Envelope.Undo(from, to, key, 1L << 32, 9),
+            new Envelope.Event(from, to, "track", body, true, body, 0),
+            new Envelope.Step(from, to, key, "debit", body, true, 0),
+            new Envelope.Step(from, to, key, "debit", body, true, 9),
+            new Envelope.Undo(from, to, key, -1),
+            new Envelope.Undo(from, to, key, 9),
             new Envelope.Waiting(to.hash(), key),
             new Envelope.FreeKey(to.hash(), key),
             new Envelope.StepReply(to, key, Envelope.StepReply.Kind.APPLIED, "debit", body),
@@ -40,12 +40,11 @@ class EnvelopeTest {
                 to,
                 new SagaModel.Terms(2, (int) nonce, 30_000, true),
                 body,
-                new ReplyTo(from, "paid", body, 7, 9),
-                0,
+                new ReplyTo(from, "paid", body, 9),
                 9),
-            new Envelope.Start(from, to, new SagaModel.Terms(2, 1, 30_000, true), body, null, 7, 0),
-            new ReplyTo(from, "paid", body, 7, 9).done(to, body),
-            new Envelope.Cancel(from, to, new ReplyTo(from, "paid", body, 7, 0)),
+            new Envelope.Start(from, to, new SagaModel.Terms(2, 1, 30_000, true), body, null, 0),
+            new ReplyTo(from, "paid", body, 9).done(to, body),
+            new Envelope.Cancel(from, to, new ReplyTo(from, "paid", body, 0)),
             new Envelope.Congested(from.hash(), to))) {
       byte[] bytes = encode(envelope);
       assertThat(Envelope.read(new Input(bytes)))

@@ -59,8 +59,7 @@ public final class LoneShard implements Loop {
         new ShardClock(this, shard, 0),
         Settings.DEFAULT,
         Format::oldestWritten,
-        Settings.DEFAULT.retention()::toMillis,
-        () -> true);
+        Settings.DEFAULT.retention()::toMillis);
   }
 
   /** As {@link #replica}, for the whole of a leader, with an application that has nothing. */

@@ -195,6 +195,10 @@ public final class Catalog {
     return versions == null ? null : versions.get(version);
   }
 
+  public Collection<ServiceModel> services() {
+    return services.values();
+  }
+
   public @Nullable ServiceModel service(String name) {
     return services.get(name);
   }

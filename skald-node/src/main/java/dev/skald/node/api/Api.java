@@ -145,6 +145,7 @@ public final class Api implements Router {
     add(GET, "v1/admin/cuts/*/*/*", ADMIN, in -> later(backups.read(in)));
     add(POST, "v1/admin/cuts/*/*/release", ADMIN, in -> later(backups.release(in)));
     add(POST, "v1/admin/release-calls/*", ADMIN, in -> submit(BackupRoutes.releaseCalls(in)));
+    add(POST, "v1/admin/end-recovery/*", ADMIN, in -> submit(BackupRoutes.endRecovery(in)));
     add(GET, "v1/admin/builds", INSPECT, in -> directory("builds", ""));
     add(PUT, "v1/admin/builds/next", ADMIN, in -> directory("announce", ""));
     add(POST, "v1/admin/builds/withdraw", ADMIN, in -> directory("withdraw", ""));

@@ -16,6 +16,8 @@ final class BackupRoutes {
   private static final Map<String, String> BINARY =
       Map.of("content-type", "application/octet-stream");
 
+  private static final int MOST_RESTORES = 1_000_000;
+
   private final Supplier<CutReader> cuts;
 
   BackupRoutes(Supplier<CutReader> cuts) {
@@ -31,8 +33,14 @@ final class BackupRoutes {
   }
 
   static Request releaseCalls(Incoming in) throws Rejection {
-    return new Request.ReleaseCalls(
-        (int) number(in.segment(3), Topology.HASHES - 1), in.parameter("newKeys").equals("accept"));
+    return new Request.ReleaseCalls((int) number(in.segment(3), Topology.HASHES - 1));
+  }
+
+  static Request endRecovery(Incoming in) throws Rejection {
+    String epoch = in.parameter("epoch");
+    return new Request.EndRecovery(
+        (int) number(in.segment(3), Topology.HASHES - 1),
+        epoch.isEmpty() ? 0 : (int) number(epoch, MOST_RESTORES));
   }
 
   Supplier<CompletableFuture<Answer>> describe(Incoming in) throws Rejection {
@@ -86,7 +94,8 @@ final class BackupRoutes {
     if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) > most) {
       throw new Rejection(
           400,
-          "A cut, shard, part, offset or length is missing, or is not a number from 0 to " + most);
+          "A cut, shard, epoch, part, offset or length is missing, or is not a number from 0 to "
+              + most);
     }
     return Long.parseLong(text);
   }

@@ -62,7 +62,7 @@ final class Eraser {
     threads.pool("erase", 1).execute(this::run);
   }
 
-  /** Whatever this node had deleted by then has left its disk. 0 until a pass has shown that. */
+  /** What was deleted or had expired by then has left the disk. 0 until a pass has shown that. */
   long erasedBefore() {
     return erasedBefore;
   }
@@ -97,7 +97,10 @@ final class Eraser {
     }
     save();
     if (complete && !sweeping) {
-      erasedBefore = before.time();
+      erasedBefore =
+          stores.stream()
+              .mapToLong(store -> store.upkeep.oldestKeptUntil())
+              .reduce(before.time(), Math::min);
     }
     if (!complete || (sweeping && wasSweeping) || System.currentTimeMillis() - began > period) {
       LOG.warn("Erasure is behind, so deleted data may stay on the disk beyond \"eraseWithin\".");

@@ -30,6 +30,16 @@ final class Expiry {
     return Math.min(time, keptFrom);
   }
 
+  /**
+   * When the oldest window that is still kept is due to go. A raised retention puts that off, but a
+   * replica that keeps everything for want of knowing better is just late.
+   */
+  long oldestKeptUntil(Database database, long time) {
+    long end = database.nextWindowEnd();
+    long kept = keptFrom;
+    return kept == 0 || end == Long.MAX_VALUE ? end : end + Math.max(0, time - kept);
+  }
+
   /** Whether {@link #run} would delete anything. It writes nothing. */
   boolean due(Database database, long time) throws RocksDBException {
     if (time > nextJournalExpiry) {

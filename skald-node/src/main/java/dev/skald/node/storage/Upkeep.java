@@ -111,6 +111,12 @@ final class Upkeep {
     return database == null ? 0 : compactor.bytesWithDeadRows(database);
   }
 
+  /** See {@link Expiry#oldestKeptUntil}. */
+  long oldestKeptUntil() {
+    Database database = live.current();
+    return database == null ? Long.MAX_VALUE : expiry.oldestKeptUntil(database, time);
+  }
+
   /** See {@link Compactor#holdsOtherHalf}. */
   boolean holdsOtherHalf() {
     Database database = live.current();

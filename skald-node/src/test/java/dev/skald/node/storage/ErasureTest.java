@@ -27,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.RocksDBException;
 
 /** What has been deleted, replaced or has expired must leave every file of the data folder. */
@@ -211,9 +210,8 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail("A pass asks only about what was deleted, and a key that is kept was not")
   void norIsAKeyThatIsKeptPastItsExpiry() {
-    store.keepFrom(0); // As a replica does until it has heard from the directory.
+    store.keepFrom(0); // As a replica does until it knows its shard's retention.
     save(new Rows().put(key(2, 1), secret(LATER)));
     store.expire(2 * LATER);
     storage.eraser.pass();

@@ -1,0 +1,44 @@
+package dev.skald.cli.ops;
+
+import dev.skald.client.HttpCall;
+import dev.skald.client.Transport;
+import dev.skald.core.cluster.Topology;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/** {@code skald end-recovery}. */
+@CommandLine.Command(
+    name = "end-recovery",
+    description = {
+      "Have a restored cluster take requests as new from now on.",
+      "Wait until no client can repeat a request that was lost: a repeat that comes afterwards may"
+          + " be charged again."
+    })
+final class EndRecoveryCommand extends ClusterCommand {
+  @Override
+  JsonNode ask(Transport cluster) {
+    int ended = 0;
+    int epoch = 0;
+    // Only some shards may have lost work, but all must go on in the same epoch.
+    for (int told = -1; told < epoch; ) {
+      told = epoch;
+      for (int hash = 0; hash < Topology.HASHES; ) {
+        HttpCall call = HttpCall.of("POST", "v1", "admin", "end-recovery", Integer.toString(hash));
+        JsonNode shard = cluster.send(call.query("epoch", Integer.toString(epoch))).join();
+        ended += shard.path("ended").asInt();
+        epoch = Math.max(epoch, shard.path("epoch").asInt());
+        hash = shard.path("end").asInt();
+      }
+    }
+    return JsonNodeFactory.instance.objectNode().put("ended", ended);
+  }
+
+  @Override
+  void show(JsonNode answer, Screen screen) {
+    screen.line(
+        answer.path("ended").asInt() == 0
+            ? "The cluster is not recovering."
+            : "The recovery has ended. Earlier work stays in doubt, so watch: skald stalled");
+  }
+}

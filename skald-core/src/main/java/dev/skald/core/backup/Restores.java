@@ -1,0 +1,195 @@
+package dev.skald.core.backup;
+
+import dev.skald.core.identity.CallKey;
+import dev.skald.core.identity.Names;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The times that a shard has lost its latest work, as by a restore, and how far it has recovered.
+ * What was lost may include any outside call, so work that it may have shared is in doubt.
+ *
+ * <p>Losses are numbered. Every saga, message and call carries an <b>epoch</b>: the number of the
+ * last loss whose recovery had ended when a client or a schedule began its chain of work. Each
+ * later loss puts it in doubt. So a restore rewrites no work, and doubt follows a chain to any
+ * shard, however long that takes.
+ */
+public final class Restores {
+  /** Why a held call is listed as stalled. */
+  public static final String HELD =
+      "it is held since a restore, and may have been made after the backup; skald release-calls sends it under its old key";
+
+  /** Why a call that {@link CallKey.Status#MAY_HAVE_ANOTHER} key is not sent. */
+  public static final String KEY_UNKNOWN =
+      "it may have been made after the backup under another key: look it up at the service by what it does, and resolve it";
+
+  private static final Key KEY = Key.of(Table.RESTORES.key());
+  private static final long NOT_YET = Long.MAX_VALUE;
+
+  /** How long a saga has to catch up once its calls may go, whatever its deadline. */
+  private static final long GRACE_MILLIS = 300_000;
+
+  /**
+   * @param since a time up to which nothing was lost
+   * @param namesKept whether names still give the keys that they gave in what was lost
+   */
+  private record Loss(int number, long since, boolean namesKept) {}
+
+  private record State(List<Loss> losses, int epoch, long releasedAt, long history) implements Row {
+    static final State NEVER_RESTORED = new State(List.of(), 0, 0, 0);
+
+    static State read(Input in) {
+      return new State(
+          in.list(loss -> new Loss(loss.varint(), loss.varlong(), loss.bool())),
+          in.varint(),
+          in.varlong(),
+          in.i64());
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      out.varint(losses.size());
+      losses.forEach(loss -> out.varint(loss.number).varint(loss.since).bool(loss.namesKept));
+      out.varint(epoch).varint(releasedAt).i64(history);
+    }
+  }
+
+  private final Rows rows;
+  private State state;
+
+  public Restores(Rows rows) {
+    this.rows = rows;
+    State stored = rows.get(KEY, State::read);
+    state = stored == null ? State.NEVER_RESTORED : stored;
+  }
+
+  /**
+   * Records that whatever the shard did after {@code since} is lost. It holds its calls until
+   * {@link #release}, and is recovering until {@link #end}. It writes one row, and other shards
+   * need not have lost anything.
+   */
+  public void begin(long since) {
+    add(new Loss(latest() + 1, Math.max(1, since), Names.haveSecret(rows)), NOT_YET);
+  }
+
+  /**
+   * Takes over a restore that an earlier release made, whose keys can't be worked out any more.
+   *
+   * @param over whether only work with a negative epoch is still in doubt
+   * @param releasedAt {@link Long#MAX_VALUE} if calls are still held
+   */
+  public void inherit(long since, long releasedAt, boolean over) {
+    add(new Loss(over ? 0 : 1, since, false), releasedAt);
+  }
+
+  private void add(Loss loss, long releasedAt) {
+    List<Loss> losses = new ArrayList<>(state.losses);
+    losses.add(loss);
+    save(new State(losses, state.epoch, releasedAt, state.history));
+  }
+
+  /** Tells a restored cluster from every other with the same past, or is 0. */
+  public long history() {
+    return state.history;
+  }
+
+  public void setHistory(long history) {
+    save(new State(state.losses, state.epoch, state.releasedAt, history));
+  }
+
+  public boolean holdsCalls() {
+    return state.releasedAt == NOT_YET;
+  }
+
+  public long releasedAt() {
+    return state.releasedAt;
+  }
+
+  /** Lets outside calls go on, now that nothing else can make them. */
+  public void release(long now) {
+    if (holdsCalls()) {
+      save(new State(state.losses, state.epoch, now, state.history));
+    }
+  }
+
+  /** Whether work that begins now may repeat lost work. */
+  public boolean recovering() {
+    return doubts(state.epoch);
+  }
+
+  /**
+   * Takes work that begins from now on as new. Calls must have been released.
+   *
+   * @param elsewhere the {@link #latest} of any other shard, to which that work may go
+   */
+  public void end(int elsewhere) {
+    int epoch = Math.max(latest(), elsewhere);
+    if (epoch != state.epoch) {
+      save(new State(state.losses, epoch, state.releasedAt, state.history));
+    }
+  }
+
+  /** The epoch of work that begins now. */
+  public int epoch() {
+    return state.epoch;
+  }
+
+  /** The epoch of work that is known to be no part of anything that was lost. */
+  public int latest() {
+    return state.losses.isEmpty()
+        ? state.epoch
+        : Math.max(state.epoch, state.losses.getLast().number);
+  }
+
+  /** Whether work of that epoch may also have been done in what was lost. */
+  public boolean doubts(int epoch) {
+    return !state.losses.isEmpty() && epoch < state.losses.getLast().number;
+  }
+
+  /** The earliest that a call of that epoch may have been made in what was lost, or 0. */
+  public long doubtedSince(int epoch) {
+    return doubts(epoch)
+        ? state.losses.stream()
+            .filter(loss -> epoch < loss.number)
+            .mapToLong(Loss::since)
+            .min()
+            .orElseThrow()
+        : 0;
+  }
+
+  /** Whether a named call of that epoch has the key that it had in whatever was lost. */
+  public boolean keepsNames(int epoch) {
+    return !doubts(epoch)
+        || state.losses.stream().allMatch(loss -> loss.namesKept || loss.number <= epoch);
+  }
+
+  /** Marks a key that has just been chosen, if the call may have had another in what was lost. */
+  public CallKey judge(CallKey key, boolean named, int epoch) {
+    boolean sole = named ? keepsNames(epoch) : !doubts(epoch);
+    return sole || key.status() != CallKey.Status.SOLE
+        ? key
+        : key.with(CallKey.Status.MAY_HAVE_ANOTHER);
+  }
+
+  /**
+   * The earliest that a saga may time out, or 0 if a restore has not held it up. The lost cluster
+   * may well have completed it.
+   */
+  public long earliestDeadline(int epoch, long startedAt, boolean waitsForListedCall, long now) {
+    if (holdsCalls() || (waitsForListedCall && doubts(epoch))) {
+      return now + GRACE_MILLIS;
+    }
+    return startedAt <= state.releasedAt && doubts(epoch) ? state.releasedAt + GRACE_MILLIS : 0;
+  }
+
+  private void save(State next) {
+    state = next;
+    rows.put(KEY, next);
+  }
+}

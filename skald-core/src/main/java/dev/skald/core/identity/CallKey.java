@@ -1,0 +1,42 @@
+package dev.skald.core.identity;
+
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.HexFormat;
+
+/**
+ * What a call's idempotency key starts with. It is chosen once, as the call is asked for, and its
+ * undo has the same one.
+ *
+ * @param suffix 0, unless an earlier release chose the key
+ */
+public record CallKey(int high, long low, int suffix, Status status) {
+  /** Stored by position: add only at the end. */
+  public enum Status {
+    /** If any cluster has made this call, it did so under this key. */
+    SOLE,
+    /** A cluster that was lost may have made this call under a key that nobody knows. */
+    MAY_HAVE_ANOTHER,
+    /** Another call has had its name, so it is to be refused. */
+    NAME_TAKEN
+  }
+
+  private static final Status[] STATUSES = Status.values();
+
+  public static CallKey read(Input in) {
+    return new CallKey(in.i32(), in.i64(), in.varint(), in.oneOf(STATUSES));
+  }
+
+  public Output writeTo(Output out) {
+    return out.i32(high).i64(low).varint(suffix).u8(status.ordinal());
+  }
+
+  public CallKey with(Status changed) {
+    return new CallKey(high, low, suffix, changed);
+  }
+
+  public String text() {
+    HexFormat hex = HexFormat.of();
+    return hex.toHexDigits(high) + hex.toHexDigits(low) + "-" + suffix;
+  }
+}

@@ -1,0 +1,20 @@
+package dev.skald.core.legacy;
+
+import dev.skald.core.identity.Names;
+import dev.skald.core.model.Address;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
+
+/** Marks the id of every saga that is still stored as used, for ever. */
+final class KeepSagaIds implements Migration.Step {
+  @Override
+  public Table table() {
+    return Table.SAGA;
+  }
+
+  @Override
+  public void convert(Migration batch, Key key) {
+    Names names = new Names(batch.rows, batch.loop);
+    names.use(names.rowOf(Address.read(key.from(Table.OWNER_AT))));
+  }
+}

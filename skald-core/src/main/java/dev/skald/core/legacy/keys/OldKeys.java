@@ -1,0 +1,62 @@
+package dev.skald.core.legacy.keys;
+
+import dev.skald.core.identity.CallKey;
+import dev.skald.core.model.Address;
+import dev.skald.core.wire.Input;
+
+/**
+ * Reads what formats 1 to 3 stored about calls' keys. A stored call keeps its key. What those
+ * formats kept in order to work out the keys of later calls is passed over.
+ */
+public final class OldKeys {
+  /** The epoch of work that an earlier release had put in doubt after a restore. */
+  public static final int DOUBTED = -1;
+
+  /** What follows a call's history, but for a wait that its service asked for. */
+  public record CallTail(String trace, CallKey key, boolean leftOpen, int epoch) {}
+
+  private OldKeys() {}
+
+  /** {@code untried} says that the call has had no attempt under any key. */
+  public static CallTail readCallTail(
+      Input in, Address owner, long nonce, int branch, boolean untried) {
+    String trace = in.remaining() == 0 ? "" : in.string();
+    CallKey key = readKey(in, owner, nonce, branch);
+    boolean leftOpen = in.remaining() > 0 && in.bool();
+    long mark = in.remaining() == 0 ? 0 : in.varlong();
+    boolean held = mark > 0 && untried;
+    return new CallTail(
+        trace,
+        held ? key.with(CallKey.Status.MAY_HAVE_ANOTHER) : key,
+        leftOpen,
+        mark == 0 ? 0 : DOUBTED);
+  }
+
+  /** Format 3 stored a number for a saga's call. Any other call went by its nonce and branch. */
+  public static CallKey readKey(Input in, Address owner, long nonce, int branch) {
+    long name = in.remaining() == 0 ? 0 : in.i64();
+    return name == 0
+        ? new CallKey(owner.hash(), nonce, branch, CallKey.Status.SOLE)
+        : new CallKey(owner.hash(), name, 0, CallKey.Status.SOLE);
+  }
+
+  /** Reads the mark that format 3 gave to work in doubt, and gives that work's epoch. */
+  public static int readMark(Input in) {
+    return in.varlong() == 0 ? 0 : DOUBTED;
+  }
+
+  /** Passes over the last field of format 3's own kinds of event, step, undo and start. */
+  public static void skipMessageTail(int kind, Input in) {
+    switch (kind) {
+      case 10, 14 -> in.skip(Long.BYTES);
+      case 11, 12 -> in.varlong();
+      default -> {}
+    }
+  }
+
+  /** Reads what follows the body of a callback of that kind, and gives its epoch. */
+  public static int readCallbackTail(int kind, Input in) {
+    in.skip(kind == 1 ? 0 : Long.BYTES);
+    return kind == 3 ? readMark(in) : 0;
+  }
+}
