@@ -1,14 +1,14 @@
 /*
  * One shard's replicas, with the rules that Skald adds to Raft. docs/replication.md explains them.
  * Define GUARD for the restart guard alone, or EXCLUSION, MOVE or SPLIT to add to it. LOSS, with
- * GUARD, EXCLUSION or MOVE, has stores go missing in place of old disks. FLAW in the environment
- * breaks one rule. simulation/model/check runs every combination that matters.
+ * GUARD, EXCLUSION or MOVE, has stores and logs go missing in place of old disks. FLAW in the
+ * environment breaks one rule. simulation/model/check runs every combination that matters.
  *
  * A step reads its sender's present state, so no queue of messages is kept. What arrives late is
  * kept where it arrives: a leader remembers an acknowledgement, and a candidate a vote, while the
  * node that gave it restarts and forgets. An old disk holds any prefix of the log and any earlier
- * term. Only one disk is behind at a time, as the promises assume. Any number of stores may be
- * missing, but once one goes while another is being rebuilt, new leaders are not checked.
+ * term. Only one disk is behind at a time, as the promises assume. Any number of replicas may
+ * lose a store or a log, in any order, and may have it put back.
  */
 
 #define NO_BAR 1            /* A restarted replica votes by its own log. */
@@ -31,9 +31,10 @@
 #define NO_OWN_PROOF 18     /* It never goes by its own exclusion, and so waits in vain. */
 #define LOW_NEWCOMERS 19    /* Only founders start above the old group's terms. */
 #define FORGOTTEN_MOVE 20   /* A member that has lost its map brings its term to the old group. */
-#define LOST_REPORTS 21     /* A replica that has lost its store reports that it has nothing. */
-#define CLEARS_LAST_COPY 22 /* It clears its log even if the bar is short of what has committed. */
-#define WAITS_FOR_ALL 23    /* It keeps its log unless the bar reaches even its uncommitted entries. */
+#define LOSS_UNSEEN 21      /* A replica that has lost files passes for a sound one. */
+#define MARK_NOT_SAVED 22   /* It does so after a restart, once it has cleared what was left. */
+#define MARK_ENDS_EARLY 23  /* It does so as soon as it has joined. */
+#define ANY_REPORT 24       /* It goes by the report of another that is rebuilding. */
 hidden byte FLAW;
 
 /* Bounds: the entries in a log, and the elections and restarts in a run. */
@@ -79,7 +80,8 @@ typedef Replica {
   byte match;              /* The most that a follower that counts has acknowledged. */
   bit caughtUp;
   byte floor, heard, bar;  /* The restart guard. Peers that have reported are bits of `heard`. */
-  bit storeLost;           /* It knows so, and still has its log. */
+  byte away;               /* The length that its log had, while missing files can be put back. */
+  bit marked;              /* Its log says that it is rebuilding. */
   bit generation, founder; /* A move. */
   bit predates, pastSplit; /* A split, as the parent's replica on this node sees it. */
 }
@@ -91,21 +93,24 @@ bit announced, splitCommitted;
 
 /* What only the checker knows. */
 byte chosen[ENTRIES + 1], chosenLength, chosenTerm;
-bit inTurn; /* A store has gone after its replica answered another that is being rebuilt. */
 short wonTerms; /* A bit for each term of each generation. */
 
 hidden byte i, k, out, changedAt, end, best;
 
 #define min(a, b) ((a) < (b) -> (a) : (b))
 #define max(a, b) ((a) > (b) -> (a) : (b))
-#define position(n) (termOf(r[n].entry[r[n].length]) * 8 + r[n].length)
+#define lastTerm(n) termOf(r[n].entry[r[n].length])
+#define position(n) (lastTerm(n) * 8 + r[n].length)
 #define member(n, g) ((g) == 0 -> (n) < 3 : (n) != LEAVER)
 #define peers(n, p) \
   ((p) < NODES && (p) != (n) && r[n].generation == r[p].generation && r[p].role != Absent)
 #define voters(n, p) \
   (peers(n, p) && member(n, r[n].generation) && member(p, r[n].generation))
 #define joined(n) (r[n].role != Starting && r[n].role != Absent)
-#define holds(n, p) ((p) != (n) && member(p, 1) && !r[p].storeLost && r[p].commit >= END && kindOf(r[p].entry[END]) == LAST)
+#define rebuilding(n) (r[n].away > 0 || r[n].marked)
+#define holds(n, p) \
+  ((p) != (n) && member(p, 1) && min(r[p].commit, r[p].length) >= END && \
+   kindOf(r[p].entry[END]) == LAST)
 #define bothPeers(n) ((r[n].generation == 0 -> 7 : 15 - (1 << LEAVER)) - (1 << (n)))
 
 /* Sets `out` to the member that n's log leaves out, and `changedAt` to the entry that decides. */
@@ -155,7 +160,7 @@ inline follow(n, newTerm) {
 inline guard(n) {
   r[n].role = Starting;
   r[n].match = 0; r[n].caughtUp = 0; r[n].heard = 0; r[n].bar = 0;
-  r[n].floor = r[n].term
+  r[n].floor = (r[n].away > 0 -> lastTerm(n) : r[n].term)
 }
 
 inline waive(n, least) {
@@ -168,7 +173,7 @@ inline waive(n, least) {
 inline checkCaughtUp(n) {
   if
   :: r[n].length > 0 && position(n) >= r[n].bar ->
-     r[n].caughtUp = 1; r[n].bar = 0;
+     r[n].caughtUp = 1; r[n].bar = 0; r[n].marked = 0;
      findEnd(n);
      if
      :: spoilt == n && (r[n].generation == 1 || (end == 0 && !announced)) -> spoilt = NOBODY
@@ -183,33 +188,34 @@ inline checkCaughtUp(n) {
   (out != NOBODY && out != (n) && out != (p) && \
    (changedAt <= r[by].commit || FLAW == UNCOMMITTED_PROOF))
 
-/* Whether the bar lacks entries that n's log knows to have committed, and is from no later term. */
-#define fallsShort(n) \
-  (r[n].bar % 8 < (FLAW == WAITS_FOR_ALL -> r[n].length : r[n].commit) && r[n].bar / 8 <= r[n].term)
-
-/* n has lost its store and has heard enough. It clears its log, or stays silent until a restart. */
-inline clearOrKeep(n) {
-  if
-  :: fallsShort(n) && FLAW != CLEARS_LAST_COPY ->
-     assert(inTurn) /* One bad disk heals by itself. */
-  :: else ->
-     k = 0;
-     for (i : 0 .. NODES - 1) {
-       k = k || (i != n && r[i].entry[r[n].commit] == r[n].entry[r[n].commit])
-     }
-     /* A peer has what it knows to have committed. In turn, a deposed leader's log can mislead. */
-     assert(k || (inTurn && r[n].bar / 8 < termOf(r[n].entry[r[n].commit]) && r[n].bar % 8 >= r[n].commit));
-     truncate(n, 0);
-     r[n].storeLost = 0;
-     spoilt = n
-  fi
+/* After this, missing files are of no use. */
+inline giveUpFiles(n) {
+  do
+  :: r[n].away > r[n].length -> r[n].entry[r[n].away] = 0; r[n].away--
+  :: else -> break
+  od;
+  r[n].away = 0;
+  r[n].commit = min(r[n].commit, r[n].length)
 }
 
-#define reliesOn(n, p) (r[n].storeLost && (r[n].heard & (1 << (p))) != 0)
-#define reported(p) (r[p].storeLost -> 0 : position(p))
+/* n has lost files, and has heard enough to join. Its term may have gone with them. */
+inline rebuild(n) {
+  giveUpFiles(n);
+  r[n].term = 0;
+  r[n].marked = (FLAW != LOSS_UNSEEN && FLAW != MARK_ENDS_EARLY);
+  k = 0;
+  for (i : 0 .. NODES - 1) { k = k || r[i].entry[chosenLength] == chosen[chosenLength] }
+  assert(k); /* The last copy of a commit is never given up. */
+#ifdef GUARD
+  assert(r[0].marked + r[1].marked + r[2].marked <= 1) /* Putting files back ends any wait. */
+#endif
+}
+
+#define believes(n, p) \
+  (!rebuilding(n) || !rebuilding(p) || FLAW == ANY_REPORT || FLAW == LOSS_UNSEEN)
 
 inline takeReport(n, p) {
-  r[n].floor = max(r[n].floor, r[p].term);
+  r[n].floor = max(r[n].floor, (r[p].away > 0 -> lastTerm(p) : r[p].term));
   findEnd(n);
   if
   :: r[n].generation == 1 && end > 0 && FLAW != LOW_NEWCOMERS && FLAW != NO_TERM_GAP ->
@@ -217,7 +223,7 @@ inline takeReport(n, p) {
   :: else
   fi;
   findExcluded(n);
-  k = proves(n, n, p) && !r[n].storeLost;
+  k = proves(n, n, p);
   findExcluded(p);
   if
   :: FLAW == ONE_REPORT || proves(p, n, p) ->
@@ -230,14 +236,14 @@ inline takeReport(n, p) {
         r[n].bar = (FLAW == OWN_PROOF_ALONE -> max(position(n), position(p)) : position(n))
      :: else ->
         /* A sound disk that knows the third to be out does not wait for it on an old one's account. */
-        assert(!(k && spoilt == p && position(p) <= position(n)));
+        assert(!(k && (spoilt == p || rebuilding(p)) && position(p) <= position(n)));
         r[n].heard = r[n].heard | (1 << p);
-        r[n].bar = max(r[n].bar, reported(p))
+        r[n].bar = max(r[n].bar, position(p))
      fi
   fi;
-  if :: r[n].heard == bothPeers(n) && r[n].storeLost -> clearOrKeep(n) :: else fi;
   if
-  :: r[n].heard == bothPeers(n) && !r[n].storeLost ->
+  :: r[n].heard == bothPeers(n) ->
+     if :: r[n].away > 0 -> rebuild(n) :: else fi;
      if
      :: FLAW == NO_FLOOR -> follow(n, 0)
      :: else -> follow(n, r[n].floor); r[n].voted = 1
@@ -274,7 +280,7 @@ inline becomeLeader(n) {
   assert((r[n].term > NEXT_FLOOR) == r[n].generation); /* Two groups never share a term. */
   findEnd(n);
   if
-  :: !inTurn && r[n].term > chosenTerm && (r[n].generation == 1 || end == 0) ->
+  :: r[n].term > chosenTerm && (r[n].generation == 1 || end == 0) ->
      for (i : 1 .. chosenLength) {
        assert(r[n].entry[i] == chosen[i]) /* A leader has every committed entry. */
      }
@@ -348,6 +354,7 @@ inline changeSet(n, p) {
 
 inline restart(n) {
   restarts++;
+  r[n].marked = r[n].marked && FLAW != MARK_NOT_SAVED;
   r[n].match = 0;
   r[n].founder = r[n].founder && FLAW == ANY_FOUNDER;
 #ifdef SPLIT
@@ -370,11 +377,13 @@ inline restart(n) {
 inline regroup(n) {
   findEnd(n);
   if
-  :: n == LEAVER -> truncate(n, 0); waive(n, 0); r[n].role = Absent; r[n].term = 0
+  :: n == LEAVER ->
+     truncate(n, 0); giveUpFiles(n); waive(n, 0);
+     r[n].role = Absent; r[n].term = 0; r[n].marked = 0
   :: else ->
      r[n].generation = 1;
      if
-     :: r[n].founder && !r[n].storeLost && end > 0 && r[n].commit >= end ->
+     :: r[n].founder && end > 0 && r[n].commit >= end ->
         waive(n, (FLAW == NO_TERM_GAP -> 0 : NEXT_FLOOR)); checkCaughtUp(n)
      :: else -> guard(n)
      fi
@@ -389,18 +398,18 @@ inline checkExclusion() {
     if :: position(k) == best && out != k -> end = 1 :: else fi;
     /* Whoever can say that a member is out has had a part in every commit and election. */
     if
-    :: out != NOBODY && out != k && changedAt <= r[k].commit && k != spoilt ->
+    :: out != NOBODY && out != k && changedAt <= r[k].commit && k != spoilt && !rebuilding(k) ->
        assert(r[k].length >= chosenLength && (wonTerms >> (r[k].term + 1)) == 0)
     :: else
     fi
   }
   /* A best log may campaign, or those that wait to catch up with it would wait for ever. */
-  assert(end == 1 || spoilt != NOBODY)
+  assert(end == 1 || spoilt != NOBODY || rebuilding(0) || rebuilding(1) || rebuilding(2))
 }
 
 #define mayCampaign(n) \
   (joined(n) && r[n].role != Leader && member(n, r[n].generation) && elections < ELECTIONS && \
-   !inTurn && (r[n].caughtUp || FLAW == EARLY_CAMPAIGN))
+   (r[n].caughtUp || FLAW == EARLY_CAMPAIGN))
 #define reachesBar(n, p) (voters(n, p) && joined(p) && (position(n) >= r[p].bar || FLAW == NO_BAR))
 
 /* Moves and splits have too many states to also try elections that fail, or are interrupted. */
@@ -416,7 +425,7 @@ inline checkExclusion() {
 
 #define exchanges(n, p) \
   :: d_step { r[n].role == Starting && voters(n, p) && (r[n].heard & (1 << p)) == 0 && \
-       (!r[p].storeLost || FLAW == LOST_REPORTS) -> takeReport(n, p) } \
+       believes(n, p) -> takeReport(n, p) } \
   elects(n, p) \
   :: d_step { r[n].role == Leader && peers(n, p) && joined(p) && r[n].term >= r[p].term -> \
        appendEntries(n, p) } \
@@ -441,7 +450,7 @@ end_:
 #endif
 #if defined(GUARD) || defined(EXCLUSION)
   :: d_step { mayCampaign(n) -> findExcluded(n); if :: out != n -> campaign(n) :: else fi }
-  :: d_step { r[n].role == Elected && !inTurn -> becomeLeader(n) }
+  :: d_step { r[n].role == Elected -> becomeLeader(n) }
   :: d_step { r[n].role == Leader && r[n].length < ENTRIES -> append(n, PLAIN) }
 #endif
   :: d_step { r[n].match > 0 -> advanceCommit(n) }
@@ -459,16 +468,17 @@ end_:
      }
 
 #ifdef LOSS
-  /* A restart without the store. A leader's last entry may not have left it. */
-  :: d_step {
-       restarts < RESTARTS && r[n].role != Absent && member(n, r[n].generation) && r[n].length > 0 ->
-       inTurn = inTurn || (spoilt != NOBODY && spoilt != n) ||
-                reliesOn(0, n) || reliesOn(1, n) || reliesOn(2, n);
-       r[n].storeLost = 1;
+  /* A restart with a store or a log that is missing, cut or old. Any prefix may still be of use. */
+  :: atomic {
+       restarts < RESTARTS && r[n].role != Absent && member(n, r[n].generation) &&
+       r[n].length > 0 && r[n].away == 0 ->
+       select (kept : 0 .. r[n].length);
+       r[n].away = r[n].length; r[n].length = kept;
+       kept = 0;
        restart(n)
      }
-  /* The store is put back, which takes a restart that is not counted. */
-  :: d_step { r[n].storeLost && r[n].role == Starting -> r[n].storeLost = 0; guard(n) }
+  /* The files are put back, which takes a restart that is not counted. */
+  :: d_step { r[n].away > 0 -> r[n].length = r[n].away; r[n].away = 0; guard(n) }
 #else
   /* A restart from an old or empty disk. */
   :: atomic {
@@ -496,6 +506,7 @@ end_:
 #endif
 
 #ifdef MOVE
+#ifndef LOSS
   /* A restart without the map. Having the last batch and a later term, it stays out of the old group. */
   :: d_step {
        restarts < RESTARTS && (spoilt == NOBODY || spoilt == n) && r[n].generation == 1 && n != 3 ->
@@ -507,6 +518,7 @@ end_:
        fi;
        restart(n)
      }
+#endif
 
   /* The newcomer counts as one of two holders only by saving its map, and then announces. */
   :: d_step {

@@ -1,5 +1,8 @@
 package dev.skald.simulation;
 
+import dev.skald.core.replication.BrokenInvariantException;
+import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.check.Violation;
 import dev.skald.testkit.cluster.Cluster;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +18,7 @@ import org.slf4j.helpers.NOPMDCAdapter;
 import org.slf4j.spi.MDCAdapter;
 import org.slf4j.spi.SLF4JServiceProvider;
 
-/** Takes all logging. It goes to the trace of this thread's run. */
+/** Takes all logging. It goes to the trace of this thread's run, which fails if a replica halts. */
 public final class LogWatch implements SLF4JServiceProvider {
   private static final ThreadLocal<Cluster> CURRENT = new ThreadLocal<>();
 
@@ -69,6 +72,9 @@ public final class LogWatch implements SLF4JServiceProvider {
               MessageFormatter.basicArrayFormat(pattern, arguments)
                   + (cause == null ? "" : ": " + cause);
       cluster.trace().note(() -> level + " " + text.get());
+      if (cause instanceof BrokenInvariantException) {
+        throw new Violation(Invariant.NO_INTERNAL_ERROR, text.get(), cause);
+      }
     }
 
     @Override

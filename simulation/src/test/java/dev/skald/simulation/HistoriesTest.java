@@ -125,7 +125,7 @@ class HistoriesTest {
           lost.disk().wipe();
           lost.start();
           stage.finish();
-          assertThat(others.getFirst().host().unrelatedPeers()).isEmpty();
+          stage.await(() -> others.getFirst().host().unrelatedPeers().isEmpty());
         });
   }
 

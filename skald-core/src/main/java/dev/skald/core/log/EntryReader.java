@@ -26,14 +26,14 @@ final class EntryReader {
    *     to end there.
    */
   static List<Log.Entry> read(
-      SegmentCatalog catalog, ShardIndex shard, long from, List<ShardIndex.Place> places)
+      SegmentCatalog catalog, ShardIndex shard, long from, List<EntryPlaces.Place> places)
       throws IOException {
     List<Log.Entry> entries = new ArrayList<>(places.size());
     byte[] span = Bytes.EMPTY;
     int spanStart = 0;
     int lastInSpan = -1;
     for (int i = 0; i < places.size(); i++) {
-      ShardIndex.Place place = places.get(i);
+      EntryPlaces.Place place = places.get(i);
       Segment segment = place.segment();
       if (i > lastInSpan) {
         lastInSpan = lastNear(places, i);
@@ -62,12 +62,13 @@ final class EntryReader {
     return entries;
   }
 
-  private static int lastNear(List<ShardIndex.Place> places, int first) {
-    ShardIndex.Place start = places.get(first);
+  private static int lastNear(List<EntryPlaces.Place> places, int first) {
+    EntryPlaces.Place start = places.get(first);
     int last = first;
     while (last + 1 < places.size()) {
-      ShardIndex.Place next = places.get(last + 1);
+      EntryPlaces.Place next = places.get(last + 1);
       if (next.segment() != start.segment()
+          || next.offset() < places.get(last).offset()
           || next.offset() - end(places.get(last)) > LARGEST_GAP
           || end(next) - start.offset() > LARGEST_SPAN) {
         break;
@@ -77,7 +78,7 @@ final class EntryReader {
     return last;
   }
 
-  private static int end(ShardIndex.Place place) {
+  private static int end(EntryPlaces.Place place) {
     return place.offset() + place.size();
   }
 }

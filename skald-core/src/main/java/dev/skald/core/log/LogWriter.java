@@ -70,7 +70,7 @@ final class LogWriter {
     threads.write(nextFrame);
   }
 
-  /** Moves on from segments that have been closed, even if there is nothing to write. */
+  /** Opens a new segment if the last is closed or an earlier process's, even with no write. */
   void leaveClosedSegments() {
     synchronized (this) {
       sealDue = true;
@@ -158,9 +158,9 @@ final class LogWriter {
   /** Says whether there is a frame to write, which for a seal is an empty one. */
   private synchronized boolean takeBatch() {
     Relocation offered = relocation;
-    relocating = offered != null && offered.isCurrent();
+    relocating = offered != null && catalog.unchanged(offered.originals());
     if (offered != null && relocating) {
-      batch.addAll(offered.writes());
+      batch.addAll(offered.copies());
     } else {
       relocation = null;
     }
@@ -213,7 +213,7 @@ final class LogWriter {
     if (frame.isEmpty()) {
       markEnd();
     }
-    catalog.apply(target, frame, target.end + buffer.limit(), relocating);
+    catalog.apply(target, frame, target.end + buffer.limit());
     if (!frame.isEmpty() && frame.getFirst().kind() != Write.Kind.OPENING) {
       batch.clear();
       if (relocating) {

@@ -69,7 +69,7 @@ final class Recovery {
     SegmentScanner scanner = new SegmentScanner(segment, disk.blockSize());
     List<Write> first = scanner.next();
     if (first != null) {
-      used.add(new Used(segment, SegmentCatalog.Opening.of(first.getFirst().payload())));
+      used.add(new Used(segment, SegmentCatalog.Opening.of(first.getFirst())));
     } else if (!scanner.findsLaterFrame() && !segment.isCut()) {
       unused.add(name);
     }
@@ -135,8 +135,9 @@ final class Recovery {
     for (List<Write> frame = scanner.next(); frame != null; frame = scanner.next()) {
       lastStart = lastEnd;
       lastEnd = scanner.offset();
-      catalog.apply(newest, frame, lastEnd, false);
+      catalog.apply(newest, frame, lastEnd);
     }
+    catalog.endRecovery();
     if (scanner.findsLaterFrame() || newest.isCut()) {
       found(newest.name(), scanner.offset());
     }

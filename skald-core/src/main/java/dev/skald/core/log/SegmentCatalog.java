@@ -17,8 +17,8 @@ final class SegmentCatalog {
   /** Bounds what a restart must verify. */
   private static final long MOST_UNCHECKPOINTED_BYTES = 512 << 20;
 
-  /** Bounds the frame of a {@link Relocation}. */
-  private static final int MOST_RELOCATED_BYTES = 32 << 20;
+  /** A {@link Relocation} stops growing once it has this much, since commits wait behind it. */
+  private static final int RELOCATED_BYTES = 2 << 20;
 
   /**
    * A segment's first record. It carries every replica's state forward and indexes the segment
@@ -26,16 +26,15 @@ final class SegmentCatalog {
    *
    * @param neededFrom the oldest segment that had entries not yet in a store
    */
-  record Opening(long previousSalt, int previousEnd, long neededFrom, Input shards) {
-    static Opening of(byte[] payload) {
-      Input in = new Input(payload);
-      return new Opening(in.i64(), in.i32(), in.i64(), in);
+  record Opening(long previousSalt, int previousEnd, long neededFrom, int layout, Input shards) {
+    static Opening of(Write record) {
+      Input in = new Input(record.payload());
+      return new Opening(in.i64(), in.i32(), in.i64(), record.detail(), in);
     }
   }
 
-  /** A replica's entries from {@code from} to its last, as they were after so many writes. */
-  record Stranded(
-      int id, ShardIndex shard, long syncedWrites, long from, List<ShardIndex.Place> places) {}
+  /** Where a replica's entries were, from {@code from} on. */
+  record Stranded(int id, ShardIndex shard, long from, List<EntryPlaces.Place> places) {}
 
   private final long retained;
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
@@ -90,17 +89,22 @@ final class SegmentCatalog {
     neededFrom = opening.neededFrom();
     Input in = opening.shards();
     for (int left = in.count(); left > 0; left--) {
-      shard(in.i32()).restore(in, previous);
+      shard(in.i32()).restore(in, opening.layout(), previous);
     }
     segments.add(segment);
   }
 
-  /**
-   * Takes in a durable frame, which lies from the segment's end to {@code end}.
-   *
-   * @param relocated whether it is the log's own work, which no replica is waiting for
-   */
-  synchronized void apply(Segment segment, List<Write> writes, int end, boolean relocated) {
+  synchronized void endRecovery() {
+    shards.values().forEach(ShardIndex::endRecovery);
+  }
+
+  /** The replicas that have had an entry since their logs were last emptied. */
+  synchronized List<Integer> inUse() {
+    return shards.keySet().stream().filter(id -> shard(id).last > 0).toList();
+  }
+
+  /** Takes in a durable frame, which lies from the segment's end to {@code end}. */
+  synchronized void apply(Segment segment, List<Write> writes, int end) {
     if (segments.peekLast() != segment) {
       segments.add(segment);
     }
@@ -109,8 +113,9 @@ final class SegmentCatalog {
       if (write.kind() != Write.Kind.OPENING) {
         ShardIndex shard = shard(write.shard());
         shard.apply(write, segment, offset);
-        shard.syncedWrites = shard.syncedWrites + (relocated ? 0 : 1);
-        if (relocated && write.index() <= shard.committed) {
+        if (write.kind() != Write.Kind.COPY) {
+          shard.syncedWrites = shard.syncedWrites + 1;
+        } else if (write.index() <= shard.committed) {
           carriedInto = segment.sequence;
         }
       }
@@ -119,8 +124,8 @@ final class SegmentCatalog {
     segment.end = end;
   }
 
-  synchronized List<ShardIndex.Place> places(ShardIndex shard, long from, long to, int maxBytes) {
-    return shard.places(from, to, maxBytes);
+  synchronized List<EntryPlaces.Place> places(ShardIndex shard, long from, long to, int maxBytes) {
+    return shard.places.get(from, to, maxBytes);
   }
 
   /**
@@ -195,35 +200,41 @@ final class SegmentCatalog {
       return null;
     }
     Segment oldest = segments.getFirst();
-    long excess = mustGo(oldest) ? Long.MAX_VALUE : weight() - allowance;
     for (Map.Entry<Integer, ShardIndex> each : shards.entrySet()) {
       ShardIndex shard = each.getValue();
-      if (excess > 0
-          && shard.lastIn(oldest) > shard.checkpointed
-          && (shard.committed <= shard.checkpointed || (shard.storeStuck && worthPassingStuck()))) {
-        // It must free more than it writes, or it could go on for ever.
-        int most = (int) Math.min(excess / 2, MOST_RELOCATED_BYTES);
-        List<ShardIndex.Place> places = shard.unsaved(most);
-        if (sizeOf(places) <= most) {
-          return new Stranded(
-              each.getKey(), shard, shard.syncedWrites, shard.firstUnsaved(), places);
-        }
+      long from = shard.places.firstIn(oldest, shard.checkpointed);
+      if (from > 0 && worthRelocating(shard, oldest)) {
+        List<EntryPlaces.Place> places =
+            places(shard, from, shard.last, RELOCATED_BYTES).stream()
+                .takeWhile(place -> place.segment() == oldest)
+                .toList();
+        return new Stranded(each.getKey(), shard, from, places);
       }
     }
     return null;
   }
 
-  /** On a full disk every store is stuck, and moving all their entries would free nothing. */
-  private boolean worthPassingStuck() {
-    long stuckBytes = 0;
-    for (ShardIndex shard : shards.values()) {
-      stuckBytes += shard.storeStuck ? sizeOf(shard.unsaved(MOST_RELOCATED_BYTES)) : 0;
+  /** Relocation must free more than it writes, or it could go on for ever. */
+  private boolean worthRelocating(ShardIndex shard, Segment oldest) {
+    long mostBytes = (weight() - allowance) / 2;
+    if (shard.committed <= shard.checkpointed) {
+      return mustGo(oldest) || shard.unsavedBytes() <= mostBytes;
     }
-    return stuckBytes <= Math.min((weight() - allowance) / 2, MOST_RELOCATED_BYTES);
+    // On a full disk every store is stuck, so they count together.
+    return shard.storeStuck && stuckBytes() <= mostBytes;
   }
 
-  private static long sizeOf(List<ShardIndex.Place> places) {
-    return places.stream().mapToLong(ShardIndex.Place::size).sum();
+  private long stuckBytes() {
+    return shards.values().stream()
+        .filter(shard -> shard.storeStuck)
+        .mapToLong(ShardIndex::unsavedBytes)
+        .sum();
+  }
+
+  /** Whether the entries have been neither replaced nor trimmed since. Ask between two frames. */
+  synchronized boolean unchanged(Stranded found) {
+    long to = found.from() + found.places().size() - 1;
+    return found.shard().places.get(found.from(), to, Long.MAX_VALUE).equals(found.places());
   }
 
   /** Whether a committed entry from these segments may have been written again in a later one. */

@@ -46,6 +46,8 @@ final class ShardLog implements Log {
   private Runnable listener = () -> {};
   private int term;
   private int vote;
+  private boolean rebuilding;
+  private long expectedSnapshot;
   private long first;
   private long last;
   private long committed;
@@ -62,6 +64,8 @@ final class ShardLog implements Log {
     durable = shared.catalog().shard(shard);
     term = durable.term;
     vote = durable.vote;
+    rebuilding = durable.rebuilding;
+    expectedSnapshot = durable.expectedSnapshot;
     first = durable.first;
     last = durable.last;
     committed = durable.committed;
@@ -118,12 +122,37 @@ final class ShardLog implements Log {
   }
 
   @Override
-  public void clear() {
-    restartAt(1);
+  public void clear(long index) {
+    restartAt(index + 1);
     committed = 0;
+    expectedSnapshot = 0;
     // The store may be starting again too, so what it held before no longer counts.
     trim(0, 0);
-    submit(Write.clear(shard), 0);
+    submit(Write.clear(shard, index), 0);
+  }
+
+  @Override
+  public boolean rebuilding() {
+    return rebuilding;
+  }
+
+  @Override
+  public void setRebuilding(boolean rebuilding) {
+    if (rebuilding != this.rebuilding) {
+      this.rebuilding = rebuilding;
+      submit(Write.rebuilding(shard, rebuilding), Long.MAX_VALUE);
+    }
+  }
+
+  @Override
+  public long expectedSnapshot() {
+    return expectedSnapshot;
+  }
+
+  @Override
+  public void expectSnapshot(long index) {
+    expectedSnapshot = Math.max(expectedSnapshot, index);
+    submit(Write.snapshot(shard, expectedSnapshot), Long.MAX_VALUE);
   }
 
   @Override
@@ -149,19 +178,19 @@ final class ShardLog implements Log {
     }
     Read read = new Read(from, to, maxBytes, done);
     reads.add(read);
-    List<ShardIndex.Place> places = placesOf(read);
+    List<EntryPlaces.Place> places = placesOf(read);
     shared.threads().background(() -> readUntilItCan(read, places, true));
   }
 
-  private List<ShardIndex.Place> placesOf(Read read) {
+  private List<EntryPlaces.Place> placesOf(Read read) {
     return shared.catalog().places(durable, read.from, read.to, read.maxBytes);
   }
 
-  private void readUntilItCan(Read read, List<ShardIndex.Place> places, boolean report) {
+  private void readUntilItCan(Read read, List<EntryPlaces.Place> places, boolean report) {
     try {
       List<Entry> entries = EntryReader.read(shared.catalog(), durable, read.from, places);
       // The entries may have been relocated meanwhile, and their segment trimmed.
-      List<ShardIndex.Place> now = entries.isEmpty() ? placesOf(read) : places;
+      List<EntryPlaces.Place> now = entries.isEmpty() ? placesOf(read) : places;
       if (now.isEmpty() || places.isEmpty() || now.getFirst().equals(places.getFirst())) {
         loop.execute(() -> finish(read, entries));
       } else {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,13 +19,15 @@ public final class WriteAheadLog {
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
 
   private final ShardLog.Shared shared;
+  private final List<Integer> found;
 
   private final Map<Integer, ShardLog> logs = new HashMap<>();
   private final List<SyncNotifier> notifiers = new CopyOnWriteArrayList<>();
 
   /**
    * Recovers the log on a disk, which may be empty. After damage it keeps what came before, unless
-   * this is the only copy: then it changes nothing and throws {@code DamagedException}.
+   * this is the only copy: then it changes nothing and throws {@code DamagedException}. If any of
+   * the log is lost, every replica is marked as {@linkplain Log#rebuilding rebuilding}.
    *
    * @param random gives segments their salts, and must differ between runs of a process
    * @param stores the shards whose stores are on the disk
@@ -42,15 +45,26 @@ public final class WriteAheadLog {
     if (damage != null) {
       LOG.error("DAMAGE: {}. What came after is set aside, and peers will supply it", damage);
     }
-    if (catalog.newest() == null) {
-      // The first segment's opening records this, so a later start still knows it.
-      stores.forEach(shard -> catalog.shard(shard).vote = Log.FORGOTTEN_VOTE);
+    found = Stream.concat(stores.stream(), catalog.inUse().stream()).distinct().sorted().toList();
+    boolean lost = damage != null || catalog.newest() == null;
+    if (lost) {
+      found.forEach(shard -> catalog.shard(shard).rebuilding = true);
     }
     SegmentPool pool = new SegmentPool(disk, limits, threads, random, catalog);
     Runnable onSynced = () -> notifiers.forEach(SyncNotifier::synced);
     LogWriter writer = new LogWriter(disk, threads, catalog, pool, onSynced);
     shared = new ShardLog.Shared(catalog, writer, pool, threads);
     pool.wake();
+    if (lost) {
+      // The opening saves the marks. It also keeps a new disk's stores from seeming to have lost
+      // it.
+      writer.leaveClosedSegments();
+    }
+  }
+
+  /** The shards that had a store, or anything in the log, when it was opened. */
+  public List<Integer> found() {
+    return found;
   }
 
   /** Whether the disk has any segment of a log. */

@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A newly formatted log has term 1 and one empty entry, at index 1 of term 1. A lost one has
  * nothing.
+ *
+ * <p>The log is written ahead of the replica's store: the store takes an entry, takes a snapshot or
+ * is deleted only once the log durably says so. No crash can therefore leave the two at odds.
  */
 public interface Log {
   /** The vote of a replica that has not voted in its term. */
   int NO_VOTE = -1;
-
-  /** The vote, in term 0, of a replica whose store was found without the node's log. */
-  int FORGOTTEN_VOTE = -2;
 
   /** The first entry of a shard that its cluster is founded with. */
   Entry FOUNDING_ENTRY = new Entry(1, 1, 0, Bytes.EMPTY);
@@ -30,7 +30,7 @@ public interface Log {
 
   int term();
 
-  /** The node voted for in {@link #term}, or {@link #NO_VOTE} or {@link #FORGOTTEN_VOTE}. */
+  /** The node voted for in {@link #term}, or {@link #NO_VOTE}. */
   int vote();
 
   void saveTerm(int term, int vote);
@@ -51,8 +51,23 @@ public interface Log {
    */
   void append(Entry entry, long committed);
 
-  /** Drops every entry, and keeps the term and the vote. */
-  void clear();
+  /**
+   * Drops every entry, and keeps the term and the vote.
+   *
+   * @param index how far the store goes, which becomes the {@link #lastIndex}
+   */
+  void clear(long index);
+
+  /** Whether the replica is known to have lost something, and has not caught up since. */
+  boolean rebuilding();
+
+  void setRebuilding(boolean rebuilding);
+
+  /** The highest index given to {@link #expectSnapshot} since the last {@link #clear}, or 0. */
+  long expectedSnapshot();
+
+  /** Says that a snapshot may take the store as far as {@code index}, without this log. */
+  void expectSnapshot(long index);
 
   /** A mark that covers every write to this log so far. Marks only grow. */
   long written();

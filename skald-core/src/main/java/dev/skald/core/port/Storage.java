@@ -20,7 +20,7 @@ public interface Storage {
   /** Opens a replica's store, which is empty if the disk has none or it is damaged. */
   Store openStore(int shard, Loop loop);
 
-  /** The shards that had a store on the disk when it was opened. */
+  /** The shards that had a store, or anything in the log, when the disk was opened. */
   List<Integer> found();
 
   /** Closes and deletes an open store, once its work is done. It may be opened after that. */

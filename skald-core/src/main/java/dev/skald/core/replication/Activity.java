@@ -6,9 +6,6 @@ final class Activity {
 
   static String of(
       ReplicaContext context, Raft raft, RestartGuard guard, SnapshotInstaller snapshots) {
-    if (raft.frozen()) {
-      return "installing a snapshot";
-    }
     String receiving = snapshots.progress();
     if (receiving != null) {
       return receiving;

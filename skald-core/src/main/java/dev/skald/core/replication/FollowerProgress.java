@@ -1,10 +1,12 @@
 package dev.skald.core.replication;
 
+import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.replication.RaftMessage.AppendAccepted;
 import dev.skald.core.replication.RaftMessage.AppendRejected;
 import dev.skald.core.replication.RaftMessage.Pull;
-import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * last entry sent, and a follower that missed it says where to go back to.
  */
 final class FollowerProgress {
-  /** The most appends that may be unanswered. */
-  private static final int WINDOW = 4;
-
   /** A follower that was sent something this recently needs no heartbeat. */
   private static final long RECENT_MILLIS = 10;
 
@@ -30,20 +29,36 @@ final class FollowerProgress {
   /** or has been sent none for this long. */
   private static final long GATHER_MILLIS = 20;
 
-  /** Longer than between two of the node's reports to the directory. */
-  private static final long COPYING_MILLIS = 2500;
+  /** What the leader is doing for the follower. It sends heartbeats in each. */
+  enum State {
+    /** It sends entries from memory, as the follower has room. */
+    REPLICATING,
 
-  /** A follower that fetches more snapshots than this in a row is getting nowhere. */
-  private static final int MOST_SNAPSHOTS = 3;
+    /** The follower has twice refused the same entries, so they wait for the next tick. */
+    BACKING_OFF,
 
-  /** Time enough to install a snapshot. A follower that takes nothing for longer is stuck. */
-  private static final long STUCK_MILLIS = 60_000;
+    /** The next entries are being read from the disk. */
+    READING,
 
-  /** A message that awaits its answer. A heartbeat's {@code lastIndex} is 0. */
-  private record Sent(long round, long lastIndex, long nanos) {}
+    /** They could not be read, so the follower is offered a snapshot. */
+    SNAPSHOT,
+
+    CLOSED;
+
+    State become(State next) {
+      boolean allowed =
+          switch (next) {
+            case REPLICATING -> this == BACKING_OFF || this == READING || this == SNAPSHOT;
+            case BACKING_OFF, READING -> this == REPLICATING;
+            case SNAPSHOT -> this == READING;
+            case CLOSED -> true;
+          };
+      return Invariant.transition(this, next, allowed);
+    }
+  }
 
   final int peer;
-  final Latency latency;
+  final Contact contact;
   private final ReplicaContext context;
   private final int term;
 
@@ -53,60 +68,58 @@ final class FollowerProgress {
   private final RaftLog log;
   private final LogCache cache;
   private final AppendEncoder encoder;
-  private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
+  private final BooleanSupplier mayGather;
+  private final Inflights inflights;
   private final Pursuit pursuit;
+  private final Headway headway;
+
+  private State state = State.REPLICATING;
+
+  /** Set exactly in the state {@link State#SNAPSHOT}. */
   private @Nullable SnapshotSender snapshot;
+
+  /** As the follower last said. */
+  private Readiness readiness = Readiness.FOLLOWING;
+
+  /** The next entry to send. */
   private long next;
+
+  /** See {@link #match()}. */
   private long match;
-  private Position lastSent = Position.NONE;
-  private long lastRound = RaftMessage.NO_ROUND;
 
-  /** Replies up to this round predate a rewind, and may come from the peer's earlier run. */
-  private long staleRound = RaftMessage.NO_ROUND;
-
-  private long answeredRound = RaftMessage.NO_ROUND;
-
-  /** A round that is yet to be answered, if any, and when it was sent. */
-  private long timedRound = RaftMessage.NO_ROUND;
-
-  private long timedRoundSentAt;
-  private long confirmedAt;
-  private long gainedAt;
-  private long tookAt;
-  private long foundAt;
-  private int snapshotsFetched;
-  private int appendsInFlight;
-  private long entriesSentAt;
-  private boolean gathering;
-  private boolean heard;
-  private boolean suspected;
+  /** Where its last refusal said to go on after, if it has taken nothing since, or else -1. */
   private long lastHint = -1;
-  private long sentAt;
-  private long heardAt;
-  private boolean full;
-  private boolean electable;
-  private boolean reluctant;
-  private boolean reading;
-  private boolean resting;
-  private boolean closed;
 
-  /** Begins with the last entry, which is the first of the term. */
-  FollowerProgress(ReplicaContext context, int peer, int term, RaftLog log, AppendEncoder encoder) {
+  private Position lastSent = Position.NONE;
+  private long entriesSentAt;
+  private long sentAt;
+
+  /**
+   * Begins with the last entry, which is the first of the term.
+   *
+   * @param mayGather whether commits need not wait for this follower
+   */
+  FollowerProgress(
+      ReplicaContext context,
+      int peer,
+      int term,
+      RaftLog log,
+      AppendEncoder encoder,
+      BooleanSupplier mayGather) {
     this.context = context;
     this.peer = peer;
     this.term = term;
     this.log = log;
     this.encoder = encoder;
+    this.mayGather = mayGather;
     cache = log.cache;
-    latency = new Latency(context.loop);
     next = cache.last().index();
-    heardAt = context.now();
-    entriesSentAt = heardAt;
-    confirmedAt = Long.MIN_VALUE;
-    gainedAt = heardAt - COPYING_MILLIS;
-    foundAt = heardAt - Timing.EXCLUSION;
-    pursuit = new Pursuit(next, heardAt);
     termStart = next;
+    entriesSentAt = context.now();
+    contact = new Contact(context);
+    inflights = new Inflights(context.loop);
+    pursuit = new Pursuit(next, context.now());
+    headway = new Headway(context.now());
   }
 
   /** How far the follower has synced this leader's log. Falls if the follower loses its disk. */
@@ -114,71 +127,28 @@ final class FollowerProgress {
     return match;
   }
 
-  boolean heardWithin(long millis) {
-    return context.now() - heardAt < millis;
-  }
-
-  /** Whether it has really been heard from lately, and not just given the benefit of the doubt. */
-  boolean answering() {
-    return heard && heardWithin(Timing.MISSED_BEATS);
-  }
-
-  long heardAt() {
-    return heardAt;
-  }
-
-  /** When a message was sent that it has answered in this term. */
-  long confirmedAt() {
-    return confirmedAt;
-  }
-
-  /** Its connection has broken. */
-  void suspect() {
-    suspected = true;
-  }
-
-  /** It has answered the other follower. */
-  void found() {
-    foundAt = context.now();
-  }
-
-  /** Whether the two followers are in touch, and so could go on without the leader. */
-  boolean answersTheOther() {
-    return context.now() - foundAt < Timing.EXCLUSION;
-  }
-
-  /** Whether it has been silent for long enough to be left out. */
-  boolean gone() {
-    return !heardWithin(suspected ? Timing.MISSED_BEATS : Timing.EXCLUSION) && !answersTheOther();
-  }
-
-  /** The latest round that it has answered in this term. */
-  long answeredRound() {
-    return answeredRound;
+  Latency latency() {
+    return inflights.latency;
   }
 
   /** Whether it takes entries, and needs only those that are in memory. */
   boolean replicating() {
-    return !full && !resting && snapshot == null && cache.positionAt(next - 1) != null;
+    return takesEntries() && cache.positionAt(next - 1) != null;
   }
 
-  void setGathering(boolean gathering) {
-    this.gathering = gathering;
-  }
-
-  boolean full() {
-    return full;
+  private boolean takesEntries() {
+    return state == State.REPLICATING && readiness != Readiness.FULL;
   }
 
   boolean reluctant() {
-    return reluctant;
+    return readiness == Readiness.RELUCTANT;
   }
 
   /** Whether it is in touch, takes entries, and holds all that was committed a moment ago. */
   boolean level() {
-    return !full
-        && snapshot == null
-        && heardWithin(Timing.TRANSFER)
+    return readiness != Readiness.FULL
+        && state != State.SNAPSHOT
+        && contact.heardWithin(Timing.TRANSFER)
         && pursuit.level(context.now());
   }
 
@@ -189,23 +159,17 @@ final class FollowerProgress {
 
   /** Whether it is level, and would campaign if asked. */
   boolean electable() {
-    return electable && level();
+    return readiness.electable() && level();
   }
 
   /** Whether it is behind, and has just been getting closer. */
   boolean copying() {
-    return !level() && context.now() - gainedAt < COPYING_MILLIS;
+    return !level() && headway.gaining(context.now());
   }
 
-  /** Whether one snapshot has not been enough to make it level, though it takes what it is sent. */
+  /** See {@link Headway#outrun}. */
   boolean outrun() {
-    return snapshotsFetched > 1 && context.now() - tookAt < STUCK_MILLIS;
-  }
-
-  private void gained() {
-    if (snapshotsFetched <= MOST_SNAPSHOTS) {
-      gainedAt = context.now();
-    }
+    return headway.outrun(context.now());
   }
 
   /** Whether the follower needs an entry that is neither readable nor in a checkpoint. */
@@ -215,91 +179,78 @@ final class FollowerProgress {
   }
 
   void accepted(AppendAccepted reply) {
-    heard(reply.round());
+    contact.heard(reply.round());
     long index = reply.index();
-    if (reply.round() == RaftMessage.NO_ROUND && full && !reply.full()) {
-      full = false;
-      send();
+    if (reply.round() == RaftMessage.NO_ROUND) {
+      busy(reply.readiness());
     }
-    if (reply.round() == RaftMessage.NO_ROUND
-        && reply.full()
-        && (snapshot != null || snapshotsFetched > 0)) {
-      gained(); // It is installing a snapshot, or waits while its node fetches another shard's.
-    }
-    if (reply.round() <= staleRound || index > cache.last().index()) {
+    // One that has committed more than this log holds will halt when it gets an entry of this term.
+    if (inflights.stale(reply.round()) || index > cache.last().index()) {
       return;
     }
-    full = reply.full();
-    electable = reply.electable();
-    reluctant = reply.reluctant();
+    long now = context.now();
+    readiness = reply.readiness();
     if (index > match) {
       match = index;
-      tookAt = context.now();
       lastHint = -1;
-      gained();
+      headway.took(now);
     }
-    pursuit.note(match, Math.max(termStart, log.committed()), context.now());
-    if (pursuit.level(context.now())) {
-      snapshotsFetched = 0;
-    }
-    boolean partly = false;
-    while (!unanswered.isEmpty() && unanswered.element().round() <= reply.round()) {
-      long lastIndex = unanswered.remove().lastIndex();
-      appendsInFlight -= lastIndex > 0 ? 1 : 0;
-      partly |= lastIndex > index;
-      latency.answered();
-    }
-    if (!unanswered.isEmpty()) {
-      latency.waitingSince(unanswered.element().nanos());
+    pursuit.note(match, Math.max(termStart, log.committed()), now);
+    if (pursuit.level(now)) {
+      headway.drewLevel();
     }
     // A full follower drops entries, and one that has installed a snapshot is past them.
-    if (partly || index >= next) {
+    if (inflights.answered(reply.round()) > index || index >= next) {
       goOnAfter(index);
     }
     send();
   }
 
+  /** Takes a reply that acknowledges nothing, and so may be older than the last one that did. */
+  private void busy(Readiness said) {
+    if (said != Readiness.FULL && readiness == Readiness.FULL) {
+      readiness = said;
+      send();
+    } else if (said == Readiness.FULL && (state == State.SNAPSHOT || headway.tookSnapshot())) {
+      headway.busy(context.now());
+    }
+  }
+
   void rejected(AppendRejected reply) {
-    heard(reply.round());
-    if (reply.round() <= staleRound || snapshot != null) {
+    contact.heard(reply.round());
+    if (inflights.stale(reply.round()) || state == State.SNAPSHOT) {
       return;
     }
     long hint = Math.min(reply.hint(), next - 1);
-    resting = hint == lastHint;
+    if (hint == lastHint && state == State.REPLICATING) {
+      state = state.become(State.BACKING_OFF);
+    } else if (hint != lastHint && state == State.BACKING_OFF) {
+      state = state.become(State.REPLICATING);
+    }
     lastHint = hint;
     if (hint < match) {
       match = hint;
       pursuit.fellBack(context.now());
     }
-    full = false;
-    electable = false;
+    readiness = Readiness.FOLLOWING;
     goOnAfter(hint);
     send();
   }
 
-  private void heard(long round) {
-    heard = true;
-    suspected = false;
-    heardAt = context.now();
-    answeredRound = Math.max(answeredRound, round);
-    if (timedRound != RaftMessage.NO_ROUND && round >= timedRound) {
-      confirmedAt = timedRoundSentAt;
-      timedRound = RaftMessage.NO_ROUND;
-    }
-  }
-
   void pulled(Pull pull) {
     if (snapshot != null) {
-      snapshotsFetched += snapshot.pulled() ? 0 : 1;
+      if (!snapshot.pulled()) {
+        headway.beganSnapshot();
+      }
       snapshot.serve(pull);
-      tookAt = context.now();
-      gained();
+      headway.took(context.now());
     }
   }
 
   void tick() {
-    resting = false;
-    if (snapshot != null && !snapshot.tick()) {
+    if (state == State.BACKING_OFF) {
+      state = state.become(State.REPLICATING);
+    } else if (snapshot != null && !snapshot.tick()) {
       goOnAfter(next - 1);
     }
     sendEntries();
@@ -310,24 +261,27 @@ final class FollowerProgress {
 
   void heartbeat() {
     AppendEncoder.Frame frame = encoder.heartbeat(expected());
-    if (unanswered.isEmpty()) {
-      await(frame.round(), 0);
-    }
+    inflights.sentHeartbeat(frame.round());
     transmit(frame);
   }
 
   /** Makes sure that it has been sent something in {@code round} or later. */
   void askSince(long round) {
-    if (lastRound < round) {
+    if (inflights.lastRound() < round) {
       heartbeat();
     }
   }
 
   /** Sends the entries that it lacks, unless more are being gathered. */
   void send() {
-    if (next <= cache.last().index() && !(gathering && worthWaiting())) {
+    if (next <= cache.last().index() && !(mayGather.getAsBoolean() && worthWaiting())) {
       sendEntries();
     }
+  }
+
+  void close() {
+    endSnapshot();
+    state = state.become(State.CLOSED);
   }
 
   private boolean worthWaiting() {
@@ -352,23 +306,35 @@ final class FollowerProgress {
 
   /** Sends as much as the window allows. */
   private void sendEntries() {
-    while (next <= lastToSend()
-        && appendsInFlight < WINDOW
-        && !(full || resting || reading)
-        && snapshot == null) {
+    while (next <= lastToSend() && inflights.hasRoom() && takesEntries()) {
       if (cache.holds(next)) {
-        append(encoder.fromCache(next, lastToSend(), lastRound));
-      } else if (heardWithin(Timing.LEADER_TIMEOUT)) {
-        readDisk();
+        append(encoder.fromCache(next, lastToSend(), inflights.lastRound()));
+      } else if (contact.heardWithin(Timing.LEADER_TIMEOUT)) {
+        long from = next;
+        state = state.become(State.READING);
+        context.read(from, AppendEncoder.MAX_BYTES, entries -> sendRead(from, entries));
       } else {
         return;
       }
     }
   }
 
-  void close() {
-    closed = true;
-    endSnapshot();
+  /** Replies during the read may have changed what the follower needs. */
+  private void sendRead(long from, List<Log.Entry> entries) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    if (from == next && entries.isEmpty()) {
+      state = state.become(State.SNAPSHOT);
+      snapshot = new SnapshotSender(context, peer, term, encoder.nextRound());
+      snapshot.start();
+      return;
+    }
+    state = state.become(State.REPLICATING);
+    if (from == next && from <= lastToSend()) {
+      append(encoder.fromDisk(entries, lastToSend()));
+    }
+    send();
   }
 
   /** The entry that the follower has if all went well, or else one that every log has. */
@@ -380,33 +346,9 @@ final class FollowerProgress {
     return lastSent.index() == next - 1 ? lastSent : Position.NONE;
   }
 
-  private void readDisk() {
-    long from = next;
-    reading = true;
-    context.log.read(
-        from,
-        AppendEncoder.MAX_BYTES,
-        entries -> {
-          reading = false;
-          if (closed) {
-            return;
-          }
-          if (from == next && entries.isEmpty()) {
-            snapshot = new SnapshotSender(context, peer, term, encoder.nextRound());
-            snapshot.start();
-          } else if (from == next && from <= lastToSend()) {
-            append(encoder.fromDisk(entries, lastToSend()));
-          }
-          send();
-        });
-  }
-
   private void goOnAfter(long index) {
     next = index + 1;
-    staleRound = lastRound;
-    unanswered.clear();
-    appendsInFlight = 0;
-    latency.answered();
+    inflights.abandon();
     endSnapshot();
   }
 
@@ -414,30 +356,21 @@ final class FollowerProgress {
     if (snapshot != null) {
       snapshot.close();
       snapshot = null;
+      state = state.become(State.REPLICATING);
     }
   }
 
   private void append(AppendEncoder.Frame frame) {
     lastSent = frame.last();
     next = lastSent.index() + 1;
-    appendsInFlight++;
-    await(frame.round(), lastSent.index());
+    inflights.sentAppend(frame.round(), lastSent.index());
     transmit(frame);
     entriesSentAt = sentAt;
   }
 
-  private void await(long round, long lastIndex) {
-    unanswered.add(new Sent(round, lastIndex, context.loop.nanos()));
-    latency.waitingSince(unanswered.element().nanos());
-  }
-
   private void transmit(AppendEncoder.Frame frame) {
-    lastRound = frame.round();
     sentAt = context.now();
-    if (timedRound == RaftMessage.NO_ROUND) {
-      timedRound = lastRound;
-      timedRoundSentAt = sentAt;
-    }
+    contact.sent(frame.round());
     context.loop.send(peer, frame.bytes());
   }
 }

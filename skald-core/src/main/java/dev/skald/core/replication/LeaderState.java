@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * sent several together, which saves it most of its wake-ups and syncs, and takes the first one's
  * place as soon as that is late.
  */
-final class LeaderState {
+final class LeaderState implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderState.class);
 
   /** The most entries that may be proposed and not yet committed. */
@@ -58,6 +58,8 @@ final class LeaderState {
   private long readRound = NO_READ;
 
   private @Nullable FollowerProgress transferee;
+
+  /** Whether the transferee has been asked to stand since the last tick. */
   private boolean timeoutNowSent;
 
   /** The entry that left a member out, while no other follows it. */
@@ -69,8 +71,22 @@ final class LeaderState {
     this.log = log;
     firstIndex = log.last().index();
     encoder = new AppendEncoder(context, term, log, this::allInSync);
-    context.peers.forEach(
-        peer -> followers.add(new FollowerProgress(context, peer, term, log, encoder)));
+    context.peers.forEach(peer -> followers.add(newProgress(peer)));
+  }
+
+  private FollowerProgress newProgress(int peer) {
+    return new FollowerProgress(context, peer, term, log, encoder, () -> mayGather(peer));
+  }
+
+  /** Commits are rare and urgent while a term opens, a group changes or leadership moves. */
+  private boolean mayGather(int peer) {
+    boolean urgent = log.committed() < firstIndex || transferee != null || learner != null;
+    return !urgent && peer != followers.get(prompt).peer;
+  }
+
+  @Override
+  public int leader() {
+    return context.node;
   }
 
   FollowerProgress progress(int peer) {
@@ -88,14 +104,14 @@ final class LeaderState {
       if (learner != null) {
         learner.close();
       }
-      learner = node == NOBODY ? null : new FollowerProgress(context, node, term, log, encoder);
+      learner = node == NOBODY ? null : newProgress(node);
     }
   }
 
   /** See {@link Replica#inStep}. */
   boolean inStep(int node) {
     FollowerProgress progress = progress(node);
-    return progress.heardWithin(JUST_NOW_MILLIS)
+    return progress.contact.heardWithin(JUST_NOW_MILLIS)
         && (isLearner(node) ? progress.level() : progress.electable() && counts(progress))
         && (progress.match() >= log.last().index() - CLOSE_BEHIND || progress.settled());
   }
@@ -107,11 +123,11 @@ final class LeaderState {
     boolean copying = learner != null && learner.copying();
     for (FollowerProgress follower : followers) {
       if (counts(follower)) {
-        confirmedAt = Math.max(confirmedAt, follower.confirmedAt());
+        confirmedAt = Math.max(confirmedAt, follower.contact.confirmedAt());
       }
-      if (follower.heardAt() < heardAt) {
+      if (follower.contact.heardAt() < heardAt) {
         quietest = follower.peer;
-        heardAt = follower.heardAt();
+        heardAt = follower.contact.heardAt();
       }
       copying |= follower.copying();
     }
@@ -152,7 +168,7 @@ final class LeaderState {
     }
     boolean confirmed = followers.isEmpty();
     for (FollowerProgress follower : followers) {
-      confirmed |= counts(follower) && follower.answeredRound() >= readRound;
+      confirmed |= counts(follower) && follower.contact.answeredRound() >= readRound;
     }
     if (confirmed) {
       readRound = NO_READ;
@@ -170,11 +186,8 @@ final class LeaderState {
     if (followers.size() == 2 && waiting()) {
       choosePrompt();
     }
-    // Commits are rare and urgent while a term opens, a group changes or leadership moves.
-    boolean urgent = log.committed() < firstIndex || transferee != null || learner != null;
     for (int i = 0; i < followers.size(); i++) {
       FollowerProgress follower = followers.get(i);
-      follower.setGathering(i != prompt && !urgent);
       follower.send();
       if (i == prompt && readRound != NO_READ) {
         follower.askSince(readRound);
@@ -195,7 +208,7 @@ final class LeaderState {
     if (counts(other)
         && (!counts(current)
             || (other.replicating()
-                && (!current.replicating() || other.latency.beats(current.latency))))) {
+                && (!current.replicating() || other.latency().beats(current.latency()))))) {
       prompt = 1 - prompt;
     }
   }
@@ -232,7 +245,7 @@ final class LeaderState {
   private void takeBackIfHeard() {
     int excluded = log.inSync.excluded();
     if (context.peers.contains(excluded)
-        && (progress(excluded).answering() || progress(excluded).answersTheOther())
+        && (progress(excluded).contact.answering() || progress(excluded).contact.answersTheOther())
         && mayChangeSet()) {
       LOG.info("Shard {}: n{} is back, and counts again.", context.spec.id(), excluded + 1);
       log.append(term, log.inSync.entry(excluded, false));
@@ -241,8 +254,8 @@ final class LeaderState {
 
   private void excludeIfSilent(FollowerProgress follower, FollowerProgress other) {
     if (log.inSync.excluded() == NOBODY
-        && follower.gone()
-        && other.answering()
+        && follower.contact.gone()
+        && other.contact.answering()
         && other.electable()
         && mayChangeSet()) {
       LOG.info("Shard {}: n{} is silent, and is left out.", context.spec.id(), follower.peer + 1);
@@ -273,7 +286,7 @@ final class LeaderState {
 
   private void compare(FollowerProgress follower, FollowerProgress other) {
     excludeIfSilent(follower, other);
-    if (!follower.heardWithin(JUST_NOW_MILLIS) && other.answering()) {
+    if (!follower.contact.heardWithin(JUST_NOW_MILLIS) && other.contact.answering()) {
       // If only the link has failed, leaving it out would make the shard depend on this leader.
       context.send(other.peer, new Seek(follower.peer));
     }
@@ -284,8 +297,8 @@ final class LeaderState {
   }
 
   private static Lag lag(FollowerProgress follower, FollowerProgress other) {
-    return follower.heardWithin(Timing.LEADER_TIMEOUT) && other.electable()
-        ? follower.latency.behind(other.latency)
+    return follower.contact.heardWithin(Timing.LEADER_TIMEOUT) && other.electable()
+        ? follower.latency().behind(other.latency())
         : Lag.NONE;
   }
 
@@ -307,7 +320,7 @@ final class LeaderState {
   }
 
   private boolean inTouch(FollowerProgress follower) {
-    return counts(follower) && follower.heardWithin(Timing.LEADER_TIMEOUT);
+    return counts(follower) && follower.contact.heardWithin(Timing.LEADER_TIMEOUT);
   }
 
   private boolean counts(FollowerProgress follower) {
@@ -334,18 +347,24 @@ final class LeaderState {
   /** The index after which some follower that is in touch still needs the log. */
   long wanted() {
     return all()
-        .filter(progress -> progress.heardWithin(PIN_MILLIS))
+        .filter(progress -> progress.contact.heardWithin(PIN_MILLIS))
         .mapToLong(FollowerProgress::match)
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
   boolean outrunsAPeer() {
-    return all().anyMatch(progress -> progress.heardWithin(PIN_MILLIS) && progress.outrun());
+    return all()
+        .anyMatch(progress -> progress.contact.heardWithin(PIN_MILLIS) && progress.outrun());
   }
 
   void close() {
     all().forEach(FollowerProgress::close);
+  }
+
+  @Override
+  public String toString() {
+    return "LEADER";
   }
 
   private Stream<FollowerProgress> all() {

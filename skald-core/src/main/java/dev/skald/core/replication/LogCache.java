@@ -21,6 +21,11 @@ final class LogCache {
     this.last = before;
   }
 
+  /** The last entry that is no longer in memory. */
+  Position before() {
+    return before;
+  }
+
   Position last() {
     return last;
   }
@@ -42,12 +47,13 @@ final class LogCache {
     return index == before.index() ? before : null;
   }
 
-  /** Adds an entry in place of any at or after its index. */
+  /** The term of an entry from {@link #before} to {@link #last}. */
+  int termAt(long index) {
+    return holds(index) ? get(index).term() : before.term();
+  }
+
+  /** Adds an entry in place of any at or after its index, which must leave no gap. */
   Log.Entry put(long index, int term, byte[] payload) {
-    if (index <= before.index() || index > last.index() + 1) {
-      throw new IllegalStateException(
-          "entry " + index + " is not within " + before + " to " + last);
-    }
     for (long replaced = index; replaced <= last.index(); replaced++) {
       remove(replaced);
     }
@@ -58,8 +64,7 @@ final class LogCache {
       }
       ring = larger;
     }
-    int previousTerm = holds(index - 1) ? get(index - 1).term() : before.term();
-    Log.Entry entry = new Log.Entry(index, term, previousTerm, payload);
+    Log.Entry entry = new Log.Entry(index, term, termAt(index - 1), payload);
     ring[slot(index, ring)] = entry;
     bytes += payload.length;
     last = new Position(term, index);

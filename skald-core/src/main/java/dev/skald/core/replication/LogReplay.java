@@ -6,21 +6,17 @@ import dev.skald.core.port.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Reads the log at a start: applies what is known to be committed, and collects the rest. */
+/**
+ * Reads the log at a start: applies what is known to be committed, and collects the rest. Since the
+ * log is written ahead of the store, any gap between the two shows a {@link Loss}.
+ */
 final class LogReplay {
-  private static final Logger LOG = LoggerFactory.getLogger(LogReplay.class);
   private static final int READ_BYTES = 2 << 20;
   private static final long POLL_MILLIS = 5;
 
   /** How far the owner has got, and the entries after that. */
-  record Result(Position applied, List<Log.Entry> rest) {
-    Position last() {
-      return rest.isEmpty() ? applied : new Position(rest.getLast().term(), rest.getLast().index());
-    }
-  }
+  record Result(Position applied, List<Log.Entry> rest, Loss loss) {}
 
   private final ReplicaContext context;
   private final Log log;
@@ -46,39 +42,24 @@ final class LogReplay {
     if (log.synced() < log.written()) {
       // An earlier replica in this process left writes that can't be read yet.
       context.after(POLL_MILLIS, this::start);
-    } else if (context.peers.isEmpty() && lostEntries()) {
-      throw beyondRepair(
-          "a store at entry %d, but a log of entries %d to %d"
-              .formatted(stored.index(), log.firstIndex(), log.lastIndex()));
-    } else if (log.firstIndex() > log.lastIndex() || context.storeLost()) {
-      finish();
+    } else if (context.storeLost()) {
+      lost(Loss.STORE);
     } else if (log.lastIndex() < stored.index()) {
-      dropLog();
-    } else if (log.lastIndex() == stored.index()) {
-      read(stored.index(), this::checkLastEntry);
+      missesStore();
+    } else if (log.lastIndex() == stored.index() && log.firstIndex() <= stored.index()) {
+      context.read(stored.index(), 0, this::checkLastEntry);
     } else {
       readOn();
     }
   }
 
-  /**
-   * Whether a lone member's store or log has gone back in time. Its checkpoints never outrun its
-   * log, which is trimmed only behind them. A log that has been cleared says nothing.
-   */
-  private boolean lostEntries() {
-    return context.storeLost() || (log.lastIndex() > 0 && log.lastIndex() < stored.index());
-  }
-
-  private BeyondRepairException beyondRepair(String found) {
-    return new BeyondRepairException(context.spec.id(), "has " + found, null);
-  }
-
-  /** A checkpoint can outrun the log, which may then end in entries that were being replaced. */
   private void checkLastEntry(List<Log.Entry> entries) {
-    if (!entries.isEmpty() && entries.getFirst().term() == stored.term()) {
-      finish();
+    if (entries.isEmpty()) {
+      goOnFromStore(); // It can't be read, and is not needed.
+    } else if (entries.getFirst().term() != stored.term()) {
+      missesStore();
     } else {
-      dropLog();
+      finish();
     }
   }
 
@@ -88,18 +69,18 @@ final class LogReplay {
     } else if (owner.backlogged()) {
       context.after(POLL_MILLIS, this::readOn);
     } else {
-      read(last.index() + 1, this::take);
+      context.read(last.index() + 1, READ_BYTES, this::take);
     }
   }
 
   private void take(List<Log.Entry> entries) {
     if (entries.isEmpty()) {
-      endEarly();
+      lost(Loss.LOG);
       return;
     }
     for (Log.Entry entry : entries) {
       if (entry.index() != last.index() + 1 || entry.previousTerm() != last.term()) {
-        endEarly();
+        missesStore();
         return;
       }
       last = new Position(entry.term(), entry.index());
@@ -116,36 +97,34 @@ final class LogReplay {
     readOn();
   }
 
-  private void endEarly() {
-    if (context.peers.isEmpty()) {
-      throw beyondRepair("a log that can't be read past " + last);
-    }
-    LOG.warn(
-        "Shard {}: the log can't be followed past {}, so it ends there", context.spec.id(), last);
-    if (last.equals(stored)) {
-      dropLog();
+  /**
+   * The log does not lead through the store's position. That is in order if the store came from a
+   * snapshot that the log expected, or from a split or a backup while the log was empty.
+   */
+  private void missesStore() {
+    if (last.equals(stored) && (stored.index() <= log.expectedSnapshot() || log.lastIndex() == 0)) {
+      goOnFromStore();
     } else {
-      finish();
+      lost(Loss.LOG);
     }
   }
 
-  private void dropLog() {
-    log.clear();
+  private void goOnFromStore() {
+    log.clear(stored.index());
     finish();
   }
 
   private void finish() {
-    done.accept(new Result(applied, rest));
+    done.accept(new Result(applied, rest, log.rebuilding() ? Loss.LOG : Loss.NONE));
   }
 
-  private void read(long from, Consumer<List<Log.Entry>> then) {
-    log.read(
-        from,
-        READ_BYTES,
-        entries -> {
-          if (!context.closed()) {
-            then.accept(entries);
-          }
-        });
+  private void lost(Loss loss) {
+    if (context.peers.isEmpty()) {
+      String found =
+          "has a store at entry %d and a log of entries %d to %d, which can't be followed past %d"
+              .formatted(stored.index(), log.firstIndex(), log.lastIndex(), last.index());
+      throw new BeyondRepairException(context.spec.id(), found, null);
+    }
+    done.accept(new Result(applied, rest, loss));
   }
 }

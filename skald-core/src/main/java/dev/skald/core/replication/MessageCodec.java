@@ -58,6 +58,7 @@ final class MessageCodec {
   }
 
   private static final Kind[] KINDS = Kind.values();
+  private static final Readiness[] READINESSES = Readiness.values();
 
   private MessageCodec() {}
 
@@ -87,9 +88,7 @@ final class MessageCodec {
               .i32(m.term())
               .i64(m.round())
               .i64(m.index())
-              .bool(m.full())
-              .bool(m.electable())
-              .bool(m.reluctant());
+              .u8(m.readiness().ordinal());
       case AppendRejected m -> start(out, Kind.REJECTED).i32(m.term()).i64(m.round()).i64(m.hint());
       case RequestVote m ->
           put(start(out, Kind.REQUEST_VOTE).i32(m.term()), m.last())
@@ -101,7 +100,8 @@ final class MessageCodec {
       case Probe m -> start(out, Kind.PROBE).i64(m.nonce());
       case Report m ->
           put(start(out, Kind.REPORT).i64(m.nonce()).i32(m.term()), m.last())
-              .varint(m.excluded() + 1);
+              .varint(m.excluded() + 1)
+              .bool(m.sound());
       case Lagging m -> start(out, Kind.LAGGING).i32(m.term()).bool(m.much());
       case Seek m -> start(out, Kind.SEEK).varint(m.member());
       case Found m -> start(out, Kind.FOUND).varint(m.member());
@@ -122,14 +122,14 @@ final class MessageCodec {
         switch (in.oneOf(KINDS)) {
           case APPEND -> append(in);
           case ACCEPTED ->
-              new AppendAccepted(term(in), number(in), number(in), in.bool(), in.bool(), in.bool());
+              new AppendAccepted(term(in), number(in), number(in), in.oneOf(READINESSES));
           case REJECTED -> new AppendRejected(term(in), number(in), number(in));
           case REQUEST_VOTE -> new RequestVote(term(in), position(in), in.bool(), in.bool());
           case VOTE -> new Vote(term(in), in.bool(), in.bool());
           case TIMEOUT_NOW -> new TimeoutNow(term(in), position(in));
           case STEPPED_DOWN -> new SteppedDown(term(in));
           case PROBE -> new Probe(in.i64());
-          case REPORT -> new Report(in.i64(), term(in), position(in), in.varint() - 1);
+          case REPORT -> new Report(in.i64(), term(in), position(in), in.varint() - 1, in.bool());
           case LAGGING -> new Lagging(term(in), in.bool());
           case SEEK -> new Seek(in.varint());
           case FOUND -> new Found(in.varint());

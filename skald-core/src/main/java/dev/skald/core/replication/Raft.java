@@ -1,12 +1,18 @@
 package dev.skald.core.replication;
 
+import static dev.skald.core.replication.Invariant.ONE_LEADER;
 import static dev.skald.core.replication.Replica.NOBODY;
+import static dev.skald.core.replication.Role.Leaderless.CANDIDATE;
+import static dev.skald.core.replication.Role.Leaderless.PRE_CANDIDATE;
+import static dev.skald.core.replication.Role.Leaderless.UNATTACHED;
 
 import dev.skald.core.port.Log;
 import dev.skald.core.replication.RaftMessage.AppendAccepted;
 import dev.skald.core.replication.RaftMessage.AppendEntries;
 import dev.skald.core.replication.RaftMessage.AppendRejected;
 import dev.skald.core.replication.RaftMessage.Found;
+import dev.skald.core.replication.RaftMessage.Lagging;
+import dev.skald.core.replication.RaftMessage.Pull;
 import dev.skald.core.replication.RaftMessage.RequestVote;
 import dev.skald.core.replication.RaftMessage.Seek;
 import dev.skald.core.replication.RaftMessage.SteppedDown;
@@ -30,119 +36,87 @@ final class Raft {
   /** A follower that lacks more committed entries than this is catching up. */
   private static final int FAR_BEHIND = 64;
 
-  private enum Role {
-    FOLLOWER,
-    PRE_CANDIDATE,
-    CANDIDATE,
-    LEADER
-  }
-
   final RaftLog log;
   private final ReplicaContext context;
   private final RestartGuard guard;
   private final ElectionTimer timer;
-  private Role role = Role.FOLLOWER;
-  private int term;
-  private int votedFor;
-  private int leader = NOBODY;
-  private @Nullable LeaderState leaderState;
-
-  // What a follower knows of its leader.
   private final Pursuit pursuit;
-  private boolean trailing;
-  private long leadersCommitted;
-  private boolean leaderSawAllInSync;
-  private long leaderHeardAt;
-  private boolean leaderSuspected;
-  private int abandonedTerm;
+  private Role role = UNATTACHED;
 
-  private boolean refusedEntries;
-  private boolean frozen;
-  private long installedBy;
+  /** Its latest spell as a follower, which may be the present one. */
+  private @Nullable FollowerState followed;
 
   /** {@code wake} must lead to {@link #campaignIfDue}. */
   Raft(ReplicaContext context, RestartGuard guard, RaftLog log, Runnable wake) {
     this.context = context;
     this.guard = guard;
     this.log = log;
-    term = context.log.term();
-    votedFor = context.log.vote();
-    leaderHeardAt = context.now() - Timing.NEXT_LEADER;
     timer = new ElectionTimer(context, wake);
     pursuit = new Pursuit(0, context.now());
-    becomeFollower(Math.max(guard.floor(), log.last().term()));
+    becomeUnattached(Math.max(guard.floor(), log.last().term()));
   }
 
   int term() {
-    return term;
+    return context.log.term();
   }
 
   int leader() {
-    return leader;
+    return role.leader();
   }
 
   /** Null unless it leads. */
   @Nullable LeaderState leaderState() {
-    return leaderState;
+    return role instanceof LeaderState leading ? leading : null;
   }
 
   /** See {@link Replica#referral}. */
   int referral() {
-    long silence = context.now() - leaderHeardAt;
-    return !hearsLeader() && silence < Timing.NEXT_LEADER ? context.node : leader;
+    boolean expectsOne =
+        followed != null && context.now() - followed.heardAt() < Timing.NEXT_LEADER;
+    return !hearsLeader() && expectsOne ? context.node : leader();
   }
 
   /** See {@link Replica#allInSync}. */
   boolean allInSync() {
-    return leaderState != null ? leaderState.allInSync() : hearsLeader() && leaderSawAllInSync;
+    return switch (role) {
+      case LeaderState leading -> leading.allInSync();
+      case FollowerState following -> hearsLeader() && following.allInSync();
+      case Role.Leaderless leaderless -> false;
+    };
+  }
+
+  /** See {@link Replica#lag}. */
+  Lag lag() {
+    return role instanceof FollowerState following ? following.lag(context.now()) : Lag.NONE;
   }
 
   boolean behind() {
-    return leadersCommitted - log.last().index() > FAR_BEHIND;
+    return followed != null && followed.committed() - log.last().index() > FAR_BEHIND;
   }
 
   /** Whether it was failing to keep up when it last heard a leader. */
   boolean trailing() {
-    return trailing && role != Role.LEADER;
-  }
-
-  /** While frozen for a snapshot's installation, it takes no entries and does not campaign. */
-  void freeze(long allowedMillis) {
-    frozen = true;
-    installedBy = context.now() + allowedMillis;
-  }
-
-  void thaw() {
-    frozen = false;
-  }
-
-  /** Whether it is frozen, and for no longer than a working disk would need. */
-  boolean installingOnTime() {
-    return frozen && context.now() < installedBy;
-  }
-
-  boolean frozen() {
-    return frozen;
+    return followed != null && !leads() && !pursuit.level(followed.heardAt());
   }
 
   /** Follows up on whatever has just happened: a message, a sync or the passing of time. */
   void advance() {
     log.gate.advance();
     guard.synced(log.gate.synced());
-    if (leaderState != null) {
-      leaderState.advance();
+    if (role instanceof LeaderState leading) {
+      leading.advance();
     }
   }
 
   void tick() {
-    if (leaderState == null) {
+    if (!(role instanceof LeaderState leading)) {
       timer.tick();
       return;
     }
     timer.heard(context.node);
-    String unfit = leaderState.unfit();
+    String unfit = leading.unfit();
     if (unfit == null) {
-      leaderState.tick();
+      leading.tick();
     } else {
       LOG.warn("Shard {}: n{} stops leading: {}", context.spec.id(), context.node + 1, unfit);
       stepDown();
@@ -150,8 +124,8 @@ final class Raft {
   }
 
   void campaignIfDue() {
-    if (role != Role.LEADER && timer.expired()) {
-      becomeFollower(term);
+    if (!leads() && timer.expired()) {
+      becomeUnattached(term());
       if (electable()) {
         becomePreCandidate();
       }
@@ -164,90 +138,116 @@ final class Raft {
   }
 
   void stepDown() {
-    if (role == Role.LEADER) {
-      becomeFollower(term);
+    if (leads()) {
+      becomeUnattached(term());
       timer.heard(context.node);
-      context.broadcast(new SteppedDown(term));
+      context.broadcast(new SteppedDown(term()));
     }
   }
 
   /** Unless {@code peer} is soon heard from, replaces it as leader or leaves it out as follower. */
   void suspect(int peer) {
-    if (leaderState != null && context.peers.contains(peer)) {
-      leaderState.progress(peer).suspect();
-    } else if (peer == leader && peer != context.node) {
-      leaderSuspected = true;
+    if (role instanceof LeaderState leading && context.peers.contains(peer)) {
+      leading.progress(peer).contact.suspect();
+    } else if (role instanceof FollowerState following && peer == following.leader()) {
+      following.suspect();
       timer.hurry(Timing.TICK + Timing.TICK / 10);
     }
   }
 
-  void onAppendEntries(int from, AppendEntries request, boolean backlogged) {
-    if (request.term() < term) {
-      log.gate.send(from, new AppendRejected(term, RaftMessage.NO_ROUND, 0));
+  /**
+   * @param backlogged whether the owner can take no more entries for now
+   * @param installingOnTime whether a snapshot is being installed, and has not stalled
+   */
+  void onAppendEntries(
+      int from, AppendEntries request, boolean backlogged, boolean installingOnTime) {
+    if (request.term() < term()) {
+      log.gate.send(from, new AppendRejected(term(), RaftMessage.NO_ROUND, 0));
       return;
     }
-    if (request.term() == abandonedTerm) {
-      return;
+    if (request.term() == term()) {
+      checkOneLeader(from);
+      if (followed != null && followed.term == term() && followed.resigned()) {
+        return;
+      }
     }
-    follow(from, request);
-    refusedEntries = backlogged || frozen || context.log.trouble() != null;
+    FollowerState following = follow(from, request);
+    boolean full = backlogged || context.installing() || context.log.trouble() != null;
+    following.readiness = full ? Readiness.FULL : readiness();
     if (log.has(request.previous())) {
-      long match = log.accept(refusedEntries ? withoutEntries(request) : request);
-      log.gate.send(
-          from,
-          new AppendAccepted(
-              term, request.round(), match, refusedEntries, electable(), context.reluctant));
+      long match = log.accept(full ? withoutEntries(request) : request);
+      log.gate.send(from, new AppendAccepted(term(), request.round(), match, following.readiness));
     } else {
-      log.gate.send(from, new AppendRejected(term, request.round(), log.hint(request.previous())));
+      long hint = log.hint(request.previous());
+      log.gate.send(from, new AppendRejected(term(), request.round(), hint));
     }
     pursuit.note(log.committed(), request.committed(), context.now());
-    trailing = !pursuit.level(context.now());
     long waited = log.gate.waitedMillis();
-    if (installingOnTime() || (waited >= Timing.TICK && waited < Timing.STUCK_SYNC)) {
+    if (installingOnTime || (waited >= Timing.TICK && waited < Timing.STUCK_SYNC)) {
       // Promises nothing, but keeps a slow sync or a long installation from looking like a failure.
-      context.send(from, AppendAccepted.busy(term, refusedEntries));
+      context.send(from, AppendAccepted.busy(term(), full));
     }
+  }
+
+  private void checkOneLeader(int claimant) {
+    int known = followed != null && followed.term == term() ? followed.leader() : leader();
+    ONE_LEADER.check(
+        known == NOBODY || known == claimant, "n%d and n%d both lead", known + 1, claimant + 1);
   }
 
   /** Tells a leader that was turned away to go on, without waiting for its next heartbeat. */
   void hasRoom() {
-    if (refusedEntries && role == Role.FOLLOWER && leader != NOBODY) {
-      refusedEntries = false;
-      context.send(leader, AppendAccepted.busy(term, false));
+    if (role instanceof FollowerState following && following.readiness == Readiness.FULL) {
+      following.readiness = Readiness.FOLLOWING;
+      context.send(following.leader(), AppendAccepted.busy(term(), false));
     }
   }
 
   void onAccepted(int from, AppendAccepted reply) {
-    if (leaderState != null && reply.term() == term) {
-      leaderState.progress(from).accepted(reply);
+    if (role instanceof LeaderState leading && reply.term() == term()) {
+      leading.progress(from).accepted(reply);
     }
   }
 
   void onRejected(int from, AppendRejected reply) {
-    if (reply.term() > term) {
-      becomeFollower(reply.term());
-    } else if (leaderState != null && reply.term() == term) {
-      leaderState.progress(from).rejected(reply);
+    if (reply.term() > term()) {
+      becomeUnattached(reply.term());
+    } else if (role instanceof LeaderState leading && reply.term() == term()) {
+      leading.progress(from).rejected(reply);
+    }
+  }
+
+  void onPull(int from, Pull pull) {
+    if (role instanceof LeaderState leading && pull.term() == term()) {
+      leading.progress(from).pulled(pull);
+    }
+  }
+
+  void onLagging(Lagging notice) {
+    if (role instanceof FollowerState following && notice.term() == term()) {
+      following.lagging(notice.much() ? Lag.MUCH : Lag.SOME, context.now());
     }
   }
 
   void onRequestVote(int from, RequestVote request) {
     boolean considered =
-        guard.allows(request) && request.term() >= term && !(request.sticky() && hasLeader(from));
-    if (considered && !request.preVote() && request.term() > term) {
-      becomeFollower(request.term());
+        guard.allows(request) && request.term() >= term() && !(request.sticky() && hasLeader(from));
+    if (considered && !request.preVote() && request.term() > term()) {
+      becomeUnattached(request.term());
     }
+    int vote = context.log.vote();
     boolean upToDate = request.last().compareTo(log.last()) >= 0;
-    boolean free = request.term() > term || votedFor == Log.NO_VOTE || votedFor == from;
+    boolean free = request.term() > term() || vote == Log.NO_VOTE || vote == from;
     boolean granted = considered && upToDate && free;
     if (granted && request.preVote()) {
       timer.grantedPreVote(request.term());
     } else if (granted) {
-      saveTerm(term, from);
+      log.saveTerm(term(), from);
       timer.electionBegan();
     }
-    log.gate.send(from, new Vote(granted ? request.term() : term, request.preVote(), granted));
-    if (considered && !upToDate && role == Role.FOLLOWER && electable()) {
+    log.gate.send(from, new Vote(granted ? request.term() : term(), request.preVote(), granted));
+    boolean passive = role == UNATTACHED || role instanceof FollowerState;
+    if (considered && !upToDate && passive && electable()) {
       // The candidate has no leader either, and this log is the one that can win.
       becomePreCandidate();
     }
@@ -255,21 +255,21 @@ final class Raft {
 
   void onVote(int from, Vote vote) {
     if (!vote.granted()) {
-      if (vote.term() > term) {
-        becomeFollower(vote.term());
+      if (vote.term() > term()) {
+        becomeUnattached(vote.term());
       }
     } else if (mayLead() && log.inSync.counts(from)) {
-      if (role == Role.PRE_CANDIDATE && vote.preVote() && vote.term() == term + 1) {
+      if (role == PRE_CANDIDATE && vote.preVote() && vote.term() == term() + 1) {
         becomeCandidate(true);
-      } else if (role == Role.CANDIDATE && !vote.preVote() && vote.term() == term) {
+      } else if (role == CANDIDATE && !vote.preVote() && vote.term() == term()) {
         becomeLeader();
       }
     }
   }
 
   void onTimeoutNow(int from, TimeoutNow request) {
-    if (request.term() == term
-        && from == leader
+    if (request.term() == term()
+        && from == leader()
         && request.last().equals(log.last())
         && electable()) {
       becomeCandidate(false);
@@ -277,9 +277,9 @@ final class Raft {
   }
 
   void onSteppedDown(int from, SteppedDown notice) {
-    if (notice.term() == term && from == leader) {
-      abandonedTerm = term;
-      becomeFollower(term);
+    if (role instanceof FollowerState following && notice.term() == term() && from == leader()) {
+      following.resign();
+      becomeUnattached(term());
       timer.hurry(0);
     }
   }
@@ -289,67 +289,72 @@ final class Raft {
       if (guard.caughtUp() && context.log.trouble() == null) {
         log.gate.send(from, new Found(context.node));
       }
-    } else if (from == leader && context.peers.contains(seek.member())) {
+    } else if (from == leader() && context.peers.contains(seek.member())) {
       context.send(seek.member(), seek);
     }
   }
 
   void onFound(int from, Found found) {
-    if (leaderState != null && context.peers.contains(found.member())) {
-      leaderState.progress(found.member()).found();
-    } else if (from == found.member() && context.peers.contains(leader)) {
-      context.send(leader, found);
+    if (role instanceof LeaderState leading && context.peers.contains(found.member())) {
+      leading.progress(found.member()).contact.found();
+    } else if (from == found.member() && context.peers.contains(leader())) {
+      context.send(leader(), found);
     }
   }
 
   void close() {
-    frozen = true;
-    becomeFollower(term);
+    become(UNATTACHED);
+  }
+
+  private void become(Role next) {
+    Role last = role;
+    role = last.become(next);
+    if (last instanceof LeaderState leading) {
+      leading.close();
+    }
   }
 
   /** Follows nobody yet, in {@code newTerm} if that is later. */
-  private void becomeFollower(int newTerm) {
-    if (leaderState != null) {
-      leaderState.close();
-      leaderState = null;
-    }
-    role = Role.FOLLOWER;
-    leader = NOBODY;
-    if (newTerm > term) {
-      saveTerm(newTerm, Log.NO_VOTE);
+  private void becomeUnattached(int newTerm) {
+    become(UNATTACHED);
+    if (newTerm > term()) {
+      log.saveTerm(newTerm, Log.NO_VOTE);
     }
   }
 
-  private void follow(int from, AppendEntries request) {
-    if (request.term() > term || role != Role.FOLLOWER) {
-      becomeFollower(request.term());
-    }
-    leader = from;
-    leadersCommitted = request.committed();
-    leaderSawAllInSync = request.allInSync();
-    leaderHeardAt = context.now();
-    leaderSuspected = false;
-    timer.heard(from);
+  private FollowerState follow(int leader, AppendEntries request) {
+    FollowerState following =
+        role instanceof FollowerState same && request.term() == term()
+            ? same
+            : becomeFollower(request.term(), leader);
+    following.heard(request, context.now());
+    timer.heard(leader);
+    return following;
+  }
+
+  private FollowerState becomeFollower(int newTerm, int leader) {
+    becomeUnattached(newTerm);
+    FollowerState following = new FollowerState(newTerm, leader);
+    become(following);
+    followed = following;
+    return following;
   }
 
   private void becomePreCandidate() {
+    become(PRE_CANDIDATE);
+    timer.preVoteBegan();
+    askForVotes(new RequestVote(term() + 1, log.last(), true, true));
     if (context.peers.isEmpty()) {
-      saveTerm(term + 1, context.node);
+      becomeCandidate(true);
       becomeLeader();
-    } else {
-      role = Role.PRE_CANDIDATE;
-      leader = NOBODY;
-      timer.preVoteBegan();
-      askForVotes(new RequestVote(term + 1, log.last(), true, true));
     }
   }
 
   private void becomeCandidate(boolean sticky) {
-    role = Role.CANDIDATE;
-    leader = NOBODY;
-    saveTerm(term + 1, context.node);
+    become(CANDIDATE);
+    log.saveTerm(term() + 1, context.node);
     timer.electionBegan();
-    askForVotes(new RequestVote(term, log.last(), false, sticky));
+    askForVotes(new RequestVote(term(), log.last(), false, sticky));
   }
 
   private void askForVotes(RequestVote request) {
@@ -358,38 +363,35 @@ final class Raft {
 
   /** Opens the term with an empty entry, whose commit also commits all before it. */
   private void becomeLeader() {
-    role = Role.LEADER;
-    leader = context.node;
     timer.heard(context.node);
-    log.append(term, Bytes.EMPTY);
-    leaderState = new LeaderState(context, term, log);
-    leaderState.flush();
+    log.append(term(), Bytes.EMPTY);
+    LeaderState leading = new LeaderState(context, term(), log);
+    become(leading);
+    leading.flush();
   }
 
-  private void saveTerm(int newTerm, int vote) {
-    term = newTerm;
-    votedFor = vote;
-    log.saveTerm(newTerm, vote);
+  private boolean leads() {
+    return role instanceof LeaderState;
   }
 
   /** Whether it leads, or has lately heard from a leader other than {@code candidate}. */
   private boolean hasLeader(int candidate) {
-    return role == Role.LEADER || (leader != candidate && heardLeaderWithin(Timing.STICKINESS));
+    return leads() || (leader() != candidate && heardLeaderWithin(Timing.STICKINESS));
   }
 
   private boolean hearsLeader() {
-    return role == Role.LEADER || heardLeaderWithin(Timing.MISSED_BEATS);
+    return leads() || heardLeaderWithin(Timing.MISSED_BEATS);
   }
 
   private boolean heardLeaderWithin(long millis) {
-    return leader != NOBODY && !leaderSuspected && context.now() - leaderHeardAt <= millis;
+    return role instanceof FollowerState following && following.heardWithin(millis, context.now());
   }
 
   private boolean mayLead() {
     return !context.learner
         && guard.caughtUp()
         && log.inSync.counts(context.node)
-        && !frozen
+        && !context.installing()
         && context.log.trouble() == null;
   }
 
@@ -397,8 +399,15 @@ final class Raft {
     return mayLead() && log.gate.waitedMillis() < Timing.SLOW_SYNC;
   }
 
+  private Readiness readiness() {
+    if (!electable()) {
+      return Readiness.FOLLOWING;
+    }
+    return context.reluctant ? Readiness.RELUCTANT : Readiness.WILLING;
+  }
+
   private AppendEntries withoutEntries(AppendEntries request) {
-    long committed = frozen ? 0 : request.committed();
+    long committed = context.installing() ? 0 : request.committed();
     return new AppendEntries(
         request.term(), request.round(), request.previous(), committed, false, List.of());
   }

@@ -1,5 +1,11 @@
 package dev.skald.core.replication;
 
+import static dev.skald.core.replication.Invariant.COMMITS_STAND;
+import static dev.skald.core.replication.Invariant.COMMIT_IN_LOG;
+import static dev.skald.core.replication.Invariant.LOG_ORDER;
+import static dev.skald.core.replication.Invariant.ONE_VOTE;
+import static dev.skald.core.replication.Invariant.TERMS_GROW;
+
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.replication.RaftMessage.AppendEntries;
@@ -14,6 +20,7 @@ final class RaftLog {
   final InSyncSet inSync;
   private final ReplicaContext context;
   private long commitIndex;
+  private long applied;
 
   RaftLog(ReplicaContext context, LogReplay.Result start, InSyncSet inSync) {
     this.context = context;
@@ -21,6 +28,7 @@ final class RaftLog {
     cache = new LogCache(start.applied());
     start.rest().forEach(entry -> cache.put(entry.index(), entry.term(), entry.payload()));
     commitIndex = start.applied().index();
+    applied = commitIndex;
     gate = new SyncGate(context);
     gate.wrote(last());
   }
@@ -35,15 +43,51 @@ final class RaftLog {
   }
 
   void commitTo(long index) {
+    COMMIT_IN_LOG.check(index <= last().index(), "%d is past its end at %d", index, last().index());
     commitIndex = Math.max(commitIndex, index);
+  }
+
+  long applied() {
+    return applied;
+  }
+
+  /** An entry waits for this replica's own sync too, so that no checkpoint outruns the log. */
+  boolean hasUnapplied() {
+    return applied < Math.min(committed(), gate.durableIndex());
+  }
+
+  /** Gives the next entry to apply, if it {@link #hasUnapplied}. */
+  Log.Entry takeUnapplied() {
+    Log.Entry entry = cache.get(++applied);
+    cache.trim(applied);
+    inSync.applied(applied);
+    return entry;
   }
 
   /** Whether the log has the entry of a leader's log at {@code position}, or once had it. */
   boolean has(Position position) {
-    return position.index() <= commitIndex || position.equals(cache.positionAt(position.index()));
+    long index = position.index();
+    if (index > commitIndex) {
+      return position.equals(cache.positionAt(index));
+    }
+    // Of an entry that has left the cache, it is known only that its term was no later.
+    boolean agrees =
+        index < cache.before().index()
+            ? position.term() <= cache.before().term()
+            : position.term() == cache.termAt(index);
+    COMMITS_STAND.check(agrees, "one has another entry %d, of term %d", index, position.term());
+    return true;
   }
 
   void saveTerm(int term, int vote) {
+    int lastTerm = context.log.term();
+    int lastVote = context.log.vote();
+    TERMS_GROW.check(term >= lastTerm, "%d would follow %d", term, lastTerm);
+    ONE_VOTE.check(
+        term > lastTerm || lastVote == Log.NO_VOTE || lastVote == vote,
+        "n%d would get the vote that n%d has",
+        vote + 1,
+        lastVote + 1);
     context.log.saveTerm(term, vote);
     gate.wrote(last());
   }
@@ -76,9 +120,17 @@ final class RaftLog {
 
   /** The commit index is written with each entry, so that a restart can apply that far alone. */
   private void put(long index, int term, byte[] payload, long committed) {
+    long end = last().index();
+    COMMITS_STAND.check(index > commitIndex, "%d would be replaced, of %d", index, commitIndex);
+    LOG_ORDER.check(index <= end + 1, "entry %d would follow %d", index, end);
+    LOG_ORDER.check(term <= context.log.term(), "entry %d is of term %d", index, term);
+    TERMS_GROW.check(term >= cache.termAt(index - 1), "entry %d is of term %d", index, term);
     context.log.append(
         cache.put(index, term, payload), Math.min(context.lasting(committed), index));
     inSync.logged(index, payload);
+    if (index <= end) {
+      gate.replaced(index);
+    }
     gate.wrote(last());
   }
 }

@@ -28,19 +28,12 @@ sealed interface RaftMessage {
       List<Log.Entry> entries)
       implements RaftMessage {}
 
-  /**
-   * The follower has synced the leader's log up to {@code index}.
-   *
-   * @param full whether it takes no entries for now
-   * @param electable whether it would campaign if asked
-   * @param reluctant whether it would rather not
-   */
-  record AppendAccepted(
-      int term, long round, long index, boolean full, boolean electable, boolean reluctant)
+  /** The follower has synced the leader's log up to {@code index}. */
+  record AppendAccepted(int term, long round, long index, Readiness readiness)
       implements RaftMessage {
     /** Acknowledges nothing, and only shows that the follower is at work. */
     static AppendAccepted busy(int term, boolean full) {
-      return new AppendAccepted(term, NO_ROUND, 0, full, false, true);
+      return new AppendAccepted(term, NO_ROUND, 0, full ? Readiness.FULL : Readiness.FOLLOWING);
     }
   }
 
@@ -81,8 +74,10 @@ sealed interface RaftMessage {
    * Answers a {@link Probe}. It may overstate, but never understates.
    *
    * @param excluded the member that the sender's log proves to be left out, or nobody
+   * @param sound whether the sender has read its log, and is not rebuilding
    */
-  record Report(long nonce, int term, Position last, int excluded) implements RaftMessage {}
+  record Report(long nonce, int term, Position last, int excluded, boolean sound)
+      implements RaftMessage {}
 
   /** The leader has a snapshot to be pulled. Ids grow through its term. */
   record Offer(int term, long id, Position position, List<Store.Part> parts)

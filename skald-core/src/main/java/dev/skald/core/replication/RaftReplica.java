@@ -1,5 +1,7 @@
 package dev.skald.core.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
@@ -23,44 +25,47 @@ import dev.skald.core.replication.RaftMessage.Vote;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Replica}. It passes each event to its {@link Startup}, {@link Raft} or {@link
- * SnapshotInstaller}. It tells the owner what has changed only once the event is fully handled, so
- * the owner may throw, call back or close it.
+ * SnapshotInstaller}, as its {@link Phase} has it. It tells the owner what has changed only once
+ * the event is fully handled, so the owner may throw, call back or close it.
  */
 public final class RaftReplica implements Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
+
   private final ReplicaContext context;
   private final Owner owner;
   private final RestartGuard guard;
   private final Startup startup;
   private final SnapshotInstaller snapshots;
+  private final Notifier notifier;
   private ToIntFunction<List<Log.Entry>> leastTerm = unapplied -> 0;
-  private @Nullable Raft raft;
-  private long applied;
-  private long checkpointed;
-  private long wanted = -1;
-  private int toldTerm;
-  private int toldLeader = NOBODY;
-  private int leadingTerm;
-  private boolean telling;
-  private Lag lag = Lag.NONE;
-  private long laggingUntil = Long.MIN_VALUE;
 
-  /** Whether its group has just been made by a split or a move, and has had no leader yet. */
-  private boolean newGroup;
+  /** Set exactly in the phases {@link Phase#JOINED} and {@link Phase#INSTALLING}. */
+  private @Nullable Raft raft;
+
+  private @Nullable String brokenInvariant;
+  private long checkpointed;
+
+  /** The index after which the log was last asked to keep entries for peers, or -1 to ask anew. */
+  private long wanted = -1;
 
   public RaftReplica(
       int node, ShardSpec spec, Loop loop, Log log, Store store, Replica.Owner owner) {
-    this.context = new ReplicaContext(node, spec, loop, log, store, owner);
+    this.context = new ReplicaContext(node, spec, loop, log, store, owner, this::halt);
     this.owner = owner;
     this.guard =
         new RestartGuard(
             context.learner ? List.of() : context.peers, loop.random().nextLong(), log.term());
     startup = new Startup(context, guard);
     snapshots = new SnapshotInstaller(context, owner::mayFetch, this::restartFromStore);
+    notifier = new Notifier(context, owner);
   }
 
   @Override
@@ -71,25 +76,17 @@ public final class RaftReplica implements Replica {
   @Override
   public void waiveGuard(int floor) {
     guard.waive(floor);
-    newGroup = true;
   }
 
   @Override
   public void end(long index, int floor) {
     context.end(index, floor);
-    announceCommit();
+    ifLeading(LeaderState::broadcastHeartbeat);
   }
 
   @Override
   public void onRecovered(ToIntFunction<List<Log.Entry>> leastTerm) {
     this.leastTerm = leastTerm;
-  }
-
-  private void announceCommit() {
-    LeaderState leading = leaderState();
-    if (leading != null) {
-      leading.broadcastHeartbeat();
-    }
   }
 
   @Override
@@ -99,8 +96,9 @@ public final class RaftReplica implements Replica {
 
   @Override
   public void resume(Position from) {
+    context.become(Phase.REPLAYING);
     checkpointed = context.store.position().index();
-    context.log.onSynced(this::settle);
+    context.log.onSynced(() -> context.handle(this::settle));
     tick();
     new LogReplay(
             context,
@@ -108,7 +106,7 @@ public final class RaftReplica implements Replica {
             from,
             result -> {
               guard.raiseFloor(leastTerm.applyAsInt(result.rest()));
-              startup.recovered(open(result));
+              startup.recovered(open(result), result.loss());
               settle();
             })
         .start();
@@ -127,14 +125,17 @@ public final class RaftReplica implements Replica {
         message instanceof AppendAccepted
             || message instanceof AppendRejected
             || message instanceof Pull;
-    if (context.closed() || context.outlived() || !(reply || context.peers.contains(node))) {
-      return;
+    if (!context.outlived() && (reply || context.peers.contains(node))) {
+      context.handle(() -> take(node, message));
     }
+  }
+
+  private void take(int node, RaftMessage message) {
     guard.heard(node);
     if (message instanceof Probe probe) {
       startup.answer(node, probe, raft);
       suspect(node); // A leader that probes has restarted.
-      if (newGroup && raft != null && raft.leader() == NOBODY) {
+      if (newGroup() && raft != null && raft.leader() == NOBODY) {
         raft.campaignSoon(); // The peer has only now started, and missed any earlier request.
       }
     } else if (message instanceof Report report) {
@@ -143,6 +144,11 @@ public final class RaftReplica implements Replica {
       dispatch(raft, node, message);
     }
     settle();
+  }
+
+  /** Whether its group has just been made by a split or a move, and has had no leader yet. */
+  private boolean newGroup() {
+    return guard.waived() && !notifier.everLed();
   }
 
   private void check(byte[] payload) {
@@ -162,7 +168,12 @@ public final class RaftReplica implements Replica {
       throw new IllegalArgumentException("an entry starts with a mark that is reserved");
     }
     LeaderState leading = leaderState();
-    return leading != null && leadsIn(leading, term) && leading.propose(payload);
+    try {
+      return leading != null && leadsIn(leading, term) && leading.propose(payload);
+    } catch (BrokenInvariantException broken) {
+      halt(broken);
+      return false;
+    }
   }
 
   @Override
@@ -172,17 +183,14 @@ public final class RaftReplica implements Replica {
   }
 
   private boolean leadsIn(LeaderState leading, int term) {
-    return term == leadingTerm && term == leading.term;
+    return term == notifier.leadingTerm() && term == leading.term;
   }
 
   @Override
   public void flush() {
-    LeaderState leading = leaderState();
-    if (leading != null) {
-      leading.flush();
-      if (context.peers.isEmpty()) {
-        settle(); // A lone member's reads wait for no answer.
-      }
+    ifLeading(LeaderState::flush);
+    if (context.peers.isEmpty()) {
+      ifLeading(leading -> settle()); // A lone member's reads wait for no answer.
     }
   }
 
@@ -198,7 +206,7 @@ public final class RaftReplica implements Replica {
 
   @Override
   public Lag lag() {
-    return context.now() < laggingUntil ? lag : Lag.NONE;
+    return raft == null ? Lag.NONE : raft.lag();
   }
 
   @Override
@@ -223,12 +231,12 @@ public final class RaftReplica implements Replica {
 
   @Override
   public boolean fetching() {
-    return (raft != null && raft.installingOnTime()) || snapshots.flowing();
+    return snapshots.installingOnTime() || snapshots.flowing();
   }
 
   @Override
   public boolean caughtUp() {
-    return guard.caughtUp() && !(raft != null && snapshots.awaited(raft));
+    return raft != null && startup.over() && !snapshots.awaited(raft);
   }
 
   @Override
@@ -256,10 +264,7 @@ public final class RaftReplica implements Replica {
 
   @Override
   public void setLearner(int node) {
-    LeaderState leading = leaderState();
-    if (leading != null) {
-      leading.setLearner(node);
-    }
+    ifLeading(leading -> leading.setLearner(node));
   }
 
   @Override
@@ -276,44 +281,52 @@ public final class RaftReplica implements Replica {
 
   @Override
   public boolean installing() {
-    return raft != null && raft.frozen();
+    return context.installing();
   }
 
   @Override
   public void transferTo(int node) {
-    LeaderState leading = leaderState();
-    if (leading == null) {
-      return;
-    }
-    if (context.peers.contains(node)) {
-      leading.transferTo(node);
-    }
-    context.after(
-        Timing.TRANSFER,
-        () -> {
-          if (raft != null && raft.term() == leading.term) {
-            stepDown();
+    ifLeading(
+        leading -> {
+          if (context.peers.contains(node)) {
+            leading.transferTo(node);
           }
+          context.after(
+              Timing.TRANSFER,
+              () -> {
+                if (leading.equals(leaderState())) {
+                  stepDown();
+                }
+              });
         });
   }
 
   @Override
   public void stepDown() {
-    if (raft != null) {
-      raft.stepDown();
-      settle();
-    }
+    context.handle(
+        () -> {
+          if (raft != null) {
+            raft.stepDown();
+            settle();
+          }
+        });
   }
 
   @Override
   public void checkpointed(long index) {
-    if (!context.closed() && index > checkpointed) {
-      checkpointed = index;
-      wanted = -1;
-      trimLog();
-      if (raft != null && !raft.frozen() && !owner.backlogged()) {
-        raft.hasRoom();
-      }
+    if (index > checkpointed) {
+      context.handle(() -> trimTo(index));
+    }
+  }
+
+  private void trimTo(long index) {
+    long logged = Math.max(context.log.lastIndex(), context.log.expectedSnapshot());
+    Invariant.WRITE_AHEAD.check(index <= logged, "it has entry %d of %d", index, logged);
+    checkpointed = index;
+    wanted = -1;
+    trimLog();
+    if (raft != null && !context.installing() && !owner.backlogged()) {
+      raft.hasRoom();
     }
   }
 
@@ -324,31 +337,49 @@ public final class RaftReplica implements Replica {
 
   @Override
   public void suspect(int node) {
-    if (raft != null) {
-      raft.suspect(node);
+    Raft joined = raft;
+    if (joined != null) {
+      context.handle(() -> joined.suspect(node));
     }
   }
 
   @Override
   public void assumeLost(int node) {
     guard.assumeLost(node);
-    settle();
+    context.handle(this::settle);
+  }
+
+  @Override
+  public @Nullable String brokenInvariant() {
+    return brokenInvariant;
   }
 
   @Override
   public String describe() {
-    if (context.closed()) {
-      return "stopped";
-    }
-    if (raft == null) {
-      return startup.obstacle();
-    }
-    return Activity.of(context, raft, guard, snapshots);
+    return switch (context.phase()) {
+      case NEW, REPLAYING -> "replaying its log";
+      case PROBING -> startup.obstacle();
+      case JOINED -> Activity.of(context, requireNonNull(raft), guard, snapshots);
+      case INSTALLING -> "installing a snapshot";
+      case HALTED, CLOSED -> "stopped";
+    };
   }
 
   @Override
   public void close() {
-    context.close();
+    stop(Phase.CLOSED);
+  }
+
+  private void halt(BrokenInvariantException broken) {
+    LOG.error("Shard {} halts here, and keeps its files", context.spec.id(), broken);
+    if (!context.closed()) {
+      brokenInvariant = broken.getMessage();
+      stop(Phase.HALTED);
+    }
+  }
+
+  private void stop(Phase last) {
+    context.become(last);
     // The log outlives the replica, and would keep it and its store in memory.
     context.log.onSynced(() -> {});
     startup.close();
@@ -363,9 +394,17 @@ public final class RaftReplica implements Replica {
     return raft == null ? null : raft.leaderState();
   }
 
+  private void ifLeading(Consumer<LeaderState> event) {
+    LeaderState leading = leaderState();
+    if (leading != null) {
+      context.handle(() -> event.accept(leading));
+    }
+  }
+
   private void dispatch(Raft joined, int from, RaftMessage message) {
     switch (message) {
-      case AppendEntries m -> joined.onAppendEntries(from, m, owner.backlogged());
+      case AppendEntries m ->
+          joined.onAppendEntries(from, m, owner.backlogged(), snapshots.installingOnTime());
       case AppendAccepted m -> joined.onAccepted(from, m);
       case AppendRejected m -> joined.onRejected(from, m);
       case RequestVote m -> joined.onRequestVote(from, m);
@@ -374,18 +413,8 @@ public final class RaftReplica implements Replica {
       case SteppedDown m -> joined.onSteppedDown(from, m);
       case Seek m -> joined.onSeek(from, m);
       case Found m -> joined.onFound(from, m);
-      case Lagging m -> {
-        if (m.term() == joined.term()) {
-          lag = m.much() ? Lag.MUCH : Lag.SOME;
-          laggingUntil = context.now() + Timing.MISSED_BEATS;
-        }
-      }
-      case Pull m -> {
-        LeaderState leading = joined.leaderState();
-        if (leading != null && m.term() == leading.term) {
-          leading.progress(from).pulled(m);
-        }
-      }
+      case Lagging m -> joined.onLagging(m);
+      case Pull m -> joined.onPull(from, m);
       case Offer m -> snapshots.offered(joined, from, m);
       case Chunk m -> snapshots.take(m);
       default -> throw new IllegalArgumentException("not for a member: " + message);
@@ -420,11 +449,11 @@ public final class RaftReplica implements Replica {
 
   private void restartFromStore() {
     Position position = context.store.position();
-    context.log.clear();
-    checkpointed(position.index());
+    context.log.clear(position.index());
+    trimTo(position.index());
     owner.restored();
     if (!context.closed()) {
-      join(open(new LogReplay.Result(position, List.of())));
+      join(open(new LogReplay.Result(position, List.of(), Loss.NONE)));
       settle();
     }
   }
@@ -432,15 +461,15 @@ public final class RaftReplica implements Replica {
   private RaftLog open(LogReplay.Result start) {
     InSyncSet inSync = new InSyncSet(context, guard, owner.membership());
     start.rest().forEach(entry -> inSync.logged(entry.index(), entry.payload()));
-    applied = start.applied().index();
     return new RaftLog(context, start, inSync);
   }
 
   private void join(RaftLog log) {
+    context.become(Phase.JOINED);
     raft = new Raft(context, guard, log, this::campaignIfDue);
     raft.advance();
     raft.tick();
-    if (!newGroup && guard.reportedLess(context.spec.nodes().getFirst(), log.last())) {
+    if (!newGroup() && guard.reportedLess(context.spec.nodes().getFirst(), log.last())) {
       raft.campaignSoon(); // The preferred leader has a head start that it can't use.
     }
   }
@@ -460,45 +489,8 @@ public final class RaftReplica implements Replica {
     }
     if (raft != null) {
       raft.advance();
+      startup.advance();
+      notifier.tell(raft);
     }
-    if (telling) {
-      return;
-    }
-    telling = true;
-    try {
-      boolean more = true;
-      while (more && raft != null) {
-        more = tellOwner(raft);
-      }
-    } finally {
-      telling = false;
-    }
-  }
-
-  /** Tells the owner one thing, and returns false if there was nothing to tell. */
-  private boolean tellOwner(Raft joined) {
-    LeaderState leading = joined.leaderState();
-    if (joined.term() != toldTerm || joined.leader() != toldLeader) {
-      toldTerm = joined.term();
-      toldLeader = joined.leader();
-      newGroup &= toldLeader == NOBODY;
-      owner.leaderChanged(toldTerm, toldLeader);
-    } else if (applied < joined.log.committed() && !joined.frozen()) {
-      Log.Entry entry = joined.log.cache.get(++applied);
-      joined.log.cache.trim(applied);
-      joined.log.inSync.applied(applied);
-      context.apply(entry);
-      if (leading != null && Exclusion.isIn(entry.payload())) {
-        announceCommit(); // Followers act on this entry only once they know that it has committed.
-      }
-    } else if (leading != null && leadingTerm != leading.term && applied >= leading.firstIndex) {
-      leadingTerm = leading.term;
-      owner.leading(leadingTerm);
-    } else if (leading != null && leading.takeConfirmedRead()) {
-      owner.confirmed();
-    } else {
-      return false;
-    }
-    return true;
   }
 }

@@ -113,8 +113,8 @@ public interface Replica {
   void receive(int node, Input frame);
 
   /**
-   * AppendEncoder an entry, if this replica leads in {@code term}. It is then either applied, in
-   * the order proposed and once two replicas have synced it, or the term ends.
+   * Appends an entry, if this replica leads in {@code term}. It is then either applied, in the
+   * order proposed and once two replicas have synced it, or the term ends.
    */
   boolean propose(int term, byte[] payload);
 
@@ -185,6 +185,12 @@ public interface Replica {
 
   /** An operator's word that {@code node} won't return: stop waiting to hear what it has. */
   void assumeLost(int node);
+
+  /**
+   * Null unless one of Raft's invariants has been broken here, and then says which. The replica has
+   * stopped, and has left its log and its store as they were.
+   */
+  @Nullable String brokenInvariant();
 
   /** What this replica is doing or waiting for, in a few words for an operator. */
   String describe();

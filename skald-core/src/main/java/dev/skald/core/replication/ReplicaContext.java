@@ -7,6 +7,7 @@ import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.wire.Output;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** What every part of a replica needs: who it is, its disk, its loop and the way to its peers. */
 final class ReplicaContext {
@@ -22,15 +23,23 @@ final class ReplicaContext {
   boolean reluctant;
 
   private final Replica.Owner owner;
+  private final Consumer<BrokenInvariantException> onBroken;
 
   /** The room that the owner's frames have beyond what is asked for. */
   private int spareBytes;
 
   private long lastIndex = Long.MAX_VALUE;
   private int nextGroupsFloor;
-  private boolean closed;
+  private Phase phase = Phase.NEW;
 
-  ReplicaContext(int node, ShardSpec spec, Loop loop, Log log, Store store, Replica.Owner owner) {
+  ReplicaContext(
+      int node,
+      ShardSpec spec,
+      Loop loop,
+      Log log,
+      Store store,
+      Replica.Owner owner,
+      Consumer<BrokenInvariantException> onBroken) {
     this.learner = !spec.nodes().contains(node);
     this.node = node;
     this.spec = spec;
@@ -39,6 +48,7 @@ final class ReplicaContext {
     this.log = log;
     this.store = store;
     this.owner = owner;
+    this.onBroken = onBroken;
   }
 
   /** As operators count nodes. */
@@ -50,15 +60,25 @@ final class ReplicaContext {
     return loop.millis();
   }
 
-  /** Runs {@code task} after a delay, unless the replica has closed by then. */
+  /** Handles one event, unless the replica has stopped. A broken invariant ends both. */
+  void handle(Runnable event) {
+    if (!closed()) {
+      try {
+        event.run();
+      } catch (BrokenInvariantException broken) {
+        onBroken.accept(broken);
+      }
+    }
+  }
+
+  /** Has {@code task} {@linkplain #handle handled} after a delay. */
   void after(long millis, Runnable task) {
-    loop.schedule(
-        millis,
-        () -> {
-          if (!closed) {
-            task.run();
-          }
-        });
+    loop.schedule(millis, () -> handle(task));
+  }
+
+  /** Has the result of {@link Log#read} {@linkplain #handle handled}. */
+  void read(long from, int maxBytes, Consumer<List<Log.Entry>> then) {
+    log.read(from, maxBytes, entries -> handle(() -> then.accept(entries)));
   }
 
   void send(int peer, RaftMessage message) {
@@ -94,11 +114,6 @@ final class ReplicaContext {
     return log.firstIndex() > store.position().index() + 1;
   }
 
-  /** Whether the store has outlived its log, and the replica has not joined its group since. */
-  boolean logLost() {
-    return log.vote() == Log.FORGOTTEN_VOTE && store.position().index() > 0;
-  }
-
   /** See {@link Replica#end}. */
   void end(long index, int floor) {
     lastIndex = index;
@@ -119,11 +134,19 @@ final class ReplicaContext {
     return nextGroupsFloor > 0 && log.term() >= nextGroupsFloor;
   }
 
-  boolean closed() {
-    return closed;
+  Phase phase() {
+    return phase;
   }
 
-  void close() {
-    closed = true;
+  void become(Phase next) {
+    phase = phase.become(next);
+  }
+
+  boolean installing() {
+    return phase == Phase.INSTALLING;
+  }
+
+  boolean closed() {
+    return phase.over();
   }
 }

@@ -35,11 +35,11 @@ final class RestartGuard {
   /** The least that each peer has reported, since a peer may lose entries it never synced. */
   private final Map<Integer, Position> reported = new TreeMap<>();
 
+  /** The peers that count as having nothing, because the guard is waived or they are given up. */
+  private final Set<Integer> excused = new TreeSet<>();
+
   /** The least that a peer has reported along with proof that the other is left out. */
   private @Nullable Position sufficient;
-
-  /** As {@link #reported}, without what is only assumed. */
-  private final Map<Integer, Position> answered = new TreeMap<>();
 
   /** Where this replica's own log ended at the start, and whom it proved to be left out. */
   private Position ownLast = Position.NONE;
@@ -47,11 +47,13 @@ final class RestartGuard {
   private int ownExcluded = Replica.NOBODY;
   private final Set<Integer> lost = new TreeSet<>();
   private int floor;
-  private boolean guessing;
-  private boolean caughtUp;
 
-  /** Whether a report has been waived or assumed, so that the bar says nothing of that peer. */
-  private boolean assuming;
+  /** How far above the floor a peer that was given up unheard may have gone. */
+  private int unheardTerms;
+
+  private boolean waived;
+  private boolean onlySoundPeers;
+  private boolean caughtUp;
 
   RestartGuard(List<Integer> peers, long nonce, int ownTerm) {
     this.peers = peers;
@@ -64,7 +66,7 @@ final class RestartGuard {
   }
 
   void take(int peer, Report report) {
-    if (report.nonce() != nonce) {
+    if (report.nonce() != nonce || (onlySoundPeers && !report.sound())) {
       return;
     }
     if (!informed()) {
@@ -74,8 +76,14 @@ final class RestartGuard {
     if (report.excluded() != peer && peers.contains(report.excluded())) {
       sufficient = sufficient == null ? report.last() : least(sufficient, report.last());
     }
-    answered.merge(peer, report.last(), RestartGuard::least);
     useOwnProof();
+  }
+
+  /** The replica is rebuilding, so it can't be the one that makes up for another's loss. */
+  void trustOnlySoundPeers() {
+    onlySoundPeers = true;
+    reported.clear();
+    sufficient = null;
   }
 
   /** Takes in this replica's own log, once that has been read. */
@@ -86,7 +94,7 @@ final class RestartGuard {
   }
 
   private void useOwnProof() {
-    answered.forEach(
+    reported.forEach(
         (peer, last) -> {
           boolean otherIsOut = ownExcluded != peer && peers.contains(ownExcluded);
           if (!informed() && otherIsOut && last.compareTo(ownLast) <= 0) {
@@ -102,8 +110,12 @@ final class RestartGuard {
   /** The group is newer than this process, so there is nothing that it could have forgotten. */
   void waive(int leastTerm) {
     raiseFloor(leastTerm);
-    assuming = true;
-    peers.forEach(peer -> reported.put(peer, Position.NONE));
+    excused.addAll(peers);
+    waived = true;
+  }
+
+  boolean waived() {
+    return waived;
   }
 
   /** Call it only before the replica has joined its group. */
@@ -116,18 +128,6 @@ final class RestartGuard {
     return informed() && lost.isEmpty() && bar().compareTo(position) < 0;
   }
 
-  /**
-   * Whether the peers have shown that they lack an entry which had committed by {@code term}, and
-   * have not gone on without it. That takes a bad disk among them.
-   */
-  boolean peersLack(long committed, int term) {
-    return informed()
-        && !assuming
-        && !peers.isEmpty()
-        && bar().index() < committed
-        && bar().term() <= term;
-  }
-
   /** A peer that speaks is not lost after all. */
   void heard(int peer) {
     if (!lost.isEmpty()) {
@@ -138,9 +138,10 @@ final class RestartGuard {
   void assumeLost(int peer) {
     lost.add(peer);
     if (peers.contains(peer)) {
-      assuming = true;
-      guessing |= !informed() && !reported.containsKey(peer);
-      reported.put(peer, Position.NONE);
+      if (!informed() && !accountedFor(peer)) {
+        unheardTerms = LOST_PEER_TERMS;
+      }
+      excused.add(peer);
     }
   }
 
@@ -157,24 +158,33 @@ final class RestartGuard {
 
   /** Whether {@code peer} has reported a log that is behind {@code position}. */
   boolean reportedLess(int peer, Position position) {
-    return reported.getOrDefault(peer, position).compareTo(position) < 0;
+    return accountedFor(peer) && lastOf(peer).compareTo(position) < 0;
   }
 
   private boolean heardAll() {
-    return reported.size() == peers.size();
+    return peers.stream().allMatch(this::accountedFor);
+  }
+
+  private boolean accountedFor(int peer) {
+    return reported.containsKey(peer) || excused.contains(peer);
+  }
+
+  private Position lastOf(int peer) {
+    return excused.contains(peer) ? Position.NONE : reported.getOrDefault(peer, Position.NONE);
   }
 
   List<Integer> unheard() {
-    return peers.stream().filter(peer -> !reported.containsKey(peer)).toList();
+    return peers.stream().filter(peer -> !accountedFor(peer)).toList();
   }
 
   /** Fixed once the replica has joined its group. */
   int floor() {
-    return guessing ? floor + LOST_PEER_TERMS : floor;
+    return floor + unheardTerms;
   }
 
   Position bar() {
-    Position best = reported.values().stream().max(Comparator.naturalOrder()).orElse(Position.NONE);
+    Position best =
+        peers.stream().map(this::lastOf).max(Comparator.naturalOrder()).orElse(Position.NONE);
     if (sufficient == null) {
       return best;
     }

@@ -23,6 +23,9 @@ final class SnapshotInstaller {
   /** Where the latest snapshot that it needed ends. */
   private long neededIndex;
 
+  /** When a working disk would have finished the latest installation. */
+  private long installedBy;
+
   /** When {@code installed} runs, the member is closed, and another must start from the store. */
   SnapshotInstaller(ReplicaContext context, BooleanSupplier mayFetch, Runnable installed) {
     this.context = context;
@@ -33,7 +36,7 @@ final class SnapshotInstaller {
   void offered(Raft raft, int from, Offer offer) {
     if (offer.term() != raft.term()
         || from != raft.leader()
-        || raft.frozen()
+        || context.installing()
         || raft.log.has(offer.position())) {
       return;
     }
@@ -69,6 +72,11 @@ final class SnapshotInstaller {
     return raft.log.committed() < neededIndex;
   }
 
+  /** Whether one is being installed, and for no longer than a working disk would need. */
+  boolean installingOnTime() {
+    return context.installing() && context.now() < installedBy;
+  }
+
   /** Whether a snapshot is arriving, and has not stalled. */
   boolean flowing() {
     return incoming != null && incoming.flowing();
@@ -93,18 +101,20 @@ final class SnapshotInstaller {
       whole.abandon();
       return;
     }
-    raft.freeze(Timing.STUCK_SYNC + whole.size() / SLOWEST_BYTES_PER_MILLI);
+    context.become(Phase.INSTALLING);
+    installedBy = context.now() + Timing.STUCK_SYNC + whole.size() / SLOWEST_BYTES_PER_MILLI;
     whole.install(
         succeeded -> {
-          if (context.closed()) {
-            return;
-          }
           if (succeeded) {
+            long offered = whole.offer.position().index();
+            long stored = context.store.position().index();
+            Invariant.WRITE_AHEAD.check(
+                stored == offered, "a snapshot at entry %d ends at %d", offered, stored);
             raft.close();
             installed.run();
           } else {
             LOG.warn("Shard {}: a snapshot could not be installed", context.spec.id());
-            raft.thaw();
+            context.become(Phase.JOINED);
           }
         });
   }

@@ -37,6 +37,12 @@ final class SnapshotReceiver {
   private final int peer;
   private final Store.Import target;
   private final Consumer<SnapshotReceiver> complete;
+
+  /**
+   * The write that tells the log of this snapshot, which must be durable before it is installed.
+   */
+  private final long logMark;
+
   private final ArrayDeque<Slot> slots = new ArrayDeque<>();
   private int part;
   private long offset;
@@ -54,6 +60,8 @@ final class SnapshotReceiver {
     this.peer = peer;
     this.offer = offer;
     this.complete = complete;
+    context.log.expectSnapshot(offer.position().index());
+    logMark = context.log.written();
     target = context.store.beginImport(offer.parts());
     progressAt = context.now();
     retriedAt = progressAt;
@@ -116,16 +124,16 @@ final class SnapshotReceiver {
         return;
       }
       writes++;
-      target.append(slots.remove().pull.part(), bytes, this::written);
+      target.append(slots.remove().pull.part(), bytes, ok -> context.handle(() -> written(ok)));
     }
-    if (pulling && writes == 0 && part == offer.parts().size()) {
+    if (pulling && writes == 0 && part == offer.parts().size() && context.log.synced() >= logMark) {
       complete.accept(this);
     }
   }
 
   void install(Consumer<Boolean> done) {
     pulling = false;
-    target.install(done);
+    target.install(ok -> context.handle(() -> done.accept(ok)));
   }
 
   void abandon() {

@@ -15,10 +15,9 @@ import org.slf4j.LoggerFactory;
  * Says when a replica that has started may join its group: once its log is recovered, and its
  * {@link RestartGuard} has heard enough from its peers. It exchanges the probes that this takes.
  *
- * <p>A replica that has lost its store or its log answers no probe, and keeps what it has, until it
- * has heard enough itself. So two such replicas wait for each other, and the files may yet return.
- * It also waits if the peers lack what its log knows to have committed, as after clearing their
- * own.
+ * <p>A replica that finds a {@link Loss} is rebuilding until it has caught up, and its log says so
+ * from before anything is cleared. It goes only by peers that are not rebuilding, and keeps what it
+ * has until it has heard enough from those. So the last copy of an entry is never given up.
  */
 final class Startup {
   private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
@@ -27,7 +26,15 @@ final class Startup {
   private final RestartGuard guard;
   private final Set<Integer> probedBack = new HashSet<>();
   private final Map<Integer, Probe> answeredEarly = new TreeMap<>();
+
+  /** Set exactly in the phase {@link Phase#PROBING}. */
   private @Nullable RaftLog recovered;
+
+  /** What it has lost and not yet made good. */
+  private Loss loss = Loss.NONE;
+
+  /** The write to the log that ended the rebuilding, if any. */
+  private long rebuiltMark;
 
   Startup(ReplicaContext context, RestartGuard guard) {
     this.context = context;
@@ -35,13 +42,17 @@ final class Startup {
   }
 
   /** The log has been replayed, so peers that were given an upper bound can have the truth. */
-  void recovered(RaftLog log) {
+  void recovered(RaftLog log, Loss found) {
+    context.become(Phase.PROBING);
     recovered = log;
+    loss = found;
+    if (loss != Loss.NONE) {
+      LOG.warn("Shard {}: {}, so it waits for sound peers", context.spec.id(), loss.words);
+      guard.trustOnlySoundPeers();
+    }
     guard.recovered(log.last(), log.inSync.provenOut());
-    if (unfitToReport()) {
-      LOG.warn("Shard {}: {}, so it waits for sound peers", context.spec.id(), loss());
-    } else if (!context.outlived()) {
-      answeredEarly.forEach((peer, probe) -> context.send(peer, report(probe, null)));
+    if (!context.outlived()) {
+      answeredEarly.forEach((peer, probe) -> context.send(peer, report(probe, log)));
     }
     answeredEarly.clear();
   }
@@ -52,16 +63,32 @@ final class Startup {
     // A lone member with an empty log has nobody to recover from, and must not start afresh.
     if (start == null
         || !guard.informed()
-        || holdsLastCopy()
         || context.outlived()
         || (context.peers.isEmpty() && start.last().index() == 0)) {
       return null;
     }
-    if (context.storeLost()) {
-      context.log.clear();
+    if (loss != Loss.NONE) {
+      context.log.setRebuilding(true);
+      if (start.last().equals(context.store.position())) {
+        context.log.clear(start.last().index()); // None of it goes on from the store.
+      }
     }
     recovered = null;
     return start;
+  }
+
+  /** Ends the rebuilding, if the replica has now caught up. */
+  void advance() {
+    if (loss != Loss.NONE && guard.caughtUp()) {
+      loss = Loss.NONE;
+      context.log.setRebuilding(false);
+      rebuiltMark = context.log.written();
+    }
+  }
+
+  /** Whether it has caught up, and a restart would not find it rebuilding. */
+  boolean over() {
+    return guard.caughtUp() && loss == Loss.NONE && context.log.synced() >= rebuiltMark;
   }
 
   void tick() {
@@ -72,68 +99,48 @@ final class Startup {
 
   /** Answers a peer that has started. {@code raft} is null until this replica has joined. */
   void answer(int peer, Probe probe, @Nullable Raft raft) {
-    boolean replaying = raft == null && recovered == null;
-    // Had the node lost its map, such a term could belong to a later group. The log will tell.
-    boolean doubtful =
-        context.log.term() - context.store.position().term() >= Replica.TERMS_BETWEEN_GROUPS;
-    if (!(replaying && doubtful) && !unfitToReport()) {
-      context.send(peer, report(probe, raft));
-    }
-    if (replaying) {
+    RaftLog log = raft != null ? raft.log : recovered;
+    if (log != null) {
+      context.send(peer, report(probe, log));
+    } else {
       answeredEarly.put(peer, probe);
+      // Had the node lost its map, such a term could belong to a later group. The log will tell.
+      if (context.log.term() - context.store.position().term() < Replica.TERMS_BETWEEN_GROUPS) {
+        context.send(peer, upperBound(probe));
+      }
     }
     if (guard.unheard().contains(peer) && probedBack.add(peer)) {
       context.send(peer, guard.probe()); // It started later, and missed the first one.
     }
   }
 
-  /** Why the replica has not joined, for an operator. */
+  /** Why a replica that is probing has not joined, for an operator. */
   String obstacle() {
-    if (recovered == null) {
-      return "replaying its log";
-    }
-    if (holdsLastCopy()) {
-      return "keeping entries that its peers lack, since " + loss();
-    }
     if (guard.informed()) {
       return "its only copy is lost";
     }
-    String waiting =
-        "waiting to hear from " + guard.unheard().stream().map(ReplicaContext::name).toList();
-    return unfitToReport() ? waiting + ", since " + loss() : waiting;
-  }
-
-  private boolean unfitToReport() {
-    return holdsLastCopy() || (!guard.informed() && (context.storeLost() || context.logLost()));
-  }
-
-  private boolean holdsLastCopy() {
-    return context.storeLost() && guard.peersLack(context.log.committedIndex(), context.log.term());
-  }
-
-  private String loss() {
-    return context.storeLost()
-        ? "its store is missing or older than its log"
-        : "its log is missing";
+    var unheard = guard.unheard().stream().map(ReplicaContext::name).toList();
+    return loss == Loss.NONE
+        ? "waiting to hear from " + unheard
+        : "waiting for a sound replica on " + unheard + ", since " + loss.words;
   }
 
   void close() {
     recovered = null;
   }
 
-  private Report report(Probe probe, @Nullable Raft raft) {
-    RaftLog log = raft != null ? raft.log : recovered;
-    if (log != null) {
-      int term = Math.max(context.log.term(), log.last().term());
-      return new Report(probe.nonce(), term, log.last(), log.inSync.provenOut());
-    }
-    // Where the log will end is not known yet. The peer asks again, so an upper bound will do.
+  private Report report(Probe probe, RaftLog log) {
+    int term = Math.max(context.log.term(), log.last().term());
+    return new Report(probe.nonce(), term, log.last(), log.inSync.provenOut(), loss == Loss.NONE);
+  }
+
+  /**
+   * The replay has yet to show where the log ends, and whether it is sound. The peer asks again.
+   */
+  private Report upperBound(Probe probe) {
     Position stored = context.store.position();
     int term = Math.max(context.log.term(), stored.term());
-    return new Report(
-        probe.nonce(),
-        term,
-        new Position(term, Math.max(context.log.lastIndex(), stored.index())),
-        Replica.NOBODY);
+    Position last = new Position(term, Math.max(context.log.lastIndex(), stored.index()));
+    return new Report(probe.nonce(), term, last, Replica.NOBODY, false);
   }
 }

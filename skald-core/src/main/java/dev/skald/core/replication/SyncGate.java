@@ -20,6 +20,11 @@ final class SyncGate {
   private final ArrayDeque<Held> held = new ArrayDeque<>();
   private Position synced = Position.NONE;
 
+  /** The first entry that an unsynced write replaces, if any, and the last such write. */
+  private long replacedFrom = Long.MAX_VALUE;
+
+  private long replacedMark;
+
   SyncGate(ReplicaContext context) {
     this.context = context;
   }
@@ -27,6 +32,12 @@ final class SyncGate {
   /** Notes a write to the log, after which it ends at {@code last}. */
   void wrote(Position last) {
     writes.add(new Write(context.log.written(), last, context.now()));
+  }
+
+  /** Notes that the last write replaced the entries from {@code index} on. */
+  void replaced(long index) {
+    replacedFrom = Math.min(replacedFrom, index);
+    replacedMark = context.log.written();
   }
 
   /** Sends a message once everything written so far is durable. */
@@ -48,6 +59,9 @@ final class SyncGate {
     while (!writes.isEmpty() && writes.element().mark() <= mark) {
       synced = writes.remove().last();
     }
+    if (replacedMark <= mark) {
+      replacedFrom = Long.MAX_VALUE;
+    }
     while (!held.isEmpty() && held.element().mark() <= mark) {
       Held next = held.remove();
       context.send(next.peer(), next.message());
@@ -57,6 +71,11 @@ final class SyncGate {
   /** Where the durable log ends. */
   Position synced() {
     return synced;
+  }
+
+  /** How far the present entries are durable. The durable log may go on with replaced ones. */
+  long durableIndex() {
+    return Math.min(synced.index(), replacedFrom - 1);
   }
 
   /** How long the oldest write that is not yet durable has waited. */

@@ -2,6 +2,7 @@ package dev.skald.core.shard;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Environment;
+import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
@@ -65,8 +66,8 @@ final class ChildBootstrap {
             copy,
             taken -> {
               adopting.remove(id);
-              adopted.put(
-                  id, taken && splitChild.firstRun && storage.openLog(id, loop).term() == 0);
+              Log log = storage.openLog(id, loop);
+              adopted.put(id, taken && splitChild.firstRun && log.term() == 0 && !log.rebuilding());
               replicas.follow();
             });
   }

@@ -3,6 +3,7 @@ package dev.skald.core.shard;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Environment;
+import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.reconfiguration.SplitChild;
@@ -192,12 +193,31 @@ final class Replicas {
   }
 
   private void drop(int shard) {
+    ShardSupervisor supervisor = byId.get(shard);
+    if (supervisor != null && supervisor.halted()) {
+      return; // Its files may be the only true ones, so they stay until the node restarts.
+    }
     LOG.info("Shard {} has no replica here any more, so its data is deleted.", shard);
     close(shard);
     childBootstrap.forget(shard);
     unclaimed.remove(shard);
-    dropping.add(shard);
-    storage.openLog(shard, loop).clear();
+    if (!dropping.add(shard)) {
+      return;
+    }
+    // The log goes first, or a crash could leave it looking as if it had lost its store.
+    Log log = storage.openLog(shard, loop);
+    log.clear(0);
+    log.setRebuilding(false);
+    log.onSynced(
+        () -> {
+          if (log.synced() >= log.written()) {
+            log.onSynced(() -> {});
+            dropStore(shard);
+          }
+        });
+  }
+
+  private void dropStore(int shard) {
     storage.openStore(shard, loop);
     storage.dropStore(
         shard,

@@ -28,13 +28,27 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one replica running. If its store proves damaged, sets that aside and rebuilds from peers.
- * If it merely can't be read, keeps it, and starts the replica again once it can.
+ * If it merely can't be read, keeps it, and starts the replica again once it can. If the replica
+ * halts on a broken invariant, leaves it stopped.
  */
 final class ShardSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(ShardSupervisor.class);
 
   /** A learner's copy is kept this long after the leader last asked for it. */
   private static final long INVITATION_MILLIS = 15_000;
+
+  /** Why there is no replica for now. */
+  private enum Outage {
+    DAMAGED("setting its store aside"),
+    UNREADABLE("waiting until its store can be read"),
+    HALTED("halted on a broken invariant");
+
+    final String activity;
+
+    Outage(String activity) {
+      this.activity = activity;
+    }
+  }
 
   private final Environment env;
   private final Loop loop;
@@ -50,9 +64,10 @@ final class ShardSupervisor {
   /** A later epoch, which waits while a snapshot is being installed. */
   private @Nullable ShardSpec pending;
 
-  /** Why the replica is stopped until its store can be read, if it is. */
-  private @Nullable String unreadable;
+  /** Null while the replica runs. */
+  private @Nullable Outage outage;
 
+  private String cause = "";
   private long invitedAt;
   private boolean closed;
 
@@ -79,6 +94,7 @@ final class ShardSupervisor {
   /** Takes on a later epoch from the node's saved map. */
   void follow(ShardSpec next) {
     pending = next;
+    stopIfHalted();
     if (!test(open -> open.replica().installing())) {
       pending = null;
       spec = next;
@@ -116,6 +132,7 @@ final class ShardSupervisor {
     if (closed) {
       return;
     }
+    outage = null;
     try {
       Shard opened = new Shard(env, spec, loop, log, store, counters, childReceiver, this::failed);
       shard = opened;
@@ -166,6 +183,7 @@ final class ShardSupervisor {
   }
 
   void tick(Willingness willingness) {
+    stopIfHalted();
     if (shard != null && store.damaged()) {
       rebuild(new DamagedException("its store is damaged", null));
     } else if (shard != null && store.unreadable()) {
@@ -175,6 +193,18 @@ final class ShardSupervisor {
       follow(pending);
     }
     with(open -> open.tick(willingness));
+  }
+
+  private void stopIfHalted() {
+    String broken = shard == null ? null : shard.replica().brokenInvariant();
+    if (broken != null) {
+      stopFor(Outage.HALTED, broken);
+    }
+  }
+
+  boolean halted() {
+    stopIfHalted();
+    return outage == Outage.HALTED;
   }
 
   /** Call it at each tick, on a voting member. */
@@ -200,21 +230,20 @@ final class ShardSupervisor {
   }
 
   private void failed(DamagedException failure) {
-    if (unreadable != null) {
+    if (halted() || outage != null) {
       return;
     }
     if (failure.proven()) {
       rebuild(failure);
       return;
     }
-    unreadable = String.valueOf(failure.getMessage());
-    LOG.error("Shard {} stops here until its store can be read: {}", spec.id(), unreadable);
-    stopReplica();
+    LOG.error(
+        "Shard {} stops here until its store can be read: {}", spec.id(), failure.getMessage());
+    stopFor(Outage.UNREADABLE, String.valueOf(failure.getMessage()));
     store.awaitReadable(this::resume);
   }
 
   private void resume() {
-    unreadable = null;
     if (closed) {
       return;
     }
@@ -224,6 +253,13 @@ final class ShardSupervisor {
       LOG.info("Shard {} starts again here, since its store can be read.", spec.id());
       open(false);
     }
+  }
+
+  private void stopFor(Outage outage, String cause) {
+    this.outage = outage;
+    this.cause = cause;
+    log.setStoreStuck(true);
+    stopReplica();
   }
 
   private void stopReplica() {
@@ -242,7 +278,7 @@ final class ShardSupervisor {
         "Shard {} is damaged here, and will be rebuilt from its peers. Check this disk. Cause: {}",
         spec.id(),
         damage.getMessage());
-    stopReplica();
+    stopFor(Outage.DAMAGED, "its store is damaged");
     store.discard(() -> open(false));
   }
 
@@ -259,8 +295,8 @@ final class ShardSupervisor {
             0,
             0,
             false,
-            unreadable != null ? "waiting until its store can be read" : "setting its store aside",
-            unreadable != null ? unreadable : "its store is damaged",
+            outage == null ? "stopped" : outage.activity,
+            cause,
             counters.totals(),
             Map.of(),
             Map.of(),

@@ -28,7 +28,7 @@ class LogFormatTest {
         Combinators.combine(ints, ints, Arbitraries.longs(), payloads)
             .as((s, t, i, payload) -> Write.entry(s, new Log.Entry(i, t, t - 1, payload), i - 1));
     Arbitrary<Write> terms = Combinators.combine(ints, ints, ints).as(Write::term);
-    return Arbitraries.oneOf(entries, terms, ints.map(Write::clear))
+    return Arbitraries.oneOf(entries, terms, ints.map(shard -> Write.clear(shard, 7)))
         .list()
         .ofMinSize(1)
         .ofMaxSize(5);

@@ -104,7 +104,7 @@ class CodecTest {
     return Arbitraries.oneOf(
         List.of(
             appends(),
-            Combinators.combine(terms(), numbers(), numbers(), flags, flags, flags)
+            Combinators.combine(terms(), numbers(), numbers(), Arbitraries.of(Readiness.class))
                 .as(AppendAccepted::new),
             Combinators.combine(terms(), numbers(), numbers()).as(AppendRejected::new),
             Combinators.combine(terms(), positions(), flags, flags).as(RequestVote::new),
@@ -113,7 +113,7 @@ class CodecTest {
             terms().map(SteppedDown::new),
             nonces.map(Probe::new),
             Combinators.combine(
-                    nonces, terms(), positions(), Arbitraries.integers().between(-1, 999))
+                    nonces, terms(), positions(), Arbitraries.integers().between(-1, 999), flags)
                 .as(Report::new),
             Combinators.combine(terms(), flags).as(RaftMessage.Lagging::new),
             Combinators.combine(terms(), numbers(), positions(), parts.list().ofMaxSize(3))

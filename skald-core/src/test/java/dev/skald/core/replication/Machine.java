@@ -22,6 +22,40 @@ final class Machine {
   /** Whether the disk has gone back in time and the replica has not yet caught up. */
   boolean recovering;
 
+  /** Puts back the file that is missing, if one is and the replica has not joined without it. */
+  Runnable missing;
+
+  /** Takes the store away, if the log can tell. */
+  void loseStore(MemoryStore.Contents older) {
+    if (logged.first() > older.position().index() + 1) {
+      MemoryStore.Contents whole = stored;
+      lose(() -> stored = whole);
+      stored = older;
+    }
+  }
+
+  /** Takes the log away. A node that finds none marks its replicas. */
+  void loseLog() {
+    MemoryLog.Contents whole = logged;
+    lose(() -> logged = whole);
+    logged = new MemoryLog.Contents();
+    logged.rebuilding = true;
+  }
+
+  /** Puts an older log in place of the true one, if the store can tell. */
+  void rollBackLog(MemoryLog.Contents older) {
+    if (older.last() > 0
+        && Math.max(older.last(), older.expectedSnapshot) < stored.position().index()) {
+      loseLog();
+      logged = older.copy();
+    }
+  }
+
+  private void lose(Runnable putBack) {
+    missing = putBack;
+    recovering = true;
+  }
+
   Backup backUp() {
     return new Backup(logged.copy(), stored);
   }

@@ -18,6 +18,11 @@ final class MemoryLog implements Log {
     int term;
     int vote = NO_VOTE;
     long committed;
+    boolean rebuilding;
+    long expectedSnapshot;
+
+    /** Where the log ends if it has no entries. */
+    long end;
 
     static Contents formatted() {
       Contents contents = new Contents();
@@ -32,11 +37,23 @@ final class MemoryLog implements Log {
       copy.term = term;
       copy.vote = vote;
       copy.committed = committed;
+      copy.rebuilding = rebuilding;
+      copy.expectedSnapshot = expectedSnapshot;
+      copy.end = end;
       return copy;
     }
 
     long last() {
-      return entries.isEmpty() ? 0 : entries.lastKey();
+      return entries.isEmpty() ? end : entries.lastKey();
+    }
+
+    long first() {
+      return entries.isEmpty() ? end + 1 : entries.firstKey();
+    }
+
+    void trim(long upTo) {
+      end = last();
+      entries.headMap(upTo, true).clear();
     }
   }
 
@@ -84,7 +101,7 @@ final class MemoryLog implements Log {
 
   @Override
   public long firstIndex() {
-    return current.entries.isEmpty() ? 1 : current.entries.firstKey();
+    return current.first();
   }
 
   @Override
@@ -111,12 +128,36 @@ final class MemoryLog implements Log {
   }
 
   @Override
-  public void clear() {
+  public void clear(long index) {
     write(
         contents -> {
           contents.entries.clear();
+          contents.end = index;
           contents.committed = 0;
+          contents.expectedSnapshot = 0;
         });
+  }
+
+  @Override
+  public boolean rebuilding() {
+    return current.rebuilding;
+  }
+
+  @Override
+  public void setRebuilding(boolean rebuilding) {
+    Group.check(run.machine.recovering || !rebuilding, "no crash looks like a loss");
+    run.machine.missing = null;
+    write(contents -> contents.rebuilding = rebuilding);
+  }
+
+  @Override
+  public long expectedSnapshot() {
+    return current.expectedSnapshot;
+  }
+
+  @Override
+  public void expectSnapshot(long index) {
+    write(contents -> contents.expectedSnapshot = Math.max(contents.expectedSnapshot, index));
   }
 
   @Override
@@ -155,8 +196,8 @@ final class MemoryLog implements Log {
     long keptAfter = checkpointed - run.group.retainedEntries;
     long pinned = peerOutrun ? keptAfter : run.group.pinnedEntries;
     long upTo = Math.max(Math.min(keptAfter, wanted), keptAfter - pinned);
-    current.entries.headMap(upTo, true).clear();
-    durable.entries.headMap(upTo, true).clear();
+    current.trim(upTo);
+    durable.trim(upTo);
   }
 
   @Override

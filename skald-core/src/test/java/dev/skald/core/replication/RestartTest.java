@@ -84,7 +84,7 @@ class RestartTest {
     group.kill(1);
     group.start(1);
     List<Group.Packet> sent = group.watch();
-    group.inject(2, 1, new Report(123, 2, Position.NONE, 0));
+    group.inject(2, 1, new Report(123, 2, Position.NONE, 0, true));
     group.pass(3000);
 
     assertThat(sent)
@@ -180,6 +180,7 @@ class RestartTest {
     group.commit(100, 8);
     group.kill(1);
     group.machine(1).unreadable = 50;
+    group.machine(1).recovering = true;
     group.isolate(1);
     group.start(1);
     group.pass(100);
@@ -212,14 +213,30 @@ class RestartTest {
     alone.commit(50, 8);
     alone.pass(500);
     Machine.Backup disk = mix.apply(old, alone.machine(0).backUp());
-    alone.retainedEntries = 1000; // A MemoryLog that is trimmed to nothing forgets where it ended.
 
     assertThatThrownBy(() -> alone.restart(0, disk)).hasMessageContaining("from a backup");
     assertThat(alone.run(0).log.written()).as("writes to the log").isZero();
   }
 
   @Test
-  void dropsALogThatDoesNotContinueTheStore() {
+  void dropsALogThatDoesNotContinueASnapshotThatItExpected() {
+    for (long storedIndex : new long[] {5, 12, 20}) {
+      Group other = Group.started(1);
+      other.commit(10, 8);
+      other.spec.nodes().forEach(other::kill);
+      other.machine(0).stored =
+          new MemoryStore.Contents(new Position(3, storedIndex), 0, new byte[0]);
+      other.machine(0).logged.expectedSnapshot = storedIndex;
+      other.start(0);
+      other.pass(100);
+      assertThat(other.machine(0).logged.entries).isEmpty();
+      assertThat(other.run(0).replica.describe()).startsWith("waiting to hear");
+      assertThat(other.run(0).applied).isEqualTo(new Position(3, storedIndex));
+    }
+  }
+
+  @Test
+  void keepsALogThatMissesTheStoreForNoSuchReason() {
     for (long storedIndex : new long[] {5, 12, 20}) {
       Group other = Group.started(1);
       other.commit(10, 8);
@@ -228,8 +245,40 @@ class RestartTest {
           new MemoryStore.Contents(new Position(3, storedIndex), 0, new byte[0]);
       other.start(0);
       other.pass(100);
-      assertThat(other.machine(0).logged.entries).isEmpty();
-      assertThat(other.run(0).applied).isEqualTo(new Position(3, storedIndex));
+      assertThat(other.run(0).log.written()).as("writes to the log").isZero();
+      assertThat(other.run(0).replica.describe()).endsWith("its log is missing or incomplete");
     }
+  }
+
+  @Test
+  void aFollowerAppliesOnlyWhatItHasSynced() {
+    group.machine(2).diskStuck = true;
+    long before = group.run(2).applied.index();
+    group.commit(3, 8);
+    group.pass(300);
+    assertThat(group.run(2).log.committedIndex()).isGreaterThan(before);
+    assertThat(group.run(2).applied.index()).isEqualTo(before);
+
+    group.machine(2).diskStuck = false;
+    group.await(500, group::level);
+  }
+
+  @Test
+  void aLogThatEndsAtASnapshotStillMissesItsStore() {
+    group.checkpointEvery = 5;
+    group.retainedEntries = 0;
+    group.pinnedEntries = 0;
+    group.isolate(2);
+    group.commit(600, 8);
+    group.heal();
+    group.await(2000, () -> group.run(2).restores > 0);
+    group.isolate(2);
+    group.pass(50);
+    group.kill(2);
+    group.machine(2).stored = MemoryStore.Contents.EMPTY;
+    group.start(2);
+    group.pass(50);
+
+    assertThat(group.run(2).replica.describe()).contains("its store is missing");
   }
 }

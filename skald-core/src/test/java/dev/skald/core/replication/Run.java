@@ -31,6 +31,7 @@ final class Run implements Loop, Replica.Owner {
   boolean mayFetch = true;
   long installMillis;
   boolean dead;
+  boolean mayHalt;
   long pausedUntil;
   Runnable onApply = () -> {};
   private final SplittableRandom random;
@@ -82,6 +83,7 @@ final class Run implements Loop, Replica.Owner {
     }
     task.run();
     replica.flush();
+    Group.check(mayHalt || replica.brokenInvariant() == null, "no replica halts");
     machine.recovering &= !replica.caughtUp();
   }
 

@@ -1,5 +1,6 @@
 package dev.skald.core.replication;
 
+import java.util.List;
 import java.util.SplittableRandom;
 
 /** Random faults and proposals for one group, followed by calm in which it must recover. */
@@ -11,9 +12,14 @@ final class Storm {
   private final Machine.Backup[] backups = new Machine.Backup[3];
   private final int largePayload;
   private final int faultGapMillis;
+
+  /** Whether any number of stores and logs go missing, in place of one old disk at a time. */
+  private final boolean losesFiles;
+
   private boolean raging = true;
 
-  private Storm(long seed) {
+  private Storm(long seed, boolean losesFiles) {
+    this.losesFiles = losesFiles;
     group = new Group(3, seed);
     random = group.random.split();
     group.badLuck = pick(0, 1, 5, 20, 50) / 1000.0;
@@ -32,9 +38,9 @@ final class Storm {
     }
   }
 
-  static Group run(long seed) {
+  static Group run(long seed, boolean losesFiles) {
     try {
-      return new Storm(seed).rage();
+      return new Storm(seed, losesFiles).rage();
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError("seed " + seed + ": " + e, e);
     }
@@ -96,12 +102,41 @@ final class Storm {
       case 15, 16 -> crash(node);
       default -> {
         crash(node);
-        if (group.runs().stream().noneMatch(peer -> peer.node != node && peer.machine.recovering)) {
+        if (losesFiles) {
+          loseFile(run.machine, backups[node]);
+        } else if (group.runs().stream()
+            .noneMatch(peer -> peer.node != node && peer.machine.recovering)) {
           run.machine.restore(backups[node]);
         }
       }
     }
     group.after(random.nextInt(faultGapMillis), this::fault);
+  }
+
+  private void loseFile(Machine machine, Machine.Backup older) {
+    if (machine.missing == null) {
+      switch (random.nextInt(4)) {
+        case 0 -> machine.loseStore(MemoryStore.Contents.EMPTY);
+        case 1 -> machine.loseStore(older.store());
+        case 2 -> machine.rollBackLog(older.log());
+        default -> machine.loseLog();
+      }
+    }
+  }
+
+  /** One loss must heal by itself, so files return only if two replicas are short of them. */
+  private void putFilesBack() {
+    List<Run> waiting =
+        group.runs().stream()
+            .filter(run -> run.machine.missing != null || run.machine.recovering)
+            .toList();
+    for (Run run : waiting) {
+      if (run.machine.missing != null && waiting.size() > 1) {
+        crash(run.node);
+        run.machine.missing.run();
+        run.machine.missing = null;
+      }
+    }
   }
 
   private void crash(int node) {
@@ -113,6 +148,7 @@ final class Storm {
 
   private void mend() {
     group.heal();
+    putFilesBack();
     for (Run run : group.runs()) {
       run.backlogged = false;
       run.machine.diskFull = false;

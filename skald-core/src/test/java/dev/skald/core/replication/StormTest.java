@@ -5,17 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** For a long run, add {@code -Dreplication.seeds=100000}. */
 class StormTest {
   private static final int SEEDS = Integer.getInteger("replication.seeds", 150);
 
-  @Test
-  void staysSafeAndRecovers() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staysSafeAndRecovers(boolean losesFiles) {
     List<long[]> totals =
         LongStream.range(0, SEEDS)
             .parallel()
-            .mapToObj(Storm::run)
+            .mapToObj(seed -> Storm.run(seed, losesFiles))
             .map(group -> new long[] {group.committed(), group.restores})
             .toList();
 
@@ -29,6 +32,8 @@ class StormTest {
 
   @Test
   void aSeedRepeatsExactly() {
-    assertThat(Storm.run(7).trace).isEqualTo(Storm.run(7).trace).isNotEqualTo(Storm.run(8).trace);
+    assertThat(Storm.run(7, false).trace)
+        .isEqualTo(Storm.run(7, false).trace)
+        .isNotEqualTo(Storm.run(8, false).trace);
   }
 }

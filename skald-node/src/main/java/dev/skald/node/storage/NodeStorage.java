@@ -37,7 +37,6 @@ public final class NodeStorage implements Storage, AutoCloseable {
   final Reserve reserve;
   final Scrubber scrubber;
   final Eraser eraser;
-  private final List<Integer> found;
   private boolean closed;
 
   private NodeStorage(
@@ -46,8 +45,8 @@ public final class NodeStorage implements Storage, AutoCloseable {
     this.folder = folder;
     this.onlyCopy = onlyCopy;
     RocksLibrary.load(folder.scratch());
-    found = folder.shards();
-    if (onlyCopy && !found.isEmpty() && !WriteAheadLog.exists(new FileDisk(folder.log()))) {
+    List<Integer> shards = folder.shards();
+    if (onlyCopy && !shards.isEmpty() && !WriteAheadLog.exists(new FileDisk(folder.log()))) {
       throw new DamagedException("it has stores, but its log is gone", null);
     }
     threads = new StorageThreads(fatal);
@@ -60,7 +59,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
             threads,
             new SecureRandom(),
             onlyCopy,
-            found);
+            shards);
     settings = new RocksSettings(limits);
     scrubber = new Scrubber(stores.values(), settings, threads);
     scrubber.start();
@@ -161,7 +160,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
 
   @Override
   public List<Integer> found() {
-    return found;
+    return log.found();
   }
 
   @Override

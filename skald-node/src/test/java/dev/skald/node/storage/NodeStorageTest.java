@@ -40,7 +40,7 @@ class NodeStorageTest {
       for (long index = 2; index <= 9; index++) {
         append(log, index, 10);
       }
-      log.clear();
+      log.clear(0);
       append(log, 3, 10);
       assertThat(log.committedIndex()).isEqualTo(2);
     }
@@ -266,7 +266,8 @@ class NodeStorageTest {
     assertThatThrownBy(() -> open(false)).hasMessageContaining("in use");
     first.close();
     Path identity = data.resolve("identity.properties");
-    Files.writeString(identity, Files.readString(identity).replace("format=2", "format=99"));
+    Files.writeString(
+        identity, Files.readString(identity).replaceFirst("format=\\d+", "format=99"));
     assertThatThrownBy(() -> open(false)).hasMessageContaining("has format 99");
     Files.delete(identity);
     assertThatThrownBy(() -> open(false)).hasMessageContaining("has data but no");

@@ -276,7 +276,6 @@ public final class SimStorage {
     private final WriteAheadLog log;
     private final SimProcess owner;
     private final Map<Integer, Store> stores = new TreeMap<>();
-    private final List<Integer> found = List.copyOf(disk.stores.keySet());
 
     Running(WriteAheadLog log, SimProcess owner) {
       this.log = log;
@@ -301,7 +300,7 @@ public final class SimStorage {
 
     @Override
     public List<Integer> found() {
-      return found;
+      return log.found();
     }
 
     @Override

@@ -189,9 +189,10 @@ class LogRecoveryTest {
       } else if (choice < 56) {
         append(model, now.last() + 2 + random.nextInt(5));
       } else if (choice < 57) {
-        model.log.clear();
+        long stored = random.nextInt(2) * random.nextLong(now.last() + 5);
+        model.log.clear(stored);
         model.releasedBeforeClear.put(model.history.size(), model.trimmed);
-        model.history.add(new State(now.term(), now.vote(), 1, List.of(), List.of(0L)));
+        model.history.add(new State(now.term(), now.vote(), stored + 1, List.of(), List.of(0L)));
         model.trimmed = 0;
       } else if (choice < 61) {
         int vote = random.nextInt(3);

@@ -17,6 +17,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes start with their logs but not their stores, or the other way round. */
 class MissingStoresTest {
@@ -41,6 +41,7 @@ class MissingStoresTest {
   private final Cluster cluster = clusterOf(1);
 
   private List<SimStorage.Image> whole;
+  private int added;
 
   @BeforeEach
   void writeAndStop() {
@@ -74,7 +75,7 @@ class MissingStoresTest {
     assertAllIsThere();
     Network.Trap snapshots = holdSnapshots();
     List<byte[]> stores = cluster.nodes().stream().map(this::restartWithoutStore).toList();
-    assertThat(cluster.status(cluster.node(2)).toString()).contains("entries that its peers lack");
+    assertThat(cluster.status(cluster.node(2)).toString()).contains("waiting for a sound replica");
 
     snapshots.open();
     putBack(stores);
@@ -82,7 +83,6 @@ class MissingStoresTest {
   }
 
   @Test
-  @ExpectedToFail("A log does not record that its last entry has committed")
   void norIfTheLastToGoLackedTheLastWrite() {
     cluster.nodes().forEach(Node::start);
     assertAllIsThere();
@@ -102,6 +102,63 @@ class MissingStoresTest {
     putBack(List.of(stores));
     cluster.time().runUntil(cluster::healthy, 60_000);
     assertThat(count()).isEqualTo(304);
+  }
+
+  @Test
+  void norIfTheLogsGoWhileOnlyOneReplicaHasCheckpointed() {
+    // As on a young shard, whose stores have their folders but no rows.
+    cluster.nodes().forEach(MissingStoresTest::loseLog);
+    loseStore(cluster.node(1));
+    loseStore(cluster.node(2));
+
+    assertWaitsUntilTheDisksAreWhole();
+  }
+
+  @Test
+  void norIfEveryLogIsOlderThanItsStore() {
+    List<SimStorage.Image> old = whole;
+    cluster.nodes().forEach(Node::start);
+    assertAllIsThere();
+    add(100, "x".repeat(1000));
+    add(3, "");
+    cluster.nodes().forEach(Node::crash);
+    whole = cluster.nodes().stream().map(node -> node.disk().copy()).toList();
+    for (Node node : cluster.nodes()) {
+      byte[] store = Exports.of(node.disk(), 0);
+      node.disk().restore(old.get(node.index()));
+      node.disk().putStore(0, store);
+    }
+
+    assertWaitsUntilTheDisksAreWhole();
+  }
+
+  @Test
+  void norIfEveryLogHasLostItsEnd() throws IOException {
+    for (Node node : cluster.nodes()) {
+      MemoryDisk log = node.disk().logDisk();
+      List<String> segments = log.list().stream().filter(name -> name.endsWith(".log")).toList();
+      for (String name : segments.subList(segments.size() - 4, segments.size() - 1)) {
+        log.delete(name);
+      }
+    }
+
+    assertWaitsUntilTheDisksAreWhole();
+  }
+
+  private void assertWaitsUntilTheDisksAreWhole() {
+    for (int start = 0; start < 2; start++) {
+      cluster.nodes().forEach(Node::start);
+      cluster.time().runFor(5000);
+      assertThat(cluster.leaders()).isEmpty();
+      assertThat(cluster.status(cluster.node(0)).toString()).contains("its log is missing");
+      cluster.nodes().forEach(node -> node.disk().eraseLog()); // This writes to the new log.
+      cluster.time().runFor(5000);
+      cluster.nodes().forEach(Node::crash);
+    }
+
+    cluster.nodes().forEach(node -> node.disk().restore(whole.get(node.index())));
+    cluster.nodes().forEach(Node::start);
+    assertAllIsThere();
   }
 
   @Test
@@ -145,19 +202,8 @@ class MissingStoresTest {
   @Test
   void storesWithoutTheirLogsAreNotServedEvenAfterAnotherStart() {
     cluster.nodes().forEach(MissingStoresTest::loseLog);
-    for (int start = 0; start < 2; start++) {
-      cluster.nodes().forEach(Node::start);
-      cluster.time().runFor(5000);
-      cluster.nodes().forEach(node -> node.disk().eraseLog()); // This writes to the new log.
-      cluster.time().runFor(5000);
-      assertThat(cluster.leaders()).isEmpty();
-      assertThat(cluster.status(cluster.node(0)).toString()).contains("its log is missing");
-      cluster.nodes().forEach(Node::crash);
-    }
 
-    cluster.nodes().forEach(node -> node.disk().restore(whole.get(node.index())));
-    cluster.nodes().forEach(Node::start);
-    assertAllIsThere();
+    assertWaitsUntilTheDisksAreWhole();
   }
 
   @ParameterizedTest
@@ -259,7 +305,7 @@ class MissingStoresTest {
   private void assertAllIsThere() {
     cluster.time().runUntil(cluster::healthy, 60_000);
     assertThat(cluster.healthy()).isTrue();
-    assertThat(count()).isEqualTo(303);
+    assertThat(count()).isEqualTo(added);
   }
 
   private int count() {
@@ -270,6 +316,7 @@ class MissingStoresTest {
 
   private void add(int times, String padding) {
     add(cluster, "c", times, padding);
+    added += times;
   }
 
   private static void add(Cluster cluster, String id, int times, String padding) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedLogTest {
   private static final int RETAINED = 16 << 10;
@@ -107,7 +106,6 @@ class SharedLogTest {
   }
 
   @Test
-  @ExpectedToFail("Entries are relocated in one frame, which holds 32 MiB")
   void evenIfItLacksVeryMany() throws IOException {
     idle.trim(1, 1);
     idle.setStoreStuck(true);
@@ -123,6 +121,9 @@ class SharedLogTest {
     time.settle();
 
     assertThat(bytesOnDisk()).isLessThan(140 << 20);
+    disk.powerLoss();
+    start(true);
+    assertThat(read(idle, 2)).hasSize(34);
   }
 
   @Test

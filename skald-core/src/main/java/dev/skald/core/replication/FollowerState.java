@@ -1,0 +1,94 @@
+package dev.skald.core.replication;
+
+import dev.skald.core.replication.RaftMessage.AppendEntries;
+
+/** What a follower knows of its leader. The latest is kept after the role has ended. */
+final class FollowerState implements Role {
+  /** The last news of the leader. */
+  private enum News {
+    HEARD,
+
+    /** Its connection has broken, or it has restarted. */
+    SUSPECTED,
+
+    /** It has stepped down, so any more of its appends are late ones. */
+    RESIGNED
+  }
+
+  final int term;
+  private final int leader;
+  private News news = News.HEARD;
+  private long heardAt;
+
+  // As the leader last said.
+  private long committed;
+  private boolean allInSync;
+  private Lag lag = Lag.NONE;
+  private long laggingUntil = Long.MIN_VALUE;
+
+  /** As this follower last said. */
+  Readiness readiness = Readiness.FOLLOWING;
+
+  FollowerState(int term, int leader) {
+    this.term = term;
+    this.leader = leader;
+  }
+
+  @Override
+  public int leader() {
+    return leader;
+  }
+
+  void heard(AppendEntries request, long now) {
+    learn(News.HEARD);
+    heardAt = now;
+    committed = request.committed();
+    allInSync = request.allInSync();
+  }
+
+  void suspect() {
+    learn(News.SUSPECTED);
+  }
+
+  void resign() {
+    learn(News.RESIGNED);
+  }
+
+  private void learn(News next) {
+    news = Invariant.transition(news, next, news != News.RESIGNED);
+  }
+
+  boolean resigned() {
+    return news == News.RESIGNED;
+  }
+
+  boolean heardWithin(long millis, long now) {
+    return news == News.HEARD && now - heardAt <= millis;
+  }
+
+  long heardAt() {
+    return heardAt;
+  }
+
+  long committed() {
+    return committed;
+  }
+
+  boolean allInSync() {
+    return allInSync;
+  }
+
+  void lagging(Lag lag, long now) {
+    this.lag = lag;
+    laggingUntil = now + Timing.MISSED_BEATS;
+  }
+
+  Lag lag(long now) {
+    return now < laggingUntil ? lag : Lag.NONE;
+  }
+
+  @Override
+  public String toString() {
+    return "FOLLOWER";
+  }
+}
