@@ -250,13 +250,14 @@ class FoldersTest {
   }
 
   @Test
-  void aBackupHasTheFormatOfItsClusterAndNotOfTheCommand() throws Exception {
+  void aCommandThatIsOlderThanItsClusterListsNoBackup() throws Exception {
     Path backups = temp.resolve("backups");
     try (RealCluster cluster = bank(BankBuild.original().withNextFormat())) {
-      Cli.succeed("backup", "--dir", cluster.dir(), "--to", backups);
+      Cli backup = Cli.run("backup", "--dir", cluster.dir(), "--to", backups);
+
+      assertThat(backup.err()).contains("The cluster has format " + (Format.newest() + 1));
     }
-    JsonNode list = Json.tree(Files.readAllBytes(filesIn(backups.resolve("backups")).getFirst()));
-    assertThat(list.path("format").asInt()).isEqualTo(Format.newest() + 1);
+    assertThat(backups.resolve("backups")).isEmptyDirectory();
   }
 
   @Test

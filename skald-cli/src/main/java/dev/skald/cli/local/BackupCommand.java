@@ -4,6 +4,7 @@ import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.directory.Overview;
+import dev.skald.core.wire.Format;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.FoundedMark;
@@ -161,6 +162,12 @@ public final class BackupCommand extends FolderCommand {
         BackupFolder.Origin origin = Origins.save(cluster, folder);
         // The format never goes down, so no row of the cut is of a later one.
         int format = directory.builds().format();
+        if (!Format.isReadable(format)) {
+          throw new ConfigException(
+              "The cluster has format "
+                  + format
+                  + ", which this release can't read. Use the skald command of the cluster's release");
+        }
         return new BackupFolder.Contents(format, origin, copy(cuts, client, folder));
       } catch (IOException failure) {
         if (attempt == ATTEMPTS || failure instanceof InterruptedIOException) {
