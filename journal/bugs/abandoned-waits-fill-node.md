@@ -15,4 +15,6 @@ names the hurried ones in its inquiry, and repeats that until they are answered.
 | On a stop, answer 202 from the gateway | It does not know that the start is durable. Not built. |
 | **Have the leader answer early** | Chosen. |
 
+The same runs now refuse no call, and all 30 clients get 202.
+
 **Tests.** `WaitingClientsTest`, and `HurriedWaitsTest` for a leader on another node and for lost frames.

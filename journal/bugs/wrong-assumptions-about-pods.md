@@ -10,6 +10,8 @@
 | 48 loops for nine shards, on a host of 64 cores. | The JVM heeds a CPU limit, but not a request. | The request is passed as `-XX:ActiveProcessorCount`. A limit would do that too, but throttles. | `StatefulSetTest` |
 | An image starts without its cache on another host. | Skald's jars came in their folder's order, and the cache fits one order. | They are sorted. | `LibrariesTest.theClassPathDoesNotDependOnTheOrderInWhichAFolderListsItsJars` |
 
+**Measured** on three nodes that shared three cores, with a hosts file for DNS. A killed node was ready again after 1.8 s at its old address, and after 2.0 and 1.9 s at new ones. On 0.3.0 those took 2.1, 22.7 and 29.0 s.
+
 **Not built.** `OrderedReady` makes updates safe, but no first pod becomes ready without a second. A `preStop` hook that waits for `/health/safe-to-stop` is cut off by the grace period.
 Dialing the address from which a peer last called would pass by the DNS server's cache too, but is wrong behind address translation, and so would need both ways.
 
